@@ -1,0 +1,5 @@
+/** The Java SDK. */
+@NullMarked
+package io.callswitch.client;
+
+import org.jspecify.annotations.NullMarked;

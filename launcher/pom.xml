@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.callswitch</groupId>
+    <artifactId>callswitch-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>callswitch-launcher</artifactId>
+  <description>Creates clusters and runs their processes on one machine.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** The phone simulator. */
+@NullMarked
+package io.callswitch.phones;
+
+import org.jspecify.annotations.NullMarked;

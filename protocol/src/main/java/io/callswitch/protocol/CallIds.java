@@ -1,0 +1,78 @@
+package io.callswitch.protocol;
+
+/**
+ * Call, leg and conference ids. A call id is {@code c<shard>-<number>}, with the shard in decimal and the number in
+ * base 36. A leg id is the id of the call that created the leg, then {@code -<ordinal>}. A conference id is the id of
+ * its first call with {@code f} for {@code c}.
+ */
+public final class CallIds {
+    /** The result of parsing a string that is not an id. */
+    public static final int INVALID = -1;
+
+    private static final int NUMBER_RADIX = 36;
+    private static final int MAX_SHARD_DIGITS = 5;
+    private static final int MAX_NUMBER_DIGITS = 12;
+
+    private CallIds() {}
+
+    /** Returns the id of a shard's call. {@code number} starts at 1. */
+    public static String formatCallId(int shard, long number) {
+        return "c" + shard + "-" + Long.toString(number, NUMBER_RADIX);
+    }
+
+    public static String formatLegId(String callId, int ordinal) {
+        return callId + "-" + ordinal;
+    }
+
+    public static String formatConferenceId(String callId) {
+        return "f" + callId.substring(1);
+    }
+
+    public static boolean isCallId(String id) {
+        return id.startsWith("c") && hasTwoParts(id);
+    }
+
+    public static boolean isConferenceId(String id) {
+        return id.startsWith("f") && hasTwoParts(id);
+    }
+
+    /** Returns the shard of a call, leg or conference id, or {@link #INVALID}. */
+    public static int parseShard(String id) {
+        if (!id.startsWith("c") && !id.startsWith("f")) {
+            return INVALID;
+        }
+        return (int) parseCanonicalNumber(id, 1, id.indexOf('-'), 10, MAX_SHARD_DIGITS);
+    }
+
+    /** Returns the call number of a call, leg or conference id, or {@link #INVALID}. */
+    public static long parseCallNumber(String id) {
+        if (parseShard(id) == INVALID) {
+            return INVALID;
+        }
+        int start = id.indexOf('-') + 1;
+        int end = id.indexOf('-', start);
+        return parseCanonicalNumber(id, start, end < 0 ? id.length() : end, NUMBER_RADIX, MAX_NUMBER_DIGITS);
+    }
+
+    private static boolean hasTwoParts(String id) {
+        return id.indexOf('-') == id.lastIndexOf('-') && parseCallNumber(id) > 0;
+    }
+
+    /** Accepts no sign, leading zero or upper case, so that each number has exactly one spelling. */
+    private static long parseCanonicalNumber(String text, int start, int end, int radix, int maxDigits) {
+        int digitCount = end - start;
+        if (digitCount < 1 || digitCount > maxDigits || (digitCount > 1 && text.charAt(start) == '0')) {
+            return INVALID;
+        }
+        long number = 0;
+        for (int index = start; index < end; index++) {
+            char character = text.charAt(index);
+            int digit = Character.digit(character, radix);
+            if (digit < 0 || Character.forDigit(digit, radix) != character) {
+                return INVALID;
+            }
+            number = number * radix + digit;
+        }
+        return number;
+    }
+}

@@ -1,0 +1,22 @@
+package io.callswitch.protocol;
+
+import io.callswitch.protocol.proto.ClusterNode;
+import java.util.List;
+
+/** What one node knows of the controller's state. It stays available while the controller is down. */
+public interface ClusterView {
+    /** Returns the shard count, which is fixed when the cluster is created. */
+    int getShardCount();
+
+    /** Returns the members, lowest node id first. Empty until a node with an empty disk has caught up. */
+    List<ClusterNode> getNodes();
+
+    /** Returns whether this node hears from a majority of the cluster's switch nodes. Takes constant time. */
+    boolean isOnline();
+
+    /** Returns whether this node is drained or stopping, so that it hands off its shards and proposes no call entry. */
+    boolean isDraining();
+
+    /** Adds a listener that runs after any of these values has changed. */
+    void addChangeListener(Runnable listener);
+}

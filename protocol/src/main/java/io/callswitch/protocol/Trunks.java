@@ -1,0 +1,26 @@
+package io.callswitch.protocol;
+
+/** Trunk names and their peer ids on the network. */
+public final class Trunks {
+    /** The default trunk. */
+    public static final String SIMULATOR = "simulator";
+
+    /** The trunk with no phones, whose legs change only by posted signals. */
+    public static final String MANUAL = "manual";
+
+    private static final String PEER_ID_PREFIX = "trunk:";
+
+    private Trunks() {}
+
+    public static String toPeerId(String trunkName) {
+        return PEER_ID_PREFIX + trunkName;
+    }
+
+    public static boolean isTrunk(String peerId) {
+        return peerId.startsWith(PEER_ID_PREFIX);
+    }
+
+    public static String toTrunkName(String peerId) {
+        return peerId.substring(PEER_ID_PREFIX.length());
+    }
+}

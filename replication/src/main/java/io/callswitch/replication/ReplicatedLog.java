@@ -1,0 +1,61 @@
+package io.callswitch.replication;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** This node's replica of one Raft group. */
+public interface ReplicatedLog {
+    int getGroupId();
+
+    long getTerm();
+
+    /** Returns true between {@link StateMachine#onLeadershipAcquired} and {@link StateMachine#onLeadershipLost}. */
+    boolean isLeader();
+
+    /** Returns whether this replica leads, is not transferring its leadership and has room for another entry. */
+    boolean canPropose();
+
+    /**
+     * Appends a payload and returns its index. {@link #canPropose} must be true. The payload is committed if that index
+     * is applied before {@link StateMachine#onLeadershipLost}.
+     */
+    long propose(ByteString payload);
+
+    long getAppliedIndex();
+
+    /** Returns the size of the entries that are not compacted. */
+    long getLogBytes();
+
+    /**
+     * Passes true once a majority has confirmed this leadership after this call, and every entry proposed before this
+     * call is applied; a read of the applied state is then linearizable. Passes false if the leadership ends first.
+     */
+    void confirmLeadership(Consumer<Boolean> callback);
+
+    /** Reads about {@code maxBytes} of applied entries from {@code firstIndex}; none if that index is compacted. */
+    void readAppliedEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback);
+
+    /** Starts to hand the leadership to a voter. Proposals pause until that succeeds or times out. */
+    void transferLeadership(String nodeId);
+
+    /**
+     * Makes the leader move the group, one change at a time, to these nodes. The goal is replicated with the members.
+     * Idempotent, and ignored on a replica that does not lead.
+     */
+    void setDesiredMembers(List<String> voterNodeIds, List<String> learnerNodeIds);
+
+    /** Returns the latest members. */
+    List<MemberStatus> getMembers();
+
+    /** Returns whether this replica has the role that is desired for it, knows a leader and has caught up with it. */
+    boolean isCaughtUp();
+
+    /**
+     * One member of the group.
+     *
+     * @param caughtUp whether it is reachable under {@code storageId} and near the end of the log; known only to the leader
+     */
+    record MemberStatus(String nodeId, long storageId, boolean voter, boolean caughtUp) {}
+}

@@ -1,0 +1,37 @@
+package io.callswitch.replication;
+
+import java.util.Collection;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** All Raft groups of one node, and what its heartbeats tell it about the other nodes. */
+public interface Replication {
+    /** Checks the disk against its witnesses and then opens the stored groups, after this call has returned. */
+    void start(StateMachine.Factory factory);
+
+    /** Sets the nodes that this one exchanges heartbeats with, besides the members of its groups. */
+    void setClusterNodes(Collection<String> nodeIds);
+
+    /** Returns the local replica of a group, if there is one. */
+    @Nullable
+    ReplicatedLog getLog(int groupId);
+
+    /** Returns the local replicas in a deterministic order. */
+    Collection<? extends ReplicatedLog> getLogs();
+
+    /** Returns the reachable node believed to lead a group, also one with no local replica. It may be out of date. */
+    @Nullable
+    String getLeaderId(int groupId);
+
+    /** Adds a listener that gets the group id whenever the result of {@link #getLeaderId}, or its term, changes. */
+    void addLeaderListener(IntConsumer listener);
+
+    /** Returns whether this node and {@code nodeId} have recently heard from each other. True for the local node. */
+    boolean isReachable(String nodeId);
+
+    /** While true, this node campaigns later than its peers, so it wins only where no other replica can. */
+    void setAvoidLeadership(boolean avoidLeadership);
+
+    /** Returns whether the disk has passed its witness check and every local replica has caught up. */
+    boolean isReady();
+}

@@ -1,0 +1,49 @@
+package io.callswitch.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.function.Supplier;
+
+/** The state that one replica derives from its group's log. No method is called from inside {@link ReplicatedLog#propose}. */
+public interface StateMachine {
+    /** Applies a committed payload. Indexes ascend, and skip the entries that replication itself adds. */
+    void applyEntry(long index, long term, ByteString payload);
+
+    /**
+     * Captures the applied state quickly. The result is evaluated later, on a worker, so it must not read state that
+     * changes afterwards.
+     */
+    Supplier<ByteString> captureSnapshot();
+
+    /** Replaces the whole state with a snapshot that covers the log through {@code index}. */
+    void restoreSnapshot(long index, ByteString content);
+
+    /** Called once this replica leads {@code term} and has applied an entry of that term, and so every earlier one. */
+    default void onLeadershipAcquired(long term) {}
+
+    /** Called before any entry of another leader is applied. Unapplied proposals now have an unknown outcome. */
+    default void onLeadershipLost() {}
+
+    /** Called when {@link ReplicatedLog#canPropose} is true again within one term, as after an abandoned transfer. */
+    default void onProposalsResumed() {}
+
+    /**
+     * Returns whether the log through {@code index} may be dropped. A snapshot captured at {@code index} is neither
+     * saved nor sent until then, so every replica holds the entries that the state machine still has to read.
+     */
+    default boolean canCompactThrough(long index) {
+        return true;
+    }
+
+    /** Returns whether this replica has the data outside the log that it needs before its promotion to voter. */
+    default boolean isReadyForPromotion() {
+        return true;
+    }
+
+    /** Called when this node stops being a member. No other method is called afterwards. */
+    default void onRemoved() {}
+
+    /** Creates the state machine of each group that the node holds at start-up or is added to later. */
+    interface Factory {
+        StateMachine createStateMachine(ReplicatedLog log);
+    }
+}

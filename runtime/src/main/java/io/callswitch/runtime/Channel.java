@@ -1,0 +1,28 @@
+package io.callswitch.runtime;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+
+/** One protocol on the connection between two processes. */
+public record Channel<M extends MessageLite>(Id id, Parser<M> parser) {
+    /** Every protocol, with its number on the wire. */
+    public enum Id {
+        REPLICATION(1),
+        REQUESTS(2),
+        JOINS(3),
+        PUBLICATION(4),
+        FEED(5),
+        CONTROLLER(6),
+        TRUNK(7);
+
+        private final int number;
+
+        Id(int number) {
+            this.number = number;
+        }
+
+        public int getNumber() {
+            return number;
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.callswitch.runtime;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+
+/** A node's Prometheus metrics. Collectors run on the node's scheduler at each scrape. */
+public interface Metrics {
+    /** Registers a metric. {@code name} has no {@code callswitch_} prefix and no {@code _total} suffix. */
+    void register(Type type, String name, String help, List<String> labelNames, Consumer<Samples> collector);
+
+    default void registerCounter(String name, String help, DoubleSupplier value) {
+        register(Type.COUNTER, name, help, List.of(), samples -> samples.add(value.getAsDouble()));
+    }
+
+    default void registerGauge(String name, String help, DoubleSupplier value) {
+        register(Type.GAUGE, name, help, List.of(), samples -> samples.add(value.getAsDouble()));
+    }
+
+    /** The Prometheus metric type. */
+    enum Type {
+        COUNTER,
+        GAUGE
+    }
+
+    /** Receives the current values of one metric. */
+    interface Samples {
+        void add(double value, String... labelValues);
+    }
+}

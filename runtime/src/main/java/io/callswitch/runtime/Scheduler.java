@@ -1,0 +1,48 @@
+package io.callswitch.runtime;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * One logical thread with its time and randomness. The thread runs in cycles: it handles the inputs that are ready,
+ * runs the end-of-cycle tasks and then flushes its sockets. Only {@link #execute} may be called from another thread.
+ *
+ * <p>An exception that escapes a task stops the node and keeps its data.
+ */
+public interface Scheduler {
+    /** Returns a time that never decreases. Its origin is arbitrary and differs between processes. */
+    long getMonotonicMicros();
+
+    /** Returns the time since the Unix epoch, which may jump in either direction. */
+    long getWallMicros();
+
+    RandomGenerator getRandom();
+
+    /** Runs {@code task} on this thread, after the tasks that the calling thread submitted earlier. */
+    void execute(Runnable task);
+
+    /** Runs {@code task} once, no sooner than {@code delayMicros} from now. */
+    Timer schedule(long delayMicros, Runnable task);
+
+    /**
+     * Runs {@code task} once at the end of the current cycle, which is where batches are closed. A task that is added
+     * by an end-of-cycle task runs in the same cycle.
+     */
+    void runAtCycleEnd(Runnable task);
+
+    /** Creates a thread for blocking or long work, whose callbacks run on this scheduler. */
+    Worker createWorker(String name);
+
+    /** Runs {@code task} repeatedly, {@code intervalMicros} apart, for the life of the process. */
+    default void scheduleRepeating(long intervalMicros, Runnable task) {
+        schedule(intervalMicros, () -> {
+            task.run();
+            scheduleRepeating(intervalMicros, task);
+        });
+    }
+
+    /** A scheduled task. */
+    interface Timer {
+        /** Prevents the task from running. Has no effect once it has run. */
+        void cancel();
+    }
+}

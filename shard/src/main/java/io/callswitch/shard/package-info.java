@@ -1,0 +1,5 @@
+/** Call ownership: request ids, joins across shards, timers, trunks and routing. */
+@NullMarked
+package io.callswitch.shard;
+
+import org.jspecify.annotations.NullMarked;

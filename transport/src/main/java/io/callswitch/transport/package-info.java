@@ -1,0 +1,5 @@
+/** The runtime interfaces on real threads, sockets and files. */
+@NullMarked
+package io.callswitch.transport;
+
+import org.jspecify.annotations.NullMarked;
