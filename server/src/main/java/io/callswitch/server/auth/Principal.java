@@ -1,0 +1,24 @@
+package io.callswitch.server.auth;
+
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.Scope;
+import java.util.Locale;
+import java.util.Set;
+
+/** The authenticated sender of a request. */
+public record Principal(String application, String tokenId, Set<Scope> scopes) {
+    /** Returns false for a token with the {@code admin} scope, which could issue itself more applications anyway. */
+    public boolean hasQuota() {
+        return !scopes.contains(Scope.ADMIN);
+    }
+
+    public void requireScope(Scope scope) {
+        if (!scopes.contains(scope)) {
+            throw new ProblemException(
+                    ErrorCode.FORBIDDEN,
+                    "The token of application \"%s\" lacks the scope \"%s\"."
+                            .formatted(application, scope.name().toLowerCase(Locale.ROOT)));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.callswitch.server.auth;
+
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.transport.Hmac;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Short-lived credentials for browsers, whose {@code EventSource} and {@code WebSocket} cannot set headers. A ticket
+ * is signed with the cluster secret, so every node accepts it without shared state. It has only the {@code events}
+ * scope, and is valid for one path and one filter.
+ */
+public final class Tickets {
+    public static final String QUERY_PARAMETER = "ticket";
+
+    /** The parameters that change when a client resumes, which the signature does not cover. */
+    private static final Set<String> UNSIGNED_PARAMETERS = Set.of(QUERY_PARAMETER, "after_offset", "instance_id", "attempt");
+
+    private static final Pattern SYNTAX = Pattern.compile("v1\\.(\\d{1,12})\\.(.+)\\.[\\w-]+");
+
+    private final String clusterSecret;
+    private final TokenTable tokens;
+    private final InstantSource clock;
+
+    public Tickets(String clusterSecret, TokenTable tokens, InstantSource clock) {
+        this.clusterSecret = clusterSecret;
+        this.tokens = tokens;
+        this.clock = clock;
+    }
+
+    public String createTicket(String tokenId, Instant expiry, String path, Map<String, List<String>> query) {
+        String claims = "v1." + expiry.getEpochSecond() + "." + tokenId;
+        List<String> signedFields = new ArrayList<>(List.of("ticket", claims, path));
+        new TreeMap<>(query).forEach((name, values) -> {
+            if (!UNSIGNED_PARAMETERS.contains(name)) {
+                values.forEach(value -> signedFields.addAll(List.of(name, value)));
+            }
+        });
+        byte[] signature = Hmac.signFields(clusterSecret, signedFields);
+        return claims + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(signature);
+    }
+
+    /** Returns the sender of a request that carries {@code ticket}, or throws a {@link ProblemException}. */
+    public Principal authenticateTicket(String ticket, String path, Map<String, List<String>> query) {
+        Matcher matcher = SYNTAX.matcher(ticket);
+        if (!matcher.matches()) {
+            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket is malformed. Get one from POST /v1/tickets.");
+        }
+        Instant expiry = Instant.ofEpochSecond(Long.parseLong(matcher.group(1)));
+        String expected = createTicket(matcher.group(2), expiry, path, query);
+        if (!MessageDigest.isEqual(expected.getBytes(StandardCharsets.UTF_8), ticket.getBytes(StandardCharsets.UTF_8))) {
+            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket was not issued for this path and query.");
+        }
+        if (clock.instant().isAfter(expiry)) {
+            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket expired at " + expiry + ".");
+        }
+        Principal issuer = tokens.getPrincipal(matcher.group(2));
+        return new Principal(issuer.application(), issuer.tokenId(), Set.of(Scope.EVENTS));
+    }
+}

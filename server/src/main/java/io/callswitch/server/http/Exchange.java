@@ -1,0 +1,109 @@
+package io.callswitch.server.http;
+
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.server.auth.Principal;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * One request and its response. {@link #startEventStream} and {@link #acceptWebSocket} must be called on {@link
+ * #getScheduler}; every other method may be called from any thread.
+ */
+public final class Exchange {
+    private final HttpConnection connection;
+    private final Request request;
+    private final Router.Route route;
+    private final @Nullable Principal principal;
+
+    Exchange(HttpConnection connection, Request request, Router.Route route, @Nullable Principal principal) {
+        this.connection = connection;
+        this.request = request;
+        this.route = route;
+        this.principal = principal;
+    }
+
+    /** Returns the scheduler that serves this connection. */
+    public Scheduler getScheduler() {
+        return connection.getScheduler();
+    }
+
+    public Principal getPrincipal() {
+        return Objects.requireNonNull(principal, "A public route has no principal");
+    }
+
+    public String getPathParameter(String name) {
+        return Objects.requireNonNull(route.findParameter(name, request.segments()), name);
+    }
+
+    public Map<String, List<String>> getQueryParameters() {
+        return request.query();
+    }
+
+    /** Returns the last value of a query parameter. */
+    public @Nullable String getQueryParameter(String name) {
+        List<String> values = request.query().get(name);
+        return values == null ? null : values.getLast();
+    }
+
+    public @Nullable String getHeader(String name) {
+        return request.headers().get(name);
+    }
+
+    public byte[] getBody() {
+        return request.body();
+    }
+
+    /** Parses the body as a JSON object, whatever its {@code Content-Type}. An empty body is an empty object. */
+    public JsonNode readJsonObject() {
+        return Json.readObject(request.body().length == 0 ? new byte[] {'{', '}'} : request.body());
+    }
+
+    /** Returns whether the client is still connected. */
+    public boolean isOpen() {
+        return connection.isOpen();
+    }
+
+    public boolean isWebSocketUpgrade() {
+        return WebSocketUpgrade.isRequested(request);
+    }
+
+    /** Responds with status 200 and a JSON body, or with a problem document. */
+    public void respond(Result<byte[]> result) {
+        switch (result) {
+            case Result.Success<byte[]>(byte[] json) -> respondJson(200, json);
+            case Result.Failure<byte[]>(Problem problem) -> respondProblem(problem);
+        }
+    }
+
+    public void respondJson(int status, byte[] json) {
+        respondContent(status, HttpHeaderValues.APPLICATION_JSON, json);
+    }
+
+    public void respondEmpty(int status) {
+        respondContent(status, HttpHeaderValues.TEXT_PLAIN, new byte[0]);
+    }
+
+    public void respondContent(int status, CharSequence contentType, byte[] body) {
+        connection.sendResponse(request, Responses.createResponse(status, contentType, body));
+    }
+
+    public void respondProblem(Problem problem) {
+        connection.sendProblem(request, problem);
+    }
+
+    /** Sends the headers of a server-sent event stream. Its body is not chunked and ends when the socket closes. */
+    public StreamConnection startEventStream(StreamListener listener) {
+        return connection.startStream(request, getPrincipal(), false, listener);
+    }
+
+    /** Completes the WebSocket handshake. {@link #isWebSocketUpgrade} must be true. */
+    public StreamConnection acceptWebSocket(StreamListener listener) {
+        return connection.startStream(request, getPrincipal(), true, listener);
+    }
+}

@@ -1,0 +1,205 @@
+package io.callswitch.server.http;
+
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.server.auth.Principal;
+import io.callswitch.server.auth.TokenTable;
+import io.callswitch.transport.EventLoopScheduler;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CodecException;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client connection until it becomes a stream. It runs one request at a time, so responses stay in order. */
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+    private static final WebSocketCloseStatus TOKEN_REVOKED =
+            new WebSocketCloseStatus(WebSocketCloseStatus.POLICY_VIOLATION.code(), "The token was revoked.");
+    private static final int MIN_RETRY_MILLIS = 250;
+    private static final int MAX_RETRY_MILLIS = 1000;
+
+    private final Channel channel;
+    private final EventLoopScheduler scheduler;
+    private final RequestDispatcher dispatcher;
+    private final RequestTimeouts timeouts;
+
+    /** The running request, then pipelined ones. Reading stops while any waits, which bounds the queue. */
+    private final Queue<Request> requests = new ArrayDeque<>(2);
+
+    private @Nullable String application;
+    private Runnable releaseQuota = () -> {};
+
+    HttpConnection(Channel channel, EventLoopScheduler scheduler, RequestDispatcher dispatcher, RequestTimeouts timeouts) {
+        this.channel = channel;
+        this.scheduler = scheduler;
+        this.dispatcher = dispatcher;
+        this.timeouts = timeouts;
+        channel.closeFuture().addListener(_ -> releaseQuota.run());
+    }
+
+    EventLoopScheduler getScheduler() {
+        return scheduler;
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
+        timeouts.onRequestReceived();
+        try {
+            requests.add(Request.decode(message));
+        } catch (ProblemException exception) {
+            refuseAndClose(exception.getProblem());
+            return;
+        }
+        if (requests.size() == 1) {
+            dispatchNextRequest();
+        } else {
+            channel.config().setAutoRead(false);
+        }
+    }
+
+    /** Earlier handlers report an oversized or slow request as a {@link Problem} event. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof Problem problem) {
+            refuseAndClose(problem);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeAfterError(context, cause);
+    }
+
+    static void closeAfterError(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException || cause instanceof CodecException)) {
+            LOGGER.error("Closing the connection from {}", context.channel().remoteAddress(), cause);
+        }
+        context.close();
+    }
+
+    /** Counts this connection against the application of its latest request. */
+    void assignToApplication(Principal principal) {
+        if (principal.hasQuota() && !principal.application().equals(application)) {
+            Runnable release = dispatcher.access().quotas().acquireConnection(principal);
+            releaseQuota.run();
+            releaseQuota = release;
+            application = principal.application();
+        }
+    }
+
+    void sendProblem(Request request, Problem problem) {
+        if (Responses.isTemporary(problem)
+                && request.headers().containsValue(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM, true)) {
+            int retryMillis = ThreadLocalRandom.current().nextInt(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+            sendResponse(request, Responses.createEventStreamRefusal(problem, retryMillis));
+            return;
+        }
+        FullHttpResponse response = Responses.createProblemResponse(problem);
+        if (problem.code() == ErrorCode.METHOD_NOT_ALLOWED) {
+            response.headers().set(HttpHeaderNames.ALLOW, dispatcher.router().getAllowedMethods(request.segments()));
+        }
+        sendResponse(request, response);
+    }
+
+    void sendResponse(Request request, FullHttpResponse response) {
+        response.headers()
+                .set(HttpHeaderNames.CONNECTION, request.keepAlive() ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+        // The next request starts only once this response is written, so a client that does not read buffers one.
+        channel.writeAndFlush(response).addListener(written -> {
+            if (written.isSuccess() && request.keepAlive()) {
+                finishRequest();
+            } else {
+                channel.close();
+            }
+        });
+    }
+
+    StreamConnection startStream(Request request, Principal principal, boolean webSocket, StreamListener listener) {
+        var stream = new StreamConnection(channel, scheduler, webSocket);
+        if (isOpen()) {
+            ChannelPipeline pipeline = channel.pipeline();
+            pipeline.remove(this).remove(timeouts).remove(RequestAggregator.class);
+            if (webSocket) {
+                WebSocketUpgrade.acceptUpgrade(channel, request);
+            } else {
+                writeEventStreamHeaders();
+                pipeline.remove(HttpServerCodec.class);
+            }
+            pipeline.addLast(new StreamInputHandler(stream, listener, scheduler));
+            stream.setReading(true);
+        }
+        TokenTable tokens = dispatcher.access().tokens();
+        Runnable onRevoked = () -> scheduler.execute(() -> stream.closeWithStatus(TOKEN_REVOKED));
+        tokens.addRevocationListener(principal.tokenId(), onRevoked);
+        channel.closeFuture().addListener(_ -> {
+            tokens.removeRevocationListener(onRevoked);
+            scheduler.execute(listener::onClosed);
+        });
+        return stream;
+    }
+
+    private void writeEventStreamHeaders() {
+        var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                .set("x-accel-buffering", "no");
+        channel.writeAndFlush(response);
+    }
+
+    private void finishRequest() {
+        requests.remove();
+        timeouts.onResponseSent();
+        if (requests.isEmpty()) {
+            channel.config().setAutoRead(true);
+        } else {
+            scheduler.execute(this::dispatchNextRequest);
+        }
+    }
+
+    private void dispatchNextRequest() {
+        try {
+            if (isOpen()) {
+                dispatcher.dispatchRequest(this, requests.element());
+            }
+        } catch (RuntimeException exception) {
+            channel.pipeline().fireExceptionCaught(exception);
+        }
+    }
+
+    private void refuseAndClose(Problem problem) {
+        if (requests.isEmpty()) {
+            FullHttpResponse response = Responses.createProblemResponse(problem);
+            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            timeouts.discardInputAndClose();
+        } else {
+            // The client would take a refusal for the outcome of its earlier request, which is still running.
+            channel.close();
+        }
+    }
+}

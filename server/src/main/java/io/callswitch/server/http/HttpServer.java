@@ -1,0 +1,113 @@
+package io.callswitch.server.http;
+
+import io.callswitch.server.auth.AccessControl;
+import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.HostPort;
+import io.callswitch.transport.Sockets;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.cors.CorsConfig;
+import io.netty.handler.codec.http.cors.CorsConfigBuilder;
+import io.netty.handler.codec.http.cors.CorsHandler;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts client connections and spreads them over schedulers. Closing a scheduler closes its connections. */
+public final class HttpServer {
+    public static final int MAX_REQUEST_BYTES = 64 * 1024;
+
+    private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
+    private static final int MAX_HEADER_BYTES = 16 * 1024;
+    private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS = new WriteBufferWaterMark(64 * 1024, 128 * 1024);
+
+    /** Linux also applies it to a live client that does not read, so it exceeds the pauses that consumers may take. */
+    private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofMinutes(3);
+
+    private final Options options;
+    private final List<EventLoopScheduler> schedulers;
+    private final RequestDispatcher dispatcher;
+    private final CorsConfig corsConfig;
+    private final AtomicInteger connectionCount = new AtomicInteger();
+
+    /**
+     * The listener's settings.
+     *
+     * @param corsOrigins the origins whose pages may call the API; {@code *} allows any
+     * @param requestTimeout the time from a request's first byte to its last
+     */
+    public record Options(
+            @Nullable SslContext sslContext, List<String> corsOrigins, Duration requestTimeout, int maxConnections) {}
+
+    public HttpServer(Options options, List<EventLoopScheduler> schedulers, Router router, AccessControl access) {
+        this.options = options;
+        this.schedulers = schedulers;
+        this.dispatcher = new RequestDispatcher(router, access);
+        this.corsConfig = createCorsConfig(options.corsOrigins());
+    }
+
+    /** Starts listening and returns the bound port. Call it from a thread that is not one of the schedulers. */
+    public int listen(HostPort address) {
+        var bootstrap = Sockets.createServerBootstrap(schedulers.getFirst(), _ -> {}).handler(new Acceptor());
+        return ((InetSocketAddress) Sockets.bindListener(bootstrap, address).localAddress()).getPort();
+    }
+
+    public int getConnectionCount() {
+        return connectionCount.get();
+    }
+
+    private void initializeConnection(Channel channel, EventLoopScheduler scheduler) {
+        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+        if (connectionCount.incrementAndGet() > options.maxConnections()) {
+            channel.close();
+            return;
+        }
+        channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS).setOption(ChannelOption.SO_KEEPALIVE, true);
+        Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
+        ChannelPipeline pipeline = channel.pipeline();
+        if (options.sslContext() != null) {
+            pipeline.addLast(options.sslContext().newHandler(channel.alloc()));
+        }
+        var timeouts = new RequestTimeouts(scheduler, options.requestTimeout());
+        var decoderConfig = new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES);
+        pipeline.addLast(timeouts, new HttpServerCodec(decoderConfig), new RequestAggregator());
+        if (!options.corsOrigins().isEmpty()) {
+            pipeline.addLast(new CorsHandler(corsConfig));
+        }
+        pipeline.addLast(new HttpConnection(channel, scheduler, dispatcher, timeouts));
+    }
+
+    private static CorsConfig createCorsConfig(List<String> origins) {
+        CorsConfigBuilder builder = origins.contains("*")
+                ? CorsConfigBuilder.forAnyOrigin()
+                : CorsConfigBuilder.forOrigins(origins.toArray(String[]::new));
+        return builder.allowedRequestMethods(HttpMethod.GET, HttpMethod.POST, HttpMethod.PUT, HttpMethod.DELETE)
+                .allowedRequestHeaders("authorization", "content-type", "idempotency-key", "last-event-id")
+                .maxAge(Duration.ofHours(1).toSeconds())
+                .build();
+    }
+
+    /** Registers accepted sockets with the schedulers in turn, which are not a Netty event loop group. */
+    private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private int nextIndex;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object accepted) {
+            EventLoopScheduler scheduler = schedulers.get(nextIndex);
+            nextIndex = (nextIndex + 1) % schedulers.size();
+            var channel = (Channel) accepted;
+            channel.pipeline().addLast(Sockets.createInitializer(_ -> initializeConnection(channel, scheduler)));
+            scheduler.getEventLoop().register(channel);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.callswitch.server.http;
+
+import io.callswitch.protocol.Problem;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes RFC 9457 problem documents. */
+public final class ProblemJson {
+    private ProblemJson() {}
+
+    public static void write(JsonGenerator generator, Problem problem) {
+        int status = problem.code().getStatus();
+        generator.writeStartObject();
+        generator.writeStringProperty("type", "about:blank");
+        generator.writeStringProperty("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+        generator.writeNumberProperty("status", status);
+        generator.writeStringProperty("detail", problem.detail());
+        generator.writeStringProperty("code", Json.formatEnum(problem.code()));
+        generator.writeStringProperty("outcome", Json.formatEnum(problem.code().getOutcome()));
+        if (!problem.successors().isEmpty()) {
+            Json.writeStrings(generator, "successors", problem.successors());
+        }
+        generator.writeEndObject();
+    }
+}

@@ -1,0 +1,44 @@
+package io.callswitch.server.http;
+
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.server.auth.AccessControl;
+import io.callswitch.server.auth.Principal;
+import io.callswitch.server.auth.Tickets;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+
+/** Routes a request, authenticates it, charges its application's quotas and runs its handler. */
+record RequestDispatcher(Router router, AccessControl access) {
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    void dispatchRequest(HttpConnection connection, Request request) {
+        try {
+            Router.Route route = router.findRoute(request.method(), request.segments());
+            Principal principal = route.needsAuthentication() ? authenticateRequest(request) : null;
+            if (principal != null) {
+                connection.assignToApplication(principal);
+                access.quotas().acquireRequest(principal);
+            }
+            if (WebSocketUpgrade.isRequested(request)) {
+                WebSocketUpgrade.validateHeaders(request.headers());
+            }
+            route.handler().handleRequest(new Exchange(connection, request, route, principal));
+        } catch (ProblemException exception) {
+            connection.sendProblem(request, exception.getProblem());
+        }
+    }
+
+    private Principal authenticateRequest(Request request) {
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        if (authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            return access.tokens().authenticateToken(authorization.substring(BEARER_PREFIX.length()).strip());
+        }
+        List<String> tickets = request.query().get(Tickets.QUERY_PARAMETER);
+        if (tickets != null && request.method().equals(HttpMethod.GET)) {
+            return access.tickets().authenticateTicket(tickets.getLast(), request.rawPath(), request.query());
+        }
+        throw new ProblemException(ErrorCode.UNAUTHORIZED, "Send the header \"Authorization: Bearer TOKEN\".");
+    }
+}

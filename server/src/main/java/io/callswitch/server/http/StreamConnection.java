@@ -1,0 +1,76 @@
+package io.callswitch.server.http;
+
+import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.FlushTask;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+
+/** The output of a server-sent event stream or a WebSocket. Use it only on the connection's scheduler. */
+public final class StreamConnection {
+    /** How long {@link #close} waits for a client to read the remaining output. */
+    private static final long CLOSE_TIMEOUT_MICROS = 5_000_000;
+
+    private final Channel channel;
+    private final EventLoopScheduler scheduler;
+    private final boolean webSocket;
+    private final FlushTask flushTask;
+    private boolean closing;
+
+    StreamConnection(Channel channel, EventLoopScheduler scheduler, boolean webSocket) {
+        this.channel = channel;
+        this.scheduler = scheduler;
+        this.webSocket = webSocket;
+        this.flushTask = new FlushTask(scheduler, channel::flush);
+    }
+
+    public ByteBufAllocator getAllocator() {
+        return channel.alloc();
+    }
+
+    /**
+     * Takes ownership of {@code bytes} and sends them unchanged at the end of the cycle. On a WebSocket they must be
+     * whole frames (see {@link WebSocketFrames}). The caller bounds the buffered bytes with {@link #isWritable}.
+     */
+    public void write(ByteBuf bytes) {
+        if (closing || !channel.isActive()) {
+            bytes.release();
+            return;
+        }
+        channel.write(bytes, channel.voidPromise());
+        flushTask.requestFlush();
+    }
+
+    public boolean isWritable() {
+        return !closing && channel.isWritable();
+    }
+
+    /** Stops or resumes reading from the socket. Messages that were already read are still delivered. */
+    public void setReading(boolean reading) {
+        channel.config().setAutoRead(reading);
+    }
+
+    /** Sends what was written, then closes the connection. Idempotent. */
+    public void close() {
+        closeWithStatus(WebSocketCloseStatus.NORMAL_CLOSURE);
+    }
+
+    boolean isClosing() {
+        return closing;
+    }
+
+    void closeWithStatus(WebSocketCloseStatus status) {
+        if (closing) {
+            return;
+        }
+        closing = true;
+        channel.writeAndFlush(webSocket ? new CloseWebSocketFrame(status) : Unpooled.EMPTY_BUFFER)
+                .addListener(ChannelFutureListener.CLOSE);
+        var timeout = scheduler.schedule(CLOSE_TIMEOUT_MICROS, channel::close);
+        channel.closeFuture().addListener(_ -> timeout.cancel());
+    }
+}

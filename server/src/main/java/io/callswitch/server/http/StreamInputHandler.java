@@ -1,0 +1,64 @@
+package io.callswitch.server.http;
+
+import io.callswitch.runtime.Scheduler;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+
+/** Passes a stream's input to its listener and answers WebSocket control frames. */
+final class StreamInputHandler extends SimpleChannelInboundHandler<Object> {
+    private final StreamConnection connection;
+    private final StreamListener listener;
+    private final Scheduler scheduler;
+
+    StreamInputHandler(StreamConnection connection, StreamListener listener, Scheduler scheduler) {
+        this.connection = connection;
+        this.listener = listener;
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object message) {
+        if (connection.isClosing()) {
+            return;
+        }
+        switch (message) {
+            case TextWebSocketFrame text -> listener.onTextMessage(ByteBufUtil.getBytes(text.content()));
+            // Pongs for a client that does not read would grow the output buffer without bound.
+            case PingWebSocketFrame ping when connection.isWritable() ->
+                context.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
+            case CloseWebSocketFrame _ -> connection.close();
+            case BinaryWebSocketFrame _ -> connection.closeWithStatus(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+            default -> {}
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (connection.isWritable()) {
+            // Deferred to the next cycle, so that a fast reader cannot hold the thread in one flush.
+            scheduler.execute(() -> {
+                if (connection.isWritable()) {
+                    listener.onWritable();
+                }
+            });
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        switch (cause) {
+            case CorruptedWebSocketFrameException corrupted -> connection.closeWithStatus(corrupted.closeStatus());
+            case TooLongFrameException _ -> connection.closeWithStatus(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+            default -> HttpConnection.closeAfterError(context, cause);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package io.callswitch.server.http;
+
+/**
+ * Receives a stream's input on the connection's scheduler. No method is called from inside a call to the {@link
+ * Exchange} or the {@link StreamConnection}.
+ */
+public interface StreamListener {
+    /** Handles one complete WebSocket text message, in UTF-8. */
+    default void onTextMessage(byte[] message) {}
+
+    /** Runs when {@link StreamConnection#isWritable} has become true again. */
+    default void onWritable() {}
+
+    /** Runs exactly once, whichever side closed the connection. */
+    default void onClosed() {}
+}

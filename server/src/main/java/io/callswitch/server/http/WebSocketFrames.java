@@ -1,0 +1,26 @@
+package io.callswitch.server.http;
+
+import io.netty.buffer.ByteBuf;
+
+/** Frames WebSocket messages in place, so that many messages share one buffer and one write. */
+public final class WebSocketFrames {
+    public static final int MAX_HEADER_BYTES = 10;
+
+    private static final int FINAL_TEXT_FRAME = 0x81;
+    private static final int LENGTH_IN_16_BITS = 126;
+    private static final int LENGTH_IN_64_BITS = 127;
+
+    private WebSocketFrames() {}
+
+    /** Writes the RFC 6455 header of an unmasked, unfragmented text frame. */
+    public static void writeTextHeader(ByteBuf target, int payloadLength) {
+        target.writeByte(FINAL_TEXT_FRAME);
+        if (payloadLength < LENGTH_IN_16_BITS) {
+            target.writeByte(payloadLength);
+        } else if (payloadLength <= 0xFFFF) {
+            target.writeByte(LENGTH_IN_16_BITS).writeShort(payloadLength);
+        } else {
+            target.writeByte(LENGTH_IN_64_BITS).writeLong(payloadLength);
+        }
+    }
+}

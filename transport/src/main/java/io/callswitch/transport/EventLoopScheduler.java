@@ -1,0 +1,180 @@
+package io.callswitch.transport;
+
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.Worker;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.security.SecureRandom;
+
+/**
+ * A {@link Scheduler} on one thread that also serves sockets. Each cycle reads the ready sockets, runs the due timers
+ * and submitted tasks, runs the end-of-cycle tasks and flushes each written socket once.
+ */
+public final class EventLoopScheduler implements Scheduler, AutoCloseable {
+    /** Bounds a cycle, so that tasks which keep submitting tasks cannot starve the sockets. */
+    private static final long MAX_TASK_NANOS_PER_CYCLE = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long BLOCK_INDEFINITELY = 0;
+
+    private final Thread thread;
+    private final ManualIoEventLoop eventLoop;
+    private final CyclePacer pacer;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+    private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
+    private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+    private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
+    private volatile long cycleCount;
+
+    private EventLoopScheduler(String name, long cycleIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
+        this.pacer = new CyclePacer(TimeUnit.MICROSECONDS.toNanos(cycleIntervalMicros), System.nanoTime());
+        this.fatalErrorHandler = fatalErrorHandler;
+        this.thread = new FastThreadLocalThread(() -> runGuarded(this::runCycles), name);
+        this.eventLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
+    }
+
+    /**
+     * Starts the thread.
+     *
+     * @param cycleIntervalMicros the minimum mean interval between cycles under load; 0 disables pacing
+     * @param fatalErrorHandler receives any exception that escapes a task of this scheduler or of its workers
+     */
+    public static EventLoopScheduler start(
+            String name, long cycleIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
+        var scheduler = new EventLoopScheduler(name, cycleIntervalMicros, fatalErrorHandler);
+        scheduler.thread.setDaemon(true);
+        scheduler.thread.start();
+        return scheduler;
+    }
+
+    public EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    public String getName() {
+        return thread.getName();
+    }
+
+    public long getCycleCount() {
+        return cycleCount;
+    }
+
+    @Override
+    public long getMonotonicMicros() {
+        return System.nanoTime() / 1000;
+    }
+
+    @Override
+    public long getWallMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    /** {@inheritDoc} A closed scheduler drops the task. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            eventLoop.execute(() -> runGuarded(task));
+        } catch (RejectedExecutionException exception) {
+            if (!eventLoop.isShuttingDown()) {
+                throw exception;
+            }
+        }
+    }
+
+    /** Runs {@code task} on this scheduler, blocks the calling thread, and returns its result or rethrows its failure. */
+    public <T> T callAndWait(Supplier<T> task) {
+        try {
+            return CompletableFuture.supplyAsync(task, eventLoop).join();
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+        }
+    }
+
+    /** The same as {@link #callAndWait} for a task with no result. */
+    public void runAndWait(Runnable task) {
+        callAndWait(() -> {
+            task.run();
+            return true;
+        });
+    }
+
+    @Override
+    public Timer schedule(long delayMicros, Runnable task) {
+        Future<?> future = eventLoop.schedule(() -> runGuarded(task), delayMicros, TimeUnit.MICROSECONDS);
+        return () -> future.cancel(false);
+    }
+
+    @Override
+    public void runAtCycleEnd(Runnable task) {
+        cycleEndTasks.add(task);
+    }
+
+    /** Runs {@code task} once, after all end-of-cycle tasks of the current cycle. */
+    void runAtFlush(Runnable task) {
+        flushTasks.add(task);
+    }
+
+    @Override
+    public Worker createWorker(String name) {
+        var worker = new ThreadWorker(name, this);
+        workers.add(worker);
+        return worker;
+    }
+
+    /** Closes this thread's sockets and waits for the thread and its workers to end. Call it from another thread. */
+    @Override
+    public void close() {
+        eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        workers.forEach(ThreadWorker::close);
+    }
+
+    void runGuarded(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error error) {
+            fatalErrorHandler.accept(error);
+        }
+    }
+
+    private void runCycles() {
+        for (long cycle = 1; !eventLoop.isTerminated(); cycle++) {
+            eventLoop.run(BLOCK_INDEFINITELY, MAX_TASK_NANOS_PER_CYCLE);
+            // A flush can close a socket or make it writable, and the listeners can request more work.
+            while (!cycleEndTasks.isEmpty() || !flushTasks.isEmpty()) {
+                runAll(cycleEndTasks);
+                runAll(flushTasks);
+            }
+            cycleCount = cycle;
+            // A parked thread is not in epoll_wait, so neither packets nor submitted tasks cost a wake-up.
+            LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
+        }
+    }
+
+    private void runAll(Queue<Runnable> tasks) {
+        for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+            runGuarded(task);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.callswitch.transport;
+
+import io.callswitch.runtime.Worker;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A {@link Worker} on its own platform thread. */
+final class ThreadWorker implements Worker, AutoCloseable {
+    private final EventLoopScheduler scheduler;
+    private final ExecutorService executor;
+
+    ThreadWorker(String name, EventLoopScheduler scheduler) {
+        this.scheduler = scheduler;
+        this.executor = Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+    }
+
+    @Override
+    public <T> void submit(Supplier<T> task, Consumer<T> callback) {
+        executor.execute(() -> scheduler.runGuarded(() -> {
+            T result = task.get();
+            scheduler.execute(() -> callback.accept(result));
+        }));
+    }
+
+    @Override
+    public void close() {
+        executor.close();
+    }
+}
