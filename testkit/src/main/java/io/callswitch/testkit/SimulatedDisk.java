@@ -1,0 +1,268 @@
+package io.callswitch.testkit;
+
+import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** An in-memory disk that tracks what is durable, with injectable faults. */
+public final class SimulatedDisk implements Disk {
+    private static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+    private static final long NO_POWER_LOSS = -1;
+    private static final double[] KEEP_PROBABILITIES = {0, 0.2, 0.5, 0.9, 1};
+    private static final double MEAN_PARTIAL_OPERATION_COUNT = 2.5;
+
+    private final RandomGenerator random;
+    private final Runnable stallListener;
+    private DirectoryTree tree = new DirectoryTree();
+    private long capacityBytes = DEFAULT_CAPACITY_BYTES;
+    private long operationsUntilPowerLoss = NO_POWER_LOSS;
+    private long operationCount;
+    private boolean stalled;
+    private boolean syncFailing;
+
+    SimulatedDisk(RandomGenerator random, Runnable stallListener) {
+        this.random = random;
+        this.stallListener = stallListener;
+    }
+
+    @Override
+    public DiskFile openFile(String path) {
+        if (!tree.exists(path)) {
+            countOperation();
+            tree.createIfMissing(path, new FileContent());
+        }
+        return new OpenFile(path, tree.getFile(path));
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return tree.exists(path);
+    }
+
+    @Override
+    public void createDirectory(String path) {
+        countOperation();
+        tree.createIfMissing(path, null);
+    }
+
+    @Override
+    public List<String> listDirectory(String path) {
+        return tree.listDirectory(path);
+    }
+
+    @Override
+    public void rename(String sourcePath, String targetPath) {
+        countOperation();
+        tree.rename(sourcePath, targetPath);
+    }
+
+    @Override
+    public void delete(String path) {
+        countOperation();
+        tree.delete(path);
+    }
+
+    @Override
+    public void syncDirectory(String path) {
+        beginSync(path);
+        tree.syncDirectory(path);
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return Math.max(0, capacityBytes - getUsedBytes());
+    }
+
+    public long getUsedBytes() {
+        return tree.listFiles().values().stream().mapToLong(FileContent::getSize).sum();
+    }
+
+    /** Returns the sorted paths of all files. */
+    public List<String> listFiles() {
+        return List.copyOf(tree.listFiles().keySet());
+    }
+
+    /** Makes every write fail that would raise the total file size above {@code capacityBytes}. */
+    public void setCapacityBytes(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Sets the capacity to the bytes in use, or back to the default. */
+    public void setFull(boolean full) {
+        capacityBytes = full ? getUsedBytes() : DEFAULT_CAPACITY_BYTES;
+    }
+
+    public boolean isStalled() {
+        return stalled;
+    }
+
+    /** While the disk is stalled, no worker task of its machine completes. */
+    public void setStalled(boolean stalled) {
+        this.stalled = stalled;
+        stallListener.run();
+    }
+
+    public void setSyncFailing(boolean syncFailing) {
+        this.syncFailing = syncFailing;
+    }
+
+    /** Returns the number of creations, writes, truncations, renames, deletions and syncs so far. */
+    public long getOperationCount() {
+        return operationCount;
+    }
+
+    /** Lets {@code count} more operations succeed. The machine then loses power instead of performing the next. */
+    public void losePowerAfterOperations(long count) {
+        operationsUntilPowerLoss = count;
+    }
+
+    public void cancelPowerLoss() {
+        operationsUntilPowerLoss = NO_POWER_LOSS;
+    }
+
+    /** Returns the position after a file's last non-zero byte, which excludes its preallocated space. */
+    public long findDataEnd(String path) {
+        return tree.getFile(path).findDataEnd();
+    }
+
+    public void flipBit(String path, long position, int bitIndex) {
+        tree.getFile(path).flipBit(position, bitIndex);
+    }
+
+    /** Flips a bit in the data of a random file whose path starts with {@code pathPrefix}, and returns its path. */
+    public Optional<String> flipRandomBit(String pathPrefix) {
+        List<String> paths = listFiles().stream()
+                .filter(path -> path.startsWith(pathPrefix) && findDataEnd(path) > 0)
+                .toList();
+        if (paths.isEmpty()) {
+            return Optional.empty();
+        }
+        String path = paths.get(random.nextInt(paths.size()));
+        flipBit(path, random.nextLong(findDataEnd(path)), random.nextInt(Byte.SIZE));
+        return Optional.of(path);
+    }
+
+    /** Replaces the content with an empty directory. The machine must have no process. */
+    public void wipe() {
+        tree = new DirectoryTree();
+    }
+
+    /** Copies the current content, unsynced changes included. */
+    public Backup createBackup() {
+        return new Backup(tree.createSyncedCopy());
+    }
+
+    /** Replaces the content with a backup, which stays usable. The machine must have no process. */
+    public void restoreBackup(Backup backup) {
+        tree = backup.tree.createSyncedCopy();
+    }
+
+    void losePower() {
+        cancelPowerLoss();
+        tree.losePower(random, drawKeepProbability(), drawKeepProbability());
+    }
+
+    /** Runs {@code task} of a stopping process up to a random disk operation. */
+    void runPartially(Runnable task) {
+        long savedCount = operationsUntilPowerLoss;
+        operationsUntilPowerLoss = (long) (random.nextExponential() * MEAN_PARTIAL_OPERATION_COUNT);
+        try {
+            task.run();
+        } catch (PowerLossError | RuntimeException _) {
+            // The process has already stopped, so a failure of this task has no further effect.
+        } finally {
+            operationsUntilPowerLoss = savedCount;
+        }
+    }
+
+    private double drawKeepProbability() {
+        return KEEP_PROBABILITIES[random.nextInt(KEEP_PROBABILITIES.length)];
+    }
+
+    private void countOperation() {
+        if (operationsUntilPowerLoss == 0) {
+            throw new PowerLossError();
+        }
+        if (operationsUntilPowerLoss > 0) {
+            operationsUntilPowerLoss--;
+        }
+        operationCount++;
+    }
+
+    private void beginSync(String path) {
+        countOperation();
+        if (syncFailing) {
+            throw new UncheckedIOException(new IOException("sync of '" + path + "' failed: Input/output error"));
+        }
+    }
+
+    /** The content of a disk at one time. */
+    public static final class Backup {
+        private final DirectoryTree tree;
+
+        private Backup(DirectoryTree tree) {
+            this.tree = tree;
+        }
+    }
+
+    private final class OpenFile implements DiskFile {
+        private final String path;
+        private final FileContent content;
+        private boolean closed;
+
+        OpenFile(String path, FileContent content) {
+            this.path = path;
+            this.content = content;
+        }
+
+        @Override
+        public long getSize() {
+            return getContent().getSize();
+        }
+
+        @Override
+        public int read(long position, ByteBuffer target) {
+            return getContent().read(position, target);
+        }
+
+        @Override
+        public void write(long position, ByteBuffer source) {
+            countOperation();
+            long addedBytes = position + source.remaining() - getSize();
+            if (addedBytes > 0 && capacityBytes != DEFAULT_CAPACITY_BYTES && addedBytes > getFreeBytes()) {
+                throw new UncheckedIOException(
+                        new IOException("write to '" + path + "' failed: No space left on device"));
+            }
+            getContent().write(position, source);
+        }
+
+        @Override
+        public void truncate(long size) {
+            countOperation();
+            getContent().truncate(size);
+        }
+
+        @Override
+        public void sync() {
+            beginSync(path);
+            getContent().sync();
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        private FileContent getContent() {
+            if (closed) {
+                throw new IllegalStateException("file '" + path + "' is closed");
+            }
+            return content;
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.callswitch.testkit;
+
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.Worker;
+import java.util.ArrayDeque;
+import java.util.random.RandomGenerator;
+
+/** A simulated thread. It is busy for a random time after each cycle, so that inputs also arrive in batches. */
+final class SimulatedScheduler implements Scheduler {
+    private static final DelayRange CYCLE_DURATION = new DelayRange(1, 64);
+
+    private final Simulation simulation;
+    private final SimulatedProcess process;
+    private final RandomGenerator random;
+    private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
+    private final Runnable cycleTask = this::runCycle;
+    private Runnable flushTask = () -> {};
+    private boolean cycleScheduledOrRunning;
+    private long busyUntilMicros;
+
+    SimulatedScheduler(Simulation simulation, SimulatedProcess process) {
+        this.simulation = simulation;
+        this.process = process;
+        random = simulation.splitRandom();
+    }
+
+    @Override
+    public long getMonotonicMicros() {
+        return process.getMonotonicMicros();
+    }
+
+    @Override
+    public long getWallMicros() {
+        return process.getMachine().getWallMicros();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        readyTasks.add(task);
+        requestCycle();
+    }
+
+    @Override
+    public Timer schedule(long delayMicros, Runnable task) {
+        return new ScheduledTask(delayMicros, task);
+    }
+
+    @Override
+    public void runAtCycleEnd(Runnable task) {
+        cycleEndTasks.add(task);
+        requestCycle();
+    }
+
+    @Override
+    public Worker createWorker(String name) {
+        return process.createWorker(this);
+    }
+
+    void setFlushTask(Runnable task) {
+        flushTask = task;
+    }
+
+    int getReadyTaskCount() {
+        return readyTasks.size();
+    }
+
+    /** Like {@link #execute}, but an idle thread runs the cycle inside this call. The caller is not in any cycle. */
+    void handleInput(Runnable task) {
+        readyTasks.add(task);
+        if (!cycleScheduledOrRunning && simulation.getNowMicros() >= busyUntilMicros) {
+            cycleScheduledOrRunning = true;
+            runCycle();
+        } else {
+            requestCycle();
+        }
+    }
+
+    void requestCycle() {
+        if (!cycleScheduledOrRunning && process.isRunnable()) {
+            cycleScheduledOrRunning = true;
+            simulation.schedule(busyUntilMicros - simulation.getNowMicros(), cycleTask);
+        }
+    }
+
+    private void runCycle() {
+        try {
+            for (int taskCount = readyTasks.size(); taskCount > 0 && process.isRunnable(); taskCount--) {
+                readyTasks.remove().run();
+            }
+            while (!cycleEndTasks.isEmpty() && process.isRunnable()) {
+                cycleEndTasks.remove().run();
+            }
+        } catch (RuntimeException | PowerLossError cause) {
+            process.handleFailure(cause);
+        }
+        busyUntilMicros = simulation.getNowMicros() + CYCLE_DURATION.drawMicros(random);
+        cycleScheduledOrRunning = false;
+        if (process.isRunnable()) {
+            flushTask.run();
+        }
+        if (!readyTasks.isEmpty()) {
+            requestCycle();
+        }
+    }
+
+    /** A timer that can still be cancelled while it waits among the ready tasks. */
+    private final class ScheduledTask implements Timer, Runnable {
+        private final Runnable task;
+        private final Timer event;
+        private boolean cancelled;
+
+        ScheduledTask(long delayMicros, Runnable task) {
+            this.task = task;
+            event = simulation.schedule(delayMicros, () -> handleInput(this));
+        }
+
+        @Override
+        public void run() {
+            if (!cancelled) {
+                task.run();
+            }
+        }
+
+        @Override
+        public void cancel() {
+            cancelled = true;
+            event.cancel();
+        }
+    }
+}
