@@ -1,0 +1,45 @@
+package io.callswitch.feed;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.Result;
+import java.util.function.Consumer;
+
+/**
+ * The local replica of the feed, as a gateway uses it. Every method is called on the core thread. Each callback runs
+ * exactly once, on that thread, possibly before the method returns; its value may be passed to any thread.
+ *
+ * <p>Any operation may fail with {@code UNAVAILABLE} or {@code OVERLOADED}.
+ */
+public interface Feed {
+    void addListener(FeedListener listener);
+
+    /** Returns whether this replica follows a leader and holds every retained event. An election keeps it true. */
+    boolean isAvailable();
+
+    /** Returns the last offset that this replica has applied. */
+    long getEndOffset();
+
+    /** Returns the last offset that retention has removed, or 0. An {@code after_offset} below it has expired. */
+    long getFloorOffset();
+
+    /** Reads the feed's end offset linearizably. This replica has applied that offset when the callback runs. */
+    void readEndOffset(Consumer<Result<Long>> callback);
+
+    /**
+     * Reads about {@code maxBytes} of events after {@code afterOffset}, from memory or on a worker. The batch is empty
+     * only if {@code afterOffset >= getEndOffset()}. Fails with {@code CURSOR_EXPIRED} below the floor.
+     */
+    void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback);
+
+    /** Reads a call's events after {@code afterSequence}. Fails with {@code CALL_NOT_FOUND} if none is retained. */
+    void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback);
+
+    /**
+     * Finds the calls that {@code filter} follows at {@code afterOffset}, which is at most the end offset, even through
+     * joins that have expired. The reader then adds the targets of each later join or split that has a followed source.
+     * The result may also name descendants that ended earlier or begin later.
+     */
+    void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback);
+
+    Subscriptions getSubscriptions();
+}

@@ -1,0 +1,39 @@
+package io.callswitch.feed;
+
+/**
+ * The feed's limits and timeouts.
+ *
+ * @param retentionMicros the age at which an event expires, unless a subscription has not acknowledged it
+ * @param maxStoredBytes the size of the segments above which the oldest expire regardless of age and cursors
+ * @param segmentBytes the size at which a segment is sealed
+ * @param blockBytes the size of the events that are compressed and read together
+ * @param cacheBytes the size of the latest events that stay in memory, and the bound on those not yet written
+ * @param maxHoldbackBytes the size of the events that may wait for a join's source
+ * @param maxSubscriptions the limit for the whole cluster
+ * @param maxAckedOffsets the limit on one subscription's acknowledged offsets above its cursor
+ * @param operationTimeoutMicros how long a subscription operation waits for its commit
+ * @param leaderlessTimeoutMicros how long a replica stays available without a leader
+ */
+public record FeedSettings(
+        long retentionMicros,
+        long maxStoredBytes,
+        long segmentBytes,
+        int blockBytes,
+        int cacheBytes,
+        long maxHoldbackBytes,
+        int maxSubscriptions,
+        int maxAckedOffsets,
+        long operationTimeoutMicros,
+        long leaderlessTimeoutMicros) {
+    public static FeedSettings createDefault() {
+        return new FeedSettings(24 * 3_600_000_000L, 64L << 30, 64L << 20, 32 << 10, 16 << 20, 64L << 20, 100_000, 65_536, 5_000_000, 2_000_000);
+    }
+
+    public FeedSettings withRetention(long retentionMicros, long maxStoredBytes) {
+        return new FeedSettings(retentionMicros, maxStoredBytes, segmentBytes, blockBytes, cacheBytes, maxHoldbackBytes, maxSubscriptions, maxAckedOffsets, operationTimeoutMicros, leaderlessTimeoutMicros);
+    }
+
+    public FeedSettings withSizes(long segmentBytes, int blockBytes, int cacheBytes, long maxHoldbackBytes) {
+        return new FeedSettings(retentionMicros, maxStoredBytes, segmentBytes, blockBytes, cacheBytes, maxHoldbackBytes, maxSubscriptions, maxAckedOffsets, operationTimeoutMicros, leaderlessTimeoutMicros);
+    }
+}

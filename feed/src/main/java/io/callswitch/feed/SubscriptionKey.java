@@ -1,0 +1,4 @@
+package io.callswitch.feed;
+
+/** Identifies a subscription. Each application has its own names. */
+public record SubscriptionKey(String application, String name) {}

@@ -1,0 +1,62 @@
+package io.callswitch.feed;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.Result;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Linearizable operations on subscriptions, from any replica, under the threading rules of {@link Feed}. The operations
+ * of one replica are batched and applied in call order. A callback runs once the local replica has applied the
+ * committed operation. Besides the errors of {@link Feed}, an operation may fail with {@code SUBSCRIPTION_NOT_FOUND} or
+ * {@code OUTCOME_UNKNOWN}.
+ */
+public interface Subscriptions {
+    /**
+     * Creates a subscription, or returns the existing one if its filter is equal. Fails with {@code
+     * SUBSCRIPTION_CONFLICT} if the filter differs, and with {@code OVERLOADED} if the application already has {@code
+     * quota} subscriptions.
+     */
+    void put(SubscriptionKey key, Filter filter, boolean startEarliest, int quota, Consumer<Result<Subscription>> callback);
+
+    void get(SubscriptionKey key, Consumer<Result<Subscription>> callback);
+
+    /** Lists the subscriptions of {@code application}, or of all applications if it is null, ordered by key. */
+    void list(@Nullable String application, Consumer<Result<List<Subscription>>> callback);
+
+    /** Deletes a subscription and returns its last state. */
+    void delete(SubscriptionKey key, Consumer<Result<Subscription>> callback);
+
+    /**
+     * Sets the cursor and raises the epoch. Fails with {@code CURSOR_EXPIRED} below the floor and with {@code
+     * INVALID_REQUEST} above the end.
+     */
+    void seek(SubscriptionKey key, long offset, Consumer<Result<Subscription>> callback);
+
+    /**
+     * Takes the subscription under a new epoch. Fails with {@code UNAVAILABLE}, which the client may retry, if another
+     * connection took it after the epoch that this replica knows now, or the same instance made a later attempt.
+     *
+     * @param instanceId the SDK's instance id, or an empty string
+     * @param isClosed evaluated on the core thread just before the operation is sent; true drops it
+     */
+    void connect(SubscriptionKey key, String instanceId, long attempt, BooleanSupplier isClosed, Consumer<Result<Subscription>> callback);
+
+    /**
+     * Acknowledges every offset up to {@code throughOffset} and each of {@code offsets}. The cursor never moves back,
+     * and advances over acknowledged offsets that directly follow it. A gateway also uses {@code throughOffset} to pass
+     * filtered-out offsets. Fails with {@code CONSUMER_SUPERSEDED} under another epoch, with {@code INVALID_REQUEST}
+     * above the end, and with {@code OVERLOADED} past {@link FeedSettings#maxAckedOffsets}.
+     */
+    void acknowledge(SubscriptionKey key, long consumerEpoch, long throughOffset, LongList offsets, Consumer<Result<Subscription>> callback);
+
+    /**
+     * Acknowledges the events of each call in {@code sequences} through its sequence, with no need for a stream on this
+     * gateway. It first looks their offsets up in the event store, so later operations may overtake it.
+     */
+    void acknowledgeCalls(SubscriptionKey key, long consumerEpoch, Map<String, Long> sequences, Consumer<Result<Subscription>> callback);
+}
