@@ -150,7 +150,8 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         workers.forEach(ThreadWorker::close);
     }
 
-    void runGuarded(Runnable task) {
+    /** Runs {@code task} now, and passes an exception that escapes it to the fatal error handler. */
+    public void runGuarded(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException | Error error) {

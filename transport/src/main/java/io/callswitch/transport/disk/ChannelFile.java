@@ -1,0 +1,65 @@
+package io.callswitch.transport.disk;
+
+import static io.callswitch.transport.disk.FileOperations.callUnchecked;
+import static io.callswitch.transport.disk.FileOperations.runUnchecked;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.callswitch.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** A {@link DiskFile} on a {@link FileChannel}. */
+record ChannelFile(Path path, FileChannel channel) implements DiskFile {
+    static ChannelFile open(Path path) {
+        return new ChannelFile(path, callUnchecked("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
+    }
+
+    @Override
+    public long getSize() {
+        return callUnchecked("read the size of", path, channel::size);
+    }
+
+    @Override
+    public int read(long position, ByteBuffer target) {
+        return callUnchecked("read", path, () -> {
+            int totalBytes = 0;
+            while (target.hasRemaining()) {
+                int byteCount = channel.read(target, position + totalBytes);
+                if (byteCount < 0) {
+                    break;
+                }
+                totalBytes += byteCount;
+            }
+            return totalBytes;
+        });
+    }
+
+    @Override
+    public void write(long position, ByteBuffer source) {
+        runUnchecked("write", path, () -> {
+            long nextPosition = position;
+            while (source.hasRemaining()) {
+                nextPosition += channel.write(source, nextPosition);
+            }
+        });
+    }
+
+    @Override
+    public void truncate(long size) {
+        runUnchecked("truncate", path, () -> channel.truncate(size));
+    }
+
+    /** Calls {@code fdatasync}, which also saves the size. */
+    @Override
+    public void sync() {
+        runUnchecked("sync", path, () -> channel.force(false));
+    }
+
+    @Override
+    public void close() {
+        runUnchecked("close", path, channel::close);
+    }
+}

@@ -1,0 +1,131 @@
+package io.callswitch.transport.disk;
+
+import static io.callswitch.transport.disk.FileOperations.callUnchecked;
+import static io.callswitch.transport.disk.FileOperations.runUnchecked;
+
+import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A {@link Disk} on one directory, which it locks against other processes. */
+public final class FileDisk implements Disk, AutoCloseable {
+    private static final String LOCK_FILE = ".lock";
+
+    /** Names that are not the node's data. {@code lost+found} exists when the directory is a mount point. */
+    private static final Set<String> HIDDEN_NAMES = Set.of(LOCK_FILE, "lost+found");
+
+    private final Path root;
+    private final FileStore fileStore;
+    private final FileChannel lockFile;
+
+    private FileDisk(Path root, FileStore fileStore, FileChannel lockFile) {
+        this.root = root;
+        this.fileStore = fileStore;
+        this.lockFile = lockFile;
+    }
+
+    /** Creates {@code directory} if it is missing, and locks it until {@link #close} or the end of the process. */
+    public static FileDisk open(Path directory) {
+        Path root = directory.toAbsolutePath();
+        return callUnchecked("open the data directory", root, () -> {
+            createDurableDirectories(root);
+            return new FileDisk(root, Files.getFileStore(root), lockDirectory(root));
+        });
+    }
+
+    private static void createDurableDirectories(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDurableDirectories(parent);
+            Files.createDirectories(directory);
+            forceDirectory(parent);
+        }
+    }
+
+    private static FileChannel lockDirectory(Path root) throws IOException {
+        var file = FileChannel.open(root.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (file.tryLock() == null) {
+                throw new OverlappingFileLockException();
+            }
+            return file;
+        } catch (OverlappingFileLockException exception) {
+            file.close();
+            throw new IOException("another node is using it", exception);
+        }
+    }
+
+    private static void forceDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public DiskFile openFile(String path) {
+        return ChannelFile.open(root.resolve(path));
+    }
+
+    @Override
+    public boolean exists(String path) {
+        // Files.exists would report an I/O error as a missing file.
+        return !Files.notExists(root.resolve(path));
+    }
+
+    @Override
+    public void createDirectory(String path) {
+        Path directory = root.resolve(path);
+        runUnchecked("create", directory, () -> Files.createDirectories(directory));
+    }
+
+    @Override
+    public List<String> listDirectory(String path) {
+        Path directory = root.resolve(path);
+        return callUnchecked("list", directory, () -> {
+            try (Stream<Path> entries = Files.list(directory)) {
+                return entries.map(entry -> entry.getFileName().toString())
+                        .filter(name -> !HIDDEN_NAMES.contains(name))
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public void rename(String sourcePath, String targetPath) {
+        Path source = root.resolve(sourcePath);
+        runUnchecked("rename", source, () -> Files.move(source, root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    @Override
+    public void delete(String path) {
+        Path file = root.resolve(path);
+        runUnchecked("delete", file, () -> Files.deleteIfExists(file));
+    }
+
+    @Override
+    public void syncDirectory(String path) {
+        Path directory = root.resolve(path);
+        runUnchecked("sync", directory, () -> forceDirectory(directory));
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return callUnchecked("read the free space of", root, fileStore::getUsableSpace);
+    }
+
+    @Override
+    public void close() {
+        runUnchecked("unlock", root, lockFile::close);
+    }
+}

@@ -1,0 +1,104 @@
+package io.callswitch.transport.peer;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.transport.Hmac;
+import io.callswitch.transport.proto.PeerHello;
+import io.callswitch.transport.proto.PeerProof;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mutual authentication by a shared secret. The sides exchange hellos and then proofs, the dialer first, so a listener
+ * signs nothing for a stranger. A proof covers both nonces and the signer's side, so it cannot be replayed or reflected.
+ */
+final class Handshake {
+    static final int PROTOCOL_VERSION = 1;
+    static final int MAX_FRAME_BYTES = 1024;
+
+    private final PeerCredentials credentials;
+    private final @Nullable String dialedId;
+    private final PeerHello localHello;
+    private @Nullable PeerHello remoteHello;
+
+    /** {@code dialedId} is null on the listener's side. */
+    Handshake(PeerCredentials credentials, String processId, @Nullable String dialedId) {
+        this.credentials = credentials;
+        this.dialedId = dialedId;
+        this.localHello = PeerHello.newBuilder()
+                .setProtocolVersion(PROTOCOL_VERSION)
+                .setClusterId(credentials.clusterId())
+                .setPeerId(credentials.peerId())
+                .setProcessId(processId)
+                .setNonce(UUID.randomUUID().toString())
+                .build();
+    }
+
+    boolean isDialer() {
+        return dialedId != null;
+    }
+
+    PeerHello getRemoteHello() {
+        return Objects.requireNonNull(remoteHello);
+    }
+
+    void start(Consumer<MessageLite> output) {
+        if (isDialer()) {
+            output.accept(localHello);
+        }
+    }
+
+    /** Handles the peer's next frame, and returns true once the peer is authenticated. */
+    boolean handleFrame(ByteBuffer payload, Consumer<MessageLite> output) throws IOException {
+        if (remoteHello == null) {
+            remoteHello = PeerHello.parseFrom(payload);
+            validateHello(remoteHello);
+            output.accept(isDialer() ? createProof(true) : localHello);
+            return false;
+        }
+        byte[] expectedSignature = createProof(!isDialer()).getSignature().toByteArray();
+        if (!MessageDigest.isEqual(expectedSignature, PeerProof.parseFrom(payload).getSignature().toByteArray())) {
+            throw new ProtocolException(remoteHello.getPeerId() + " has a different secret");
+        }
+        if (!isDialer()) {
+            output.accept(createProof(false));
+        }
+        return true;
+    }
+
+    private void validateHello(PeerHello hello) throws ProtocolException {
+        requireEqual("protocol version", PROTOCOL_VERSION, hello.getProtocolVersion());
+        requireEqual("cluster id", credentials.clusterId(), hello.getClusterId());
+        if (dialedId != null) {
+            requireEqual("peer id", dialedId, hello.getPeerId());
+        }
+        if (hello.getPeerId().equals(credentials.peerId())) {
+            throw new ProtocolException("the peer has this process's id " + hello.getPeerId());
+        }
+    }
+
+    private static void requireEqual(String name, Object expected, Object actual) throws ProtocolException {
+        if (!expected.equals(actual)) {
+            throw new ProtocolException("expected " + name + " " + expected + ", but the peer has " + actual);
+        }
+    }
+
+    private PeerProof createProof(boolean ofDialer) {
+        List<PeerHello> hellos = isDialer() ? List.of(localHello, getRemoteHello()) : List.of(getRemoteHello(), localHello);
+        List<String> fields = new ArrayList<>(List.of(ofDialer ? "dialer" : "listener", credentials.clusterId()));
+        hellos.forEach(hello -> fields.addAll(List.of(hello.getPeerId(), hello.getProcessId(), hello.getNonce())));
+        String secret = Trunks.isTrunk(hellos.getFirst().getPeerId())
+                ? credentials.trunkSecret()
+                : Objects.requireNonNull(credentials.clusterSecret(), "A node needs the cluster secret");
+        return PeerProof.newBuilder().setSignature(ByteString.copyFrom(Hmac.signFields(secret, fields))).build();
+    }
+}

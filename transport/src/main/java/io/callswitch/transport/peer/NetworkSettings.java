@@ -1,0 +1,16 @@
+package io.callswitch.transport.peer;
+
+/**
+ * The limits of peer connections.
+ *
+ * @param pingIntervalMicros a connection that sent nothing for this long sends a ping
+ * @param maxSilentIntervals a connection that received nothing for this many ping intervals is closed
+ * @param bulkBufferBytes a peer is writable while fewer bytes than this wait for its socket
+ * @param maxBufferBytes messages are dropped while this many bytes wait for the peer's socket
+ */
+public record NetworkSettings(
+        long pingIntervalMicros, int maxSilentIntervals, int bulkBufferBytes, int maxBufferBytes, int maxMessageBytes) {
+    public static NetworkSettings createDefault() {
+        return new NetworkSettings(1_000_000, 5, 1 << 20, 16 << 20, 64 << 20);
+    }
+}

@@ -1,0 +1,174 @@
+package io.callswitch.transport.peer;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import io.callswitch.transport.EventLoopScheduler;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** One socket to a peer: framing, the handshake and detection of a half-open connection. */
+final class PeerConnection extends ByteToMessageDecoder {
+    private final Channel socket;
+    private final EventLoopScheduler scheduler;
+    private final NetworkSettings settings;
+    private final Handshake handshake;
+    private final Listener listener;
+    private final FrameWriter writer;
+    private boolean authenticated;
+    private boolean closed;
+    private boolean sentInInterval;
+    private int silentIntervals;
+
+    /** Receives a connection's events. */
+    interface Listener {
+        void onAuthenticated(PeerConnection connection);
+
+        void onFrame(PeerConnection connection, int channelNumber, ByteBuffer payload) throws IOException;
+
+        void onFailed(PeerConnection connection, Throwable cause);
+
+        /** Runs only for a connection that was authenticated. */
+        void onClosed(PeerConnection connection);
+    }
+
+    PeerConnection(
+            Channel socket, EventLoopScheduler scheduler, NetworkSettings settings, Handshake handshake, Listener listener) {
+        this.socket = socket;
+        this.scheduler = scheduler;
+        this.settings = settings;
+        this.handshake = handshake;
+        this.listener = listener;
+        this.writer = new FrameWriter(socket, scheduler);
+    }
+
+    String getPeerId() {
+        return handshake.getRemoteHello().getPeerId();
+    }
+
+    String getPeerProcessId() {
+        return handshake.getRemoteHello().getProcessId();
+    }
+
+    boolean isDialer() {
+        return handshake.isDialer();
+    }
+
+    long getUnsentBytes() {
+        return writer.getUnsentBytes();
+    }
+
+    void sendFrame(int channelNumber, MessageLite message) {
+        sentInInterval = true;
+        writer.writeFrame(channelNumber, message);
+    }
+
+    void close() {
+        closed = true;
+        socket.close();
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        handshake.start(this::sendControlFrame);
+        scheduler.schedule(settings.pingIntervalMicros(), this::checkLiveness);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        closed = true;
+        if (authenticated) {
+            scheduler.runGuarded(() -> listener.onClosed(this));
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeAfterFailure(cause);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+        if (authenticated) {
+            silentIntervals = 0;
+        }
+        try {
+            while (!closed && hasCompleteFrame(input)) {
+                int length = input.readInt();
+                int channelNumber = input.readUnsignedByte();
+                ByteBuffer payload = input.nioBuffer(input.readerIndex(), length);
+                input.skipBytes(length);
+                handleFrame(channelNumber, payload);
+            }
+        } catch (IOException exception) {
+            closeAfterFailure(exception);
+        }
+        if (closed) {
+            input.skipBytes(input.readableBytes());
+        }
+    }
+
+    private boolean hasCompleteFrame(ByteBuf input) throws ProtocolException {
+        if (input.readableBytes() < Frames.HEADER_BYTES) {
+            return false;
+        }
+        long length = input.getUnsignedInt(input.readerIndex());
+        if (!authenticated && length > Handshake.MAX_FRAME_BYTES) {
+            throw new ProtocolException("expected a peer handshake; check the port, and that both sides agree on TLS");
+        }
+        if (length > settings.maxMessageBytes()) {
+            throw new ProtocolException("frame length " + length + " exceeds " + settings.maxMessageBytes());
+        }
+        return input.readableBytes() >= Frames.HEADER_BYTES + length;
+    }
+
+    private void handleFrame(int channelNumber, ByteBuffer payload) throws IOException {
+        if (!authenticated) {
+            authenticated = handshake.handleFrame(payload, this::sendControlFrame);
+            if (authenticated) {
+                silentIntervals = 0;
+                scheduler.runGuarded(() -> listener.onAuthenticated(this));
+            }
+        } else if (channelNumber != Frames.CONTROL_CHANNEL) {
+            listener.onFrame(this, channelNumber, payload);
+        }
+    }
+
+    /** Counts intervals, not elapsed time, so that a pause of this process does not close healthy connections. */
+    private void checkLiveness() {
+        if (closed) {
+            return;
+        }
+        if (++silentIntervals > settings.maxSilentIntervals()) {
+            closeAfterFailure(new SocketTimeoutException("nothing received for " + settings.maxSilentIntervals() + " ping intervals"));
+            return;
+        }
+        if (authenticated && !sentInInterval) {
+            sendControlFrame(Empty.getDefaultInstance());
+        }
+        sentInInterval = false;
+        scheduler.schedule(settings.pingIntervalMicros(), this::checkLiveness);
+    }
+
+    private void sendControlFrame(MessageLite message) {
+        sendFrame(Frames.CONTROL_CHANNEL, message);
+    }
+
+    private void closeAfterFailure(Throwable cause) {
+        if (!closed) {
+            listener.onFailed(this, cause);
+            close();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return (authenticated ? getPeerId() + " at " : "") + socket.remoteAddress();
+    }
+}

@@ -1,0 +1,232 @@
+package io.callswitch.transport.peer;
+
+import com.google.protobuf.MessageLite;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.Metrics;
+import io.callswitch.runtime.Network;
+import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.HostPort;
+import io.callswitch.transport.Sockets;
+import io.callswitch.transport.TlsFiles;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link Network} on TCP, with one connection per pair of peers. Either side may dial, and a listener accepts any
+ * authenticated peer, because a node with an empty disk knows only its seeds.
+ */
+public final class PeerNetwork implements Network {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
+    private static final long FAILURE_LOG_INTERVAL_MICROS = 1_000_000;
+
+    private final EventLoopScheduler scheduler;
+    private final PeerCredentials credentials;
+    private final NetworkSettings settings;
+    private final Map<String, HostPort> dialAddresses;
+    private final @Nullable SslContext dialerTls;
+    private final String processId = UUID.randomUUID().toString();
+    private final Map<Integer, Registration<?>> registrationsByChannel = new HashMap<>();
+    private final Map<String, PeerConnection> connections = new HashMap<>();
+    private final Map<String, PeerDialer> dialers = new HashMap<>();
+    private final List<ConnectionListener> listeners = new CopyOnWriteArrayList<>();
+    private long nextFailureLogMicros = Long.MIN_VALUE;
+    private long sentMessageCount;
+    private long sentBytes;
+    private long droppedMessageCount;
+    private long failureCount;
+
+    /** {@code dialAddresses} replaces the advertised addresses of the nodes that it names. */
+    public PeerNetwork(
+            EventLoopScheduler scheduler,
+            PeerCredentials credentials,
+            NetworkSettings settings,
+            Map<String, HostPort> dialAddresses) {
+        this.scheduler = scheduler;
+        this.credentials = credentials;
+        this.settings = settings;
+        this.dialAddresses = dialAddresses;
+        this.dialerTls = credentials.tls() == null ? null : credentials.tls().createClientContext();
+    }
+
+    /** Starts accepting peers and returns the bound port. Call it from a thread other than the scheduler's. */
+    public int listen(HostPort address) {
+        TlsFiles files = credentials.tls();
+        SslContext tls = files == null ? null : files.createServerContext(ClientAuth.REQUIRE);
+        var bootstrap = Sockets.createServerBootstrap(scheduler, socket -> {
+            if (tls != null) {
+                socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+            }
+            addConnectionHandler(socket, null);
+        });
+        return ((InetSocketAddress) Sockets.bindListener(bootstrap, address).localAddress()).getPort();
+    }
+
+    public void registerMetrics(Metrics metrics) {
+        metrics.registerGauge("peer_connections", "Authenticated connections to nodes and trunks.", connections::size);
+        metrics.registerCounter("peer_sent_messages", "Messages sent to peers.", () -> sentMessageCount);
+        metrics.registerCounter("peer_sent_bytes", "Payload bytes sent to peers.", () -> sentBytes);
+        metrics.registerCounter(
+                "peer_dropped_messages", "Messages dropped for a disconnected or slow peer.", () -> droppedMessageCount);
+        metrics.registerCounter("peer_connection_failures", "Peer connections closed by an error.", () -> failureCount);
+    }
+
+    @Override
+    public <M extends MessageLite> void registerReceiver(Channel<M> channel, Receiver<M> receiver) {
+        registrationsByChannel.put(channel.id().getNumber(), new Registration<>(channel, receiver));
+    }
+
+    @Override
+    public <M extends MessageLite> void send(String peerId, Channel<M> channel, M message) {
+        PeerConnection connection = connections.get(peerId);
+        if (connection == null && peerId.equals(credentials.peerId())) {
+            scheduler.runAtCycleEnd(() -> deliverLocally(channel, message));
+        } else if (connection == null || connection.getUnsentBytes() >= settings.maxBufferBytes()) {
+            droppedMessageCount++;
+        } else {
+            sentMessageCount++;
+            sentBytes += message.getSerializedSize();
+            connection.sendFrame(channel.id().getNumber(), message);
+        }
+    }
+
+    @Override
+    public boolean isWritable(String peerId) {
+        PeerConnection connection = connections.get(peerId);
+        return connection == null
+                ? peerId.equals(credentials.peerId())
+                : connection.getUnsentBytes() < settings.bulkBufferBytes();
+    }
+
+    @Override
+    public void addPeer(String nodeId, String address) {
+        HostPort target = dialAddresses.getOrDefault(nodeId, HostPort.valueOf(address));
+        PeerDialer previous = dialers.get(nodeId);
+        if (nodeId.equals(credentials.peerId()) || (previous != null && previous.getAddress().equals(target))) {
+            return;
+        }
+        if (previous != null) {
+            previous.stop();
+        }
+        var dialer = new PeerDialer(scheduler, target, () -> connections.containsKey(nodeId), socket -> {
+            if (dialerTls != null) {
+                socket.pipeline().addLast(dialerTls.newHandler(socket.alloc(), target.host(), target.port()));
+            }
+            addConnectionHandler(socket, nodeId);
+        });
+        dialers.put(nodeId, dialer);
+        scheduler.execute(dialer::dialIfDisconnected);
+    }
+
+    @Override
+    public void removePeer(String nodeId) {
+        PeerDialer dialer = dialers.remove(nodeId);
+        if (dialer != null) {
+            dialer.stop();
+        }
+        PeerConnection connection = connections.get(nodeId);
+        if (connection != null) {
+            connection.close();
+        }
+    }
+
+    @Override
+    public void addConnectionListener(ConnectionListener listener) {
+        listeners.add(listener);
+    }
+
+    private void addConnectionHandler(io.netty.channel.Channel socket, @Nullable String dialedId) {
+        var handshake = new Handshake(credentials, processId, dialedId);
+        socket.pipeline().addLast(new PeerConnection(socket, scheduler, settings, handshake, new ConnectionEvents()));
+    }
+
+    @SuppressWarnings("unchecked") // A channel id has one message type.
+    private <M extends MessageLite> void deliverLocally(Channel<M> channel, M message) {
+        var registration = (Registration<M>) registrationsByChannel.get(channel.id().getNumber());
+        if (registration != null) {
+            registration.receiver().onMessage(credentials.peerId(), message);
+        }
+    }
+
+    private record Registration<M extends MessageLite>(Channel<M> channel, Receiver<M> receiver) {
+        void deliverPayload(String senderId, ByteBuffer payload, EventLoopScheduler scheduler) throws IOException {
+            M message = channel.parser().parseFrom(payload);
+            scheduler.runGuarded(() -> receiver.onMessage(senderId, message));
+        }
+    }
+
+    private final class ConnectionEvents implements PeerConnection.Listener {
+        @Override
+        public void onAuthenticated(PeerConnection connection) {
+            String peerId = connection.getPeerId();
+            PeerConnection previous = connections.get(peerId);
+            if (previous != null) {
+                boolean restarted = !previous.getPeerProcessId().equals(connection.getPeerProcessId());
+                // When both sides have dialed, both keep the connection that the lower id dialed.
+                if (!restarted && isDialedByLowerId(previous) && !isDialedByLowerId(connection)) {
+                    connection.close();
+                    return;
+                }
+                previous.close();
+                if (restarted) {
+                    onClosed(previous);
+                }
+            }
+            connections.put(peerId, connection);
+            LOGGER.debug("Connected to {}", connection);
+            listeners.forEach(listener -> listener.onConnected(peerId));
+        }
+
+        @Override
+        public void onFrame(PeerConnection connection, int channelNumber, ByteBuffer payload) throws IOException {
+            String peerId = connection.getPeerId();
+            if (channelNumber != Channel.Id.TRUNK.getNumber() && Trunks.isTrunk(peerId)) {
+                throw new ProtocolException("a trunk may not use channel " + channelNumber);
+            }
+            Registration<?> registration = registrationsByChannel.get(channelNumber);
+            if (registration != null) {
+                registration.deliverPayload(peerId, payload, scheduler);
+            }
+        }
+
+        @Override
+        public void onFailed(PeerConnection connection, Throwable cause) {
+            failureCount++;
+            long nowMicros = scheduler.getMonotonicMicros();
+            if (nowMicros >= nextFailureLogMicros) {
+                nextFailureLogMicros = nowMicros + FAILURE_LOG_INTERVAL_MICROS;
+                LOGGER.warn("Closing the peer connection with {}: {}", connection, cause.getMessage());
+            }
+        }
+
+        @Override
+        public void onClosed(PeerConnection connection) {
+            String peerId = connection.getPeerId();
+            if (!connections.remove(peerId, connection) || scheduler.getEventLoop().isShuttingDown()) {
+                return;
+            }
+            LOGGER.info("Disconnected from {}", connection);
+            listeners.forEach(listener -> listener.onDisconnected(peerId));
+            PeerDialer dialer = dialers.get(peerId);
+            if (dialer != null) {
+                dialer.dialIfDisconnected();
+            }
+        }
+
+        private boolean isDialedByLowerId(PeerConnection connection) {
+            return connection.isDialer() == (credentials.peerId().compareTo(connection.getPeerId()) < 0);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** Authenticated TCP connections between nodes and trunks. */
+@NullMarked
+package io.callswitch.transport.peer;
+
+import org.jspecify.annotations.NullMarked;
