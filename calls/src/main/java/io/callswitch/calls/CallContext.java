@@ -1,0 +1,18 @@
+package io.callswitch.calls;
+
+/** What a call's owner supplies to {@link CallEngine}. The values must not change during one engine call. */
+public interface CallContext {
+    /** Returns the time since the Unix epoch, for event times and deadlines. */
+    long getNowMicros();
+
+    long getEpoch();
+
+    /** Returns the owner's node id. */
+    String getOwner();
+
+    /**
+     * Returns the shard's next call id. It is called only after validation, so each id gets an event with sequence 1,
+     * from which a follower derives the shard's counter.
+     */
+    String allocateCallId();
+}

@@ -1,0 +1,105 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.Signal;
+import java.util.function.Predicate;
+
+/**
+ * Turns commands, signals and timeouts into events. Every method is a pure function of its arguments. A rejected
+ * command throws {@link ProblemException} and has no effect.
+ */
+public final class CallEngine {
+    private CallEngine() {}
+
+    /** Runs a command for which {@link Commands#isCreation} holds. */
+    public static Transition createCall(Command command, CallContext context) {
+        var transition = new TransitionBuilder(context);
+        LegCommands.createCall(transition, command);
+        return transition.build();
+    }
+
+    /** Runs a command that is neither a creation nor a join. A split's transition has up to three calls. */
+    public static Transition executeCommand(CallState call, Command command, CallContext context) {
+        Calls.requireActive(call);
+        var transition = new TransitionBuilder(context);
+        CallEditor editor = transition.editCall(call);
+        switch (command.getType()) {
+            case ANSWER -> LegCommands.answerLeg(editor, command);
+            case HOLD -> LegCommands.holdLeg(editor, command);
+            case UNHOLD -> LegCommands.unholdLeg(editor, command);
+            case MUTE -> LegCommands.setMuted(editor, command, true);
+            case UNMUTE -> LegCommands.setMuted(editor, command, false);
+            case SET_ROLE -> LegCommands.setRole(editor, command);
+            case DIAL -> LegCommands.dialLeg(editor, command);
+            case HANGUP -> Hangups.executeHangup(editor, command);
+            case PLAY -> Playbacks.startPlayback(editor, command);
+            case STOP_PLAYBACK -> Playbacks.stopPlayback(editor, command);
+            case GATHER -> Digits.startGather(editor, command);
+            case SEND_DTMF -> Digits.sendDigits(editor, command);
+            case START_RECORDING -> Recordings.startRecording(editor, command);
+            case PAUSE_RECORDING -> Recordings.setPaused(editor, command, true);
+            case RESUME_RECORDING -> Recordings.setPaused(editor, command, false);
+            case STOP_RECORDING -> Recordings.stopRecording(editor, command);
+            case SET_ATTRIBUTES -> RoutingCommands.setAttributes(editor, command);
+            case ENQUEUE -> RoutingCommands.enqueueCall(editor, command);
+            case DEQUEUE -> RoutingCommands.dequeueCall(editor, command);
+            case BLIND_TRANSFER -> Splits.transferLeg(transition, editor, command);
+            case LEAVE_CONFERENCE -> Splits.leaveConference(transition, editor, command);
+            case ORIGINATE, INCOMING, BRIDGE, ATTENDED_TRANSFER, CONFERENCE, TYPE_UNSPECIFIED, UNRECOGNIZED ->
+                throw new IllegalArgumentException("Command type " + command.getType() + " does not apply to one existing call");
+        }
+        return transition.build();
+    }
+
+    /**
+     * Runs a command for which {@link Commands#isJoin} holds. If {@code other} is not active, the command is rejected
+     * with the error of {@link Calls#requireActive} for {@code other}.
+     *
+     * @param other the call that {@code command.getOtherCallId()} resolves to
+     */
+    public static Transition joinCalls(CallState addressed, CallState other, Command command, CallContext context) {
+        var transition = new TransitionBuilder(context);
+        Joins.joinCalls(transition, addressed, other, command);
+        return transition.build();
+    }
+
+    /** Applies a signal to {@code call}, which may have any status. */
+    public static SignalResult applySignal(CallState call, Signal signal, CallContext context) {
+        return Signals.applySignal(call, signal, context);
+    }
+
+    /** Fires every timer whose deadline is not after the context's time. With none, the transition has no event. */
+    public static Transition expireTimers(CallState call, CallContext context) {
+        var transition = new TransitionBuilder(context);
+        CallEditor editor = transition.editCall(call);
+        long nowMicros = transition.getNowMicros();
+        for (Leg leg : call.getLegsList()) {
+            if (isDue(leg.getGather().getDeadlineMicros(), nowMicros)) {
+                Digits.finishGather(editor, leg, Reason.TIMEOUT);
+            }
+        }
+        Hangups.releaseLegs(editor, leg -> isDue(leg.getRingDeadlineMicros(), nowMicros), HangupCause.NO_ANSWER, Reason.RING_TIMEOUT);
+        if (isDue(call.getEndDeadlineMicros(), nowMicros)) {
+            Hangups.releaseLegs(editor, _ -> true, HangupCause.RECOVERY_ON_TIMER_EXPIRY, Reason.MAX_DURATION);
+        }
+        return transition.build();
+    }
+
+    /**
+     * Ends the legs whose phone is lost, because their trunk timed out or does not know them. If no leg matches {@code
+     * isLost}, the transition has no event.
+     */
+    public static Transition endLostLegs(CallState call, Predicate<Leg> isLost, CallContext context) {
+        var transition = new TransitionBuilder(context);
+        Hangups.releaseLegs(transition.editCall(call), isLost, HangupCause.NETWORK_OUT_OF_ORDER, Reason.TRUNK_LOST);
+        return transition.build();
+    }
+
+    private static boolean isDue(long deadlineMicros, long nowMicros) {
+        return deadlineMicros != 0 && deadlineMicros <= nowMicros;
+    }
+}

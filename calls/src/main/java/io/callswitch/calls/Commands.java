@@ -1,0 +1,33 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.proto.Command;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/** The properties of a command that routing and de-duplication need. */
+public final class Commands {
+    private Commands() {}
+
+    /** Returns whether {@code command} is for {@link CallEngine#createCall}. */
+    public static boolean isCreation(Command command) {
+        return command.getType() == Command.Type.ORIGINATE || command.getType() == Command.Type.INCOMING;
+    }
+
+    /** Returns whether {@code command} is for {@link CallEngine#joinCalls}. */
+    public static boolean isJoin(Command command) {
+        return !command.getOtherCallId().isEmpty();
+    }
+
+    /**
+     * Returns a checksum of everything but the request id, which detects {@code request_id_conflict}. Key order and
+     * white space of the JSON body do not affect it.
+     */
+    public static long computeFingerprint(Command command) {
+        byte[] bytes = command.toBuilder().clearRequestId().build().toByteArray();
+        var high = new CRC32C();
+        var low = new CRC32();
+        high.update(bytes);
+        low.update(bytes);
+        return (high.getValue() << Integer.SIZE) | low.getValue();
+    }
+}

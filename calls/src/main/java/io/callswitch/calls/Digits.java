@@ -1,0 +1,74 @@
+package io.callswitch.calls;
+
+import static io.callswitch.calls.CallEditor.createLegEvent;
+
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Gather;
+import io.callswitch.protocol.proto.Leg;
+import java.util.concurrent.TimeUnit;
+
+/** Sends DTMF digits, and gathers received ones. */
+public final class Digits {
+    /** The keys of a phone. */
+    public static final String KEYS = "0123456789*#ABCD";
+
+    /** What replaces a digit during a sensitive gather. */
+    public static final String MASK = "X";
+
+    private static final int DEFAULT_GATHER_TIMEOUT_MILLIS = 30_000;
+
+    private Digits() {}
+
+    /** Returns whether {@code digit} is one key, or the mask. */
+    public static boolean isReceivable(String digit) {
+        return digit.length() == 1 && (KEYS.contains(digit) || digit.equals(MASK));
+    }
+
+    static void sendDigits(CallEditor editor, Command command) {
+        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        editor.emitResult(command, createLegEvent(EventType.DTMF_SENT, leg.getLegId()).setText(command.getDigits()));
+    }
+
+    static void startGather(CallEditor editor, Command command) {
+        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        if (leg.hasGather()) {
+            throw Calls.createInvalidState("Leg " + leg.getLegId() + " already runs gather " + leg.getGather().getGatherId() + ".");
+        }
+        int timeoutMillis = command.getTimeoutMs() == 0 ? DEFAULT_GATHER_TIMEOUT_MILLIS : command.getTimeoutMs();
+        Gather gather = Gather.newBuilder()
+                .setGatherId(editor.formatNextEventId('g'))
+                .setMaxDigits(command.getMaxDigits())
+                .setTerminator(command.getTerminator())
+                .setSensitive(command.getSensitive())
+                .setDeadlineMicros(editor.getNowMicros() + TimeUnit.MILLISECONDS.toMicros(timeoutMillis))
+                .build();
+        editor.emitResult(command, createLegEvent(EventType.GATHER_STARTED, leg.getLegId()).setGather(gather))
+                .setGatherId(gather.getGatherId());
+    }
+
+    /** Masks a sensitive digit that a trunk sent in clear, as it does until the gather's directive reaches it. */
+    static String maskDigit(Leg leg, String digit) {
+        Gather gather = leg.getGather();
+        return gather.getSensitive() && !digit.equals(gather.getTerminator()) ? MASK : digit;
+    }
+
+    /** Finishes the leg's gather if {@code digit}, whose event is already emitted, completes it. */
+    static void finishGatherIfComplete(CallEditor editor, String legId, String digit) {
+        Leg leg = Calls.requireLeg(editor.getCall(), legId);
+        if (!leg.hasGather()) {
+            return;
+        }
+        Gather gather = leg.getGather();
+        if (digit.equals(gather.getTerminator())) {
+            finishGather(editor, leg, Reason.TERMINATOR);
+        } else if (gather.getDigits().length() >= gather.getMaxDigits()) {
+            finishGather(editor, leg, Reason.MAX_DIGITS);
+        }
+    }
+
+    static void finishGather(CallEditor editor, Leg leg, Reason reason) {
+        editor.emitEvent(createLegEvent(EventType.GATHER_FINISHED, leg.getLegId()).setGather(leg.getGather()).setReason(reason));
+    }
+}

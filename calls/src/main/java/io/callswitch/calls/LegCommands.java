@@ -1,0 +1,130 @@
+package io.callswitch.calls;
+
+import static io.callswitch.calls.CallEditor.createLegEvent;
+
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.CallStateOrBuilder;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.NewLeg;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+
+/** The commands that create a leg or change its state. */
+final class LegCommands {
+    private static final int DEFAULT_RING_TIMEOUT_MILLIS = 120_000;
+
+    private LegCommands() {}
+
+    static void createCall(TransitionBuilder transition, Command command) {
+        long nowMicros = transition.getNowMicros();
+        CallState.Builder call = transition.allocateCall();
+        Leg leg = createLeg(call, command, Trunks.SIMULATOR, nowMicros);
+        call.setInteractionId(command.getInteractionId().isEmpty() ? "i" + call.getCallId().substring(1) : command.getInteractionId())
+                .addLegs(leg)
+                .setCreatedLegCount(1)
+                .addAllAttributes(Attributes.mergeChanges(List.of(), command.getAttributesList()))
+                .setFrom(command.getFrom())
+                .setTo(command.getTo())
+                .setQueue(command.getQueue())
+                .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()));
+        var event = createLegEvent(EventType.CALL_CREATED, leg.getLegId()).setReason(leg.getInbound() ? Reason.INCOMING : Reason.ORIGINATE);
+        transition.editCall(call.build()).emitResult(command, event).setLegId(leg.getLegId());
+    }
+
+    static void dialLeg(CallEditor editor, Command command) {
+        CallState call = editor.getCall();
+        requireLegCount(call.getLegsCount() + 1);
+        Leg leg = createLeg(call, command, call.getLegs(0).getTrunk(), editor.getNowMicros());
+        var newLeg = NewLeg.newBuilder().setLeg(leg).setCaller(call.getFrom()).addAllAttributes(call.getAttributesList());
+        editor.addAgent(leg.getAgentId());
+        editor.emitResult(command, createLegEvent(EventType.LEG_CREATED, leg.getLegId()).setNewLeg(newLeg)).setLegId(leg.getLegId());
+    }
+
+    /** Returns the next leg of {@code call}, for the destination in {@code command}. */
+    static Leg createLeg(CallStateOrBuilder call, Command command, String defaultTrunk, long nowMicros) {
+        boolean inbound = command.getType() == Command.Type.INCOMING;
+        String trunk = command.getTrunk().isEmpty() ? defaultTrunk : command.getTrunk();
+        int ringTimeoutMillis = command.getRingTimeoutMs();
+        if (ringTimeoutMillis == 0 && !inbound && !trunk.equals(Trunks.MANUAL)) {
+            ringTimeoutMillis = DEFAULT_RING_TIMEOUT_MILLIS;
+        }
+        return Leg.newBuilder()
+                .setLegId(CallIds.formatLegId(call.getCallId(), call.getCreatedLegCount() + 1))
+                .setTrunk(trunk)
+                .setInbound(inbound)
+                .setFrom(command.getFrom().isEmpty() ? call.getFrom() : command.getFrom())
+                .setTo(command.getTo())
+                .setAgentId(command.getAgentId())
+                .setCreatedAtMicros(nowMicros)
+                .setRingDeadlineMicros(computeDeadline(nowMicros, ringTimeoutMillis))
+                .build();
+    }
+
+    static void requireLegCount(int legCount) {
+        if (legCount > CallLimits.MAX_LEG_COUNT) {
+            throw Calls.createInvalidState("The call would have " + legCount + " legs, and the limit is " + CallLimits.MAX_LEG_COUNT + ".");
+        }
+    }
+
+    static void answerLeg(CallEditor editor, Command command) {
+        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        if (Calls.isAnswered(leg)) {
+            throw Calls.createInvalidState("Leg " + leg.getLegId() + " is already answered.");
+        }
+        editor.emitResult(command, createLegEvent(EventType.LEG_ANSWERED, leg.getLegId()));
+    }
+
+    static void holdLeg(CallEditor editor, Command command) {
+        changeState(editor, command, Leg.State.ANSWERED, EventType.LEG_HELD);
+    }
+
+    static void unholdLeg(CallEditor editor, Command command) {
+        changeState(editor, command, Leg.State.HELD, EventType.LEG_UNHELD);
+    }
+
+    static void setMuted(CallEditor editor, Command command, boolean muted) {
+        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        if (leg.getMuted() == muted) {
+            throw Calls.createInvalidState("Leg " + leg.getLegId() + (muted ? " is already muted." : " is not muted."));
+        }
+        editor.emitResult(command, createLegEvent(muted ? EventType.LEG_MUTED : EventType.LEG_UNMUTED, leg.getLegId()));
+    }
+
+    static void setRole(CallEditor editor, Command command) {
+        Leg leg = requireConferenceLeg(editor.getCall(), command.getLegId());
+        if (leg.getRole() == command.getRole()) {
+            throw Calls.createInvalidState("Leg " + leg.getLegId() + " already has the role " + formatName(leg.getRole()) + ".");
+        }
+        editor.emitResult(command, createLegEvent(EventType.LEG_ROLE_CHANGED, leg.getLegId()).setRole(command.getRole()));
+    }
+
+    static Leg requireConferenceLeg(CallState call, String legId) {
+        if (call.getConferenceId().isEmpty()) {
+            throw Calls.createInvalidState("Call " + call.getCallId() + " is not a conference.");
+        }
+        return Calls.requireLeg(call, legId);
+    }
+
+    private static void changeState(CallEditor editor, Command command, Leg.State expectedState, EventType type) {
+        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        if (leg.getState() != expectedState) {
+            throw Calls.createInvalidState("Leg " + leg.getLegId() + " is in state " + formatName(leg.getState()) + ", and "
+                    + formatName(command.getType()) + " requires " + formatName(expectedState) + ".");
+        }
+        editor.emitResult(command, createLegEvent(type, leg.getLegId()));
+    }
+
+    private static long computeDeadline(long nowMicros, int timeoutMillis) {
+        return timeoutMillis == 0 ? 0 : nowMicros + TimeUnit.MILLISECONDS.toMicros(timeoutMillis);
+    }
+
+    private static String formatName(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

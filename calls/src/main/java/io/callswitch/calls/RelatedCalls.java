@@ -1,0 +1,25 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.RelatedCall;
+
+/** Describes the sources and targets of a join or split. */
+final class RelatedCalls {
+    private RelatedCalls() {}
+
+    static RelatedCall describeSource(CallState call, long lastSequence) {
+        return describeCall(call).setLastSequence(lastSequence).build();
+    }
+
+    static RelatedCall describeTarget(CallState call) {
+        return describeCall(call).addAllLegIds(Calls.getLegIds(call)).build();
+    }
+
+    private static RelatedCall.Builder describeCall(CallState call) {
+        return RelatedCall.newBuilder()
+                .setCallId(call.getCallId())
+                .setInteractionId(call.getInteractionId())
+                .addAllAgentIds(Calls.getAgentIds(call))
+                .setQueue(call.getQueue());
+    }
+}

@@ -1,0 +1,56 @@
+package io.callswitch.calls;
+
+import static io.callswitch.calls.CallEditor.createEvent;
+
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.AttributeChanges;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.QueueStay;
+
+/** The commands that routing applications use: attributes and queue stays. */
+final class RoutingCommands {
+    private RoutingCommands() {}
+
+    static void setAttributes(CallEditor editor, Command command) {
+        var changes = AttributeChanges.newBuilder().addAllAttributes(command.getAttributesList());
+        editor.emitResult(command, createEvent(EventType.CALL_ATTRIBUTES_CHANGED).setAttributeChanges(changes));
+        // Checking the merged result avoids a second merge. A rejection discards the whole transition.
+        Attributes.requireWithinLimit(editor.getCall().getAttributesList(), ErrorCode.REQUEST_TOO_LARGE);
+    }
+
+    static void enqueueCall(CallEditor editor, Command command) {
+        CallState call = editor.getCall();
+        if (call.getQueueStay().getQueue().equals(command.getQueue())) {
+            throw Calls.createInvalidState("Call " + call.getCallId() + " is already in queue " + command.getQueue() + ".");
+        }
+        editor.emitResult(command, prepareEnqueue(editor, command.getQueue()));
+    }
+
+    static void dequeueCall(CallEditor editor, Command command) {
+        CallState call = editor.getCall();
+        if (!call.hasQueueStay()) {
+            throw Calls.createInvalidState("Call " + call.getCallId() + " is not enqueued.");
+        }
+        if (!command.getQueue().isEmpty() && !command.getQueue().equals(call.getQueue())) {
+            throw Calls.createInvalidState("Call " + call.getCallId() + " is in queue " + call.getQueue() + ", not " + command.getQueue() + ".");
+        }
+        editor.emitResult(command, createDequeuedEvent(call.getQueueStay(), Reason.DEQUEUED));
+    }
+
+    /** Closes the current stay, and returns the event that starts one in {@code queue} for the caller to emit. */
+    static Event.Builder prepareEnqueue(CallEditor editor, String queue) {
+        if (editor.getCall().hasQueueStay()) {
+            editor.emitEvent(createDequeuedEvent(editor.getCall().getQueueStay(), Reason.MOVED));
+        }
+        var stay = QueueStay.newBuilder().setStayId(editor.formatNextEventId('q')).setQueue(queue).setEnqueuedAtMicros(editor.getNowMicros());
+        return createEvent(EventType.CALL_ENQUEUED).setQueueStay(stay);
+    }
+
+    static Event.Builder createDequeuedEvent(QueueStay stay, Reason reason) {
+        return createEvent(EventType.CALL_DEQUEUED).setQueueStay(stay).setReason(reason);
+    }
+}

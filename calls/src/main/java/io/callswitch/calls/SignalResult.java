@@ -1,0 +1,28 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.proto.CallState;
+
+/** What the owner must do with a signal. */
+public sealed interface SignalResult {
+    /** Save the events, then confirm the signal. */
+    record Applied(Transition transition) implements SignalResult {}
+
+    /**
+     * The signal has no event but consumes its number. Save that, then confirm the signal.
+     *
+     * @param call the new state, which a follower derives with {@link CallReducer#skipSignal}
+     */
+    record Skipped(CallState call) implements SignalResult {}
+
+    /** The number is consumed or the leg has hung up. Confirm the signal once the given state is committed. */
+    record Duplicate() implements SignalResult {}
+
+    /** An earlier signal is missing. Do not confirm this one. */
+    record Early(long expectedSequence) implements SignalResult {}
+
+    /** The leg moved to the call {@code callId}. */
+    record Forward(String callId) implements SignalResult {}
+
+    /** The leg was never in the call. */
+    record UnknownLeg() implements SignalResult {}
+}

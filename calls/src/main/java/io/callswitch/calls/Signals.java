@@ -1,0 +1,87 @@
+package io.callswitch.calls;
+
+import static io.callswitch.calls.CallEditor.createEvent;
+
+import io.callswitch.protocol.proto.Bill;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.Signal;
+import org.jspecify.annotations.Nullable;
+
+/** Applies each of a leg's signals once, in order. A trunk's signals arrive unvalidated, so none of them throws. */
+final class Signals {
+    private Signals() {}
+
+    static SignalResult applySignal(CallState call, Signal signal, CallContext context) {
+        Leg leg = Calls.findLeg(call, signal.getLegId());
+        if (leg == null) {
+            return locateLeg(call, signal.getLegId());
+        }
+        long expectedSequence = leg.getLastSignalSequence() + 1;
+        if (signal.getSignalSequence() != expectedSequence) {
+            return signal.getSignalSequence() < expectedSequence ? new SignalResult.Duplicate() : new SignalResult.Early(expectedSequence);
+        }
+        var transition = new TransitionBuilder(context);
+        CallEditor editor = transition.editCall(call);
+        long occurredAtMicros = signal.getOccurredAtMicros();
+        if (occurredAtMicros <= 0 || occurredAtMicros > CallLimits.MAX_TIME_MICROS) {
+            occurredAtMicros = transition.getNowMicros();
+        }
+        Event.Builder event = prepareEvent(editor, leg, signal, occurredAtMicros);
+        if (event == null) {
+            return new SignalResult.Skipped(CallReducer.skipSignal(call, leg.getLegId(), expectedSequence));
+        }
+        editor.emitEvent(event.setLegId(leg.getLegId())
+                .setSignalSequence(expectedSequence)
+                .setOccurredAtMicros(occurredAtMicros)
+                .setUserData(signal.getUserData()));
+        if (signal.getType() == Signal.Type.HANGUP) {
+            Hangups.completeHangup(editor, Calls.isAnswered(leg), Reason.HANGUP);
+        } else if (signal.getType() == Signal.Type.DTMF) {
+            Digits.finishGatherIfComplete(editor, leg.getLegId(), signal.getDigit());
+        }
+        return new SignalResult.Applied(transition.build());
+    }
+
+    private static SignalResult locateLeg(CallState call, String legId) {
+        for (CallState.Successor successor : call.getSuccessorsList()) {
+            if (successor.getLegIdsList().contains(legId)) {
+                return new SignalResult.Forward(successor.getCallId());
+            }
+        }
+        boolean hungUp = Calls.hasCreatedLeg(call, legId) || call.getEndedInheritedLegIdsList().contains(legId);
+        return hungUp ? new SignalResult.Duplicate() : new SignalResult.UnknownLeg();
+    }
+
+    /** Returns the event that {@code signal} maps to, or null if it does not apply to the leg's state. */
+    private static Event.@Nullable Builder prepareEvent(CallEditor editor, Leg leg, Signal signal, long occurredAtMicros) {
+        return switch (signal.getType()) {
+            case RINGING -> leg.getState() == Leg.State.CREATED ? createEvent(EventType.LEG_RINGING) : null;
+            case ANSWER -> Calls.isAnswered(leg) ? null : createEvent(EventType.LEG_ANSWERED);
+            case HOLD -> leg.getState() == Leg.State.ANSWERED ? createEvent(EventType.LEG_HELD) : null;
+            case UNHOLD -> leg.getState() == Leg.State.HELD ? createEvent(EventType.LEG_UNHELD) : null;
+            case DTMF -> Digits.isReceivable(signal.getDigit())
+                    ? createEvent(EventType.DTMF_RECEIVED).setText(Digits.maskDigit(leg, signal.getDigit()))
+                    : null;
+            case SPEECH -> createEvent(EventType.SPEECH_TRANSCRIBED).setText(signal.getText());
+            case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal);
+            case HANGUP -> {
+                boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;
+                int cause = hasCause ? signal.getCause() : HangupCause.NORMAL_CLEARING.getCode();
+                yield Hangups.prepareHangup(editor, leg, Hangups.createBill(Bill.Initiator.PHONE, cause, occurredAtMicros), Reason.HANGUP);
+            }
+            case TYPE_UNSPECIFIED, UNRECOGNIZED -> null;
+        };
+    }
+
+    private static Event.@Nullable Builder preparePlaybackEnd(CallState call, Signal signal) {
+        int index = Calls.findPlaybackIndex(call, signal.getPlaybackId());
+        if (index < 0 || !Playbacks.isAudible(call.getPlaybacks(index), signal.getLegId())) {
+            return null;
+        }
+        return Playbacks.createFinishedEvent(call.getPlaybacks(index), Reason.COMPLETED);
+    }
+}

@@ -1,0 +1,134 @@
+package io.callswitch.calls;
+
+import static io.callswitch.calls.CallEditor.createEvent;
+import static io.callswitch.calls.CallEditor.createLegEvent;
+
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.Playback;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One split: {@code blind_transfer} or {@code leave_conference}. The first target has the leg that moves. The second,
+ * if any leg remains, has the others.
+ */
+final class Splits {
+    private final TransitionBuilder transition;
+    private final CallEditor sourceEditor;
+    private final CallState source;
+    private final Command command;
+    private final Reason reason;
+    private final CallState.Builder moved;
+    private final CallState.@Nullable Builder remainder;
+
+    private Splits(TransitionBuilder transition, CallEditor sourceEditor, Command command, Leg leg) {
+        this.transition = transition;
+        this.sourceEditor = sourceEditor;
+        this.source = sourceEditor.getCall();
+        this.command = command;
+        this.reason = Reason.valueOf(command.getType().name());
+        this.moved = createTarget(transition, source, List.of(leg.toBuilder().clearRole().build()));
+        List<Leg> otherLegs = source.getLegsList().stream().filter(other -> !other.getLegId().equals(leg.getLegId())).toList();
+        this.remainder = otherLegs.isEmpty()
+                ? null
+                : createTarget(transition, source, otherLegs).setConferenceId(source.getConferenceId()).setReleasePolicy(source.getReleasePolicy());
+        inheritCallActivities(source, remainder != null && !source.getConferenceId().isEmpty() ? remainder : moved);
+    }
+
+    static void transferLeg(TransitionBuilder transition, CallEditor editor, Command command) {
+        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        var split = new Splits(transition, editor, command, leg);
+        String newLegId = "";
+        if (!command.getTo().isEmpty()) {
+            Leg newLeg = LegCommands.createLeg(split.moved, command, leg.getTrunk(), transition.getNowMicros());
+            split.moved.addLegs(newLeg).setCreatedLegCount(1).setReleasePolicy(Hangups.selectReleasePolicy(command));
+            editor.addAgent(newLeg.getAgentId());
+            newLegId = newLeg.getLegId();
+        }
+        split.emitEvents(newLegId);
+    }
+
+    static void leaveConference(TransitionBuilder transition, CallEditor editor, Command command) {
+        Leg leg = LegCommands.requireConferenceLeg(editor.getCall(), command.getLegId());
+        new Splits(transition, editor, command, leg).emitEvents("");
+    }
+
+    private static CallState.Builder createTarget(TransitionBuilder transition, CallState source, List<Leg> legs) {
+        CallState.Builder target = transition.allocateCall()
+                .setInteractionId(source.getInteractionId())
+                .setDirectiveVersionBase(Directives.getVersion(source) + 1)
+                .addAllLegs(legs)
+                .addAllAttributes(source.getAttributesList())
+                .setFrom(source.getFrom())
+                .setTo(source.getTo())
+                .setQueue(source.getQueue())
+                .setEndDeadlineMicros(source.getEndDeadlineMicros());
+        for (Playback playback : source.getPlaybacksList()) {
+            if (legs.stream().anyMatch(leg -> leg.getLegId().equals(playback.getLegId()))) {
+                target.addPlaybacks(playback);
+            }
+        }
+        return target;
+    }
+
+    /** Gives one target what belongs to the whole call, so that each activity still has one closing event. */
+    private static void inheritCallActivities(CallState source, CallState.Builder target) {
+        if (source.hasRecording()) {
+            target.setRecording(source.getRecording());
+        }
+        if (source.hasQueueStay()) {
+            target.setQueueStay(source.getQueueStay());
+        }
+        for (Playback playback : source.getPlaybacksList()) {
+            if (playback.getLegId().isEmpty()) {
+                target.addPlaybacks(playback);
+            }
+        }
+    }
+
+    private void emitEvents(String newLegId) {
+        List<CallState> targets = remainder == null ? List.of(moved.build()) : List.of(moved.build(), remainder.build());
+        Event.Builder event = createLegEvent(EventType.CALL_SPLIT, command.getLegId())
+                .setReason(reason)
+                .addSources(RelatedCalls.describeSource(source, source.getSequence() + 1));
+        targets.forEach(target -> event.addTargets(RelatedCalls.describeTarget(target)));
+        CommandResult.Builder result = sourceEditor.emitResult(command, event);
+        result.setLegId(newLegId).setConferenceId(targets.getLast().getConferenceId());
+        targets.forEach(target -> result.addSuccessors(target.getCallId()));
+
+        startMovedCall(transition.editCall(targets.getFirst()), newLegId);
+        if (remainder != null) {
+            startRemainingCall(transition.editCall(targets.getLast()));
+        }
+    }
+
+    private void startMovedCall(CallEditor editor, String newLegId) {
+        editor.emitEvent(createLegEvent(EventType.CALL_CREATED, newLegId).setReason(reason));
+        continueRecording(editor);
+        if (!command.getQueue().isEmpty()) {
+            editor.emitEvent(RoutingCommands.prepareEnqueue(editor, command.getQueue()));
+        }
+    }
+
+    private void startRemainingCall(CallEditor editor) {
+        editor.emitEvent(createEvent(EventType.CALL_CREATED).setReason(reason));
+        if (source.getConferenceId().isEmpty() && editor.getCall().getLegsCount() == 1) {
+            Hangups.releaseLegs(editor, _ -> true, HangupCause.NORMAL_CLEARING, reason);
+        } else {
+            continueRecording(editor);
+        }
+    }
+
+    /** Starts a separate recording in the target that did not inherit the source's. */
+    private void continueRecording(CallEditor editor) {
+        if (source.hasRecording() && !editor.getCall().hasRecording()) {
+            editor.emitEvent(Recordings.createStartedEvent(editor, source.getRecording().getPaused()).setReason(Reason.SPLIT));
+        }
+    }
+}

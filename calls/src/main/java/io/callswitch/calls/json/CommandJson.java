@@ -1,0 +1,208 @@
+package io.callswitch.calls.json;
+
+import static io.callswitch.calls.json.RequestJson.createInvalidRequest;
+
+import io.callswitch.calls.Attributes;
+import io.callswitch.calls.CallLimits;
+import io.callswitch.calls.Commands;
+import io.callswitch.calls.Digits;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.Attribute;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.ConferenceRole;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Parses commands and renders their responses. An invalid command throws {@link ProblemException}. Thread-safe. */
+public final class CommandJson {
+    private CommandJson() {}
+
+    /**
+     * Parses the body of {@code POST /v1/calls}.
+     *
+     * @param idempotencyKey the {@code Idempotency-Key} header, which may replace {@code request_id}
+     */
+    public static Command parseCreation(JsonNode body, @Nullable String idempotencyKey) {
+        Command command = parseAnyCommand(body, idempotencyKey);
+        if (!Commands.isCreation(command)) {
+            throw createInvalidRequest("type must be originate or incoming. Send other commands to /v1/calls/{call_id}/commands.");
+        }
+        return command;
+    }
+
+    /** Parses the body of {@code POST /v1/calls/{call_id}/commands}. */
+    public static Command parseCommand(JsonNode body, @Nullable String idempotencyKey) {
+        Command command = parseAnyCommand(body, idempotencyKey);
+        if (Commands.isCreation(command)) {
+            throw createInvalidRequest("The types originate and incoming create a call. Send them to /v1/calls.");
+        }
+        return command;
+    }
+
+    /** Returns the body of a successful response. */
+    public static byte[] renderResult(String requestId, CommandResult result) {
+        return JsonOutput.renderObject(output -> {
+            output.writeString("request_id", requestId);
+            output.writeString("call_id", result.getCallId());
+            output.writeNumber("sequence", result.getSequence());
+            output.writeOptionalString("leg_id", result.getLegId());
+            output.writeOptionalString("playback_id", result.getPlaybackId());
+            output.writeOptionalString("gather_id", result.getGatherId());
+            output.writeOptionalString("recording_id", result.getRecordingId());
+            output.writeOptionalString("conference_id", result.getConferenceId());
+            if (result.getSuccessorsCount() > 0) {
+                output.writeStrings("successors", result.getSuccessorsList());
+            }
+        });
+    }
+
+    private static Command parseAnyCommand(JsonNode body, @Nullable String idempotencyKey) {
+        var fields = new FieldReader(body);
+        Command.Builder command = Command.newBuilder()
+                .setType(fields.requireEnum("type", EnumNames.COMMAND_TYPES))
+                .setRequestId(readRequestId(fields, idempotencyKey))
+                .setUserData(fields.readText("user_data"));
+        readArguments(fields, command);
+        fields.rejectUnknownFields();
+        return command.build();
+    }
+
+    private static void readArguments(FieldReader fields, Command.Builder command) {
+        switch (command.getType()) {
+            case ORIGINATE, INCOMING -> readCreation(fields, command);
+            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, LEAVE_CONFERENCE -> command.setLegId(fields.requireName("leg_id"));
+            case DIAL -> readLegOptions(fields, command.setTo(fields.requireName("to")));
+            case HANGUP -> command.setLegId(fields.readName("leg_id")).setCause(fields.readCause());
+            case PLAY -> readPlayback(fields, command);
+            case STOP_PLAYBACK -> command.setPlaybackId(fields.requireName("playback_id")).setLegId(fields.readName("leg_id"));
+            case GATHER -> readGather(fields, command);
+            case SEND_DTMF -> command.setLegId(fields.requireName("leg_id"))
+                    .setDigits(requireKeys("digits", fields.requireName("digits"), CallLimits.MAX_DIGIT_COUNT));
+            case SET_ATTRIBUTES -> command.addAllAttributes(convertAttributes(fields.requireNode("attributes")));
+            case ENQUEUE -> command.setQueue(fields.requireName("queue"));
+            case DEQUEUE -> command.setQueue(fields.readName("queue"));
+            case BRIDGE -> readBridge(fields, command);
+            case ATTENDED_TRANSFER -> readBridge(fields, command.addAllDropLegIds(readDropLegIds(fields)));
+            case BLIND_TRANSFER -> readBlindTransfer(fields, command);
+            case CONFERENCE -> command.setOtherCallId(fields.requireName("other_call_id"))
+                    .setRole(fields.readEnum("role", EnumNames.ROLES, ConferenceRole.PARTICIPANT));
+            case SET_ROLE -> command.setLegId(fields.requireName("leg_id")).setRole(fields.requireEnum("role", EnumNames.ROLES));
+            case START_RECORDING, PAUSE_RECORDING, RESUME_RECORDING, STOP_RECORDING, TYPE_UNSPECIFIED, UNRECOGNIZED -> {}
+        }
+    }
+
+    private static String readRequestId(FieldReader fields, @Nullable String idempotencyKey) {
+        String requestId = fields.readText("request_id");
+        if (requestId.isEmpty()) {
+            if (idempotencyKey == null) {
+                throw createInvalidRequest("request_id or an Idempotency-Key header is required.");
+            }
+            requestId = idempotencyKey;
+        } else if (idempotencyKey != null && !idempotencyKey.equals(requestId)) {
+            throw createInvalidRequest("request_id differs from the Idempotency-Key header.");
+        }
+        return FieldReader.requireLength("request_id", requestId, CallLimits.MAX_REQUEST_ID_LENGTH);
+    }
+
+    private static void readCreation(FieldReader fields, Command.Builder command) {
+        readLegOptions(fields, command.setTo(fields.requireName("to")));
+        command.setQueue(fields.readName("queue"))
+                .setInteractionId(fields.readName("interaction_id"))
+                .setMaxDurationMs(fields.readTimeoutMillis("max_duration_ms"));
+        JsonNode attributes = fields.readNode("attributes");
+        if (attributes != null) {
+            command.addAllAttributes(convertAttributes(attributes));
+        }
+    }
+
+    private static void readLegOptions(FieldReader fields, Command.Builder command) {
+        command.setFrom(fields.readName("from"))
+                .setAgentId(fields.readName("agent_id"))
+                .setTrunk(fields.readName("trunk"))
+                .setRingTimeoutMs(fields.readTimeoutMillis("ring_timeout_ms"));
+    }
+
+    private static void readPlayback(FieldReader fields, Command.Builder command) {
+        command.setLegId(fields.readName("leg_id")).setMedia(fields.readText("media")).setText(fields.readText("text"));
+        if (command.getMedia().isEmpty() == command.getText().isEmpty()) {
+            throw createInvalidRequest("play requires exactly one of media and text.");
+        }
+    }
+
+    private static void readGather(FieldReader fields, Command.Builder command) {
+        command.setLegId(fields.requireName("leg_id"))
+                .setMaxDigits((int) fields.requirePositiveInteger("max_digits", CallLimits.MAX_DIGIT_COUNT))
+                .setTerminator(requireKeys("terminator", fields.readName("terminator"), 1))
+                .setTimeoutMs(fields.readTimeoutMillis("timeout_ms"))
+                .setSensitive(fields.readBoolean("sensitive"));
+        if (command.getSensitive() && command.getTerminator().chars().anyMatch(Character::isDigit)) {
+            throw createInvalidRequest("terminator of a sensitive gather cannot be 0 to 9, because the trunk masks those keys.");
+        }
+    }
+
+    private static void readBridge(FieldReader fields, Command.Builder command) {
+        command.setOtherCallId(fields.requireName("other_call_id")).setKeepOnFailure(fields.readBoolean("keep_on_failure"));
+    }
+
+    private static void readBlindTransfer(FieldReader fields, Command.Builder command) {
+        command.setLegId(fields.requireName("leg_id"))
+                .setTo(fields.readName("to"))
+                .setQueue(fields.readName("queue"))
+                .setKeepOnFailure(fields.readBoolean("keep_on_failure"));
+        readLegOptions(fields, command);
+        if (command.getTo().isEmpty()) {
+            command.setTo(command.getAgentId());
+        }
+        if (command.getTo().isEmpty() && command.getQueue().isEmpty()) {
+            throw createInvalidRequest("blind_transfer requires to, agent_id or queue.");
+        }
+    }
+
+    private static SortedSet<String> readDropLegIds(FieldReader fields) {
+        JsonNode array = fields.requireNode("drop_leg_ids");
+        if (!array.isArray() || array.isEmpty() || array.size() > CallLimits.MAX_LEG_COUNT) {
+            throw createInvalidRequest("drop_leg_ids must be an array of 1 to " + CallLimits.MAX_LEG_COUNT + " leg ids.");
+        }
+        var legIds = new TreeSet<String>();
+        for (JsonNode element : array) {
+            String legId = FieldReader.convertName("Each of drop_leg_ids", element);
+            if (!legIds.add(legId)) {
+                throw createInvalidRequest("drop_leg_ids lists " + legId + " twice.");
+            }
+        }
+        return legIds;
+    }
+
+    private static String requireKeys(String field, String keys, int maxLength) {
+        if (keys.length() > maxLength || keys.chars().anyMatch(key -> Digits.KEYS.indexOf(key) < 0)) {
+            throw createInvalidRequest(field + " must have at most " + maxLength + " of the characters " + Digits.KEYS + ".");
+        }
+        return keys;
+    }
+
+    private static List<Attribute> convertAttributes(JsonNode object) {
+        if (!object.isObject()) {
+            throw createInvalidRequest("attributes must be a JSON object.");
+        }
+        var attributes = new ArrayList<Attribute>(object.size());
+        for (Map.Entry<String, JsonNode> property : object.properties()) {
+            String key = FieldReader.requireLength("A key of attributes", property.getKey(), CallLimits.MAX_NAME_LENGTH);
+            String valueJson = property.getValue().isNull() ? "" : RequestJson.formatCanonical(property.getValue());
+            attributes.add(Attribute.newBuilder()
+                    .setKey(FieldReader.requireWellFormed("A key of attributes", key))
+                    .setValueJson(FieldReader.requireWellFormed("A value of attributes", valueJson))
+                    .build());
+        }
+        attributes.sort(Comparator.comparing(Attribute::getKey));
+        Attributes.requireWithinLimit(attributes, ErrorCode.REQUEST_TOO_LARGE);
+        return attributes;
+    }
+}

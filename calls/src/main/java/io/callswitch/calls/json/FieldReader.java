@@ -1,0 +1,161 @@
+package io.callswitch.calls.json;
+
+import static io.callswitch.calls.json.RequestJson.createInvalidRequest;
+
+import io.callswitch.calls.CallLimits;
+import io.callswitch.calls.HangupCause;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Reads and validates the fields of one request object. A {@code read} method returns an empty string, 0 or false for
+ * a field that is absent or null, and a {@code require} method rejects the request.
+ */
+final class FieldReader {
+    private static final int MAX_QUOTED_LENGTH = 64;
+
+    private final JsonNode object;
+    private final List<String> knownFields = new ArrayList<>(16);
+
+    FieldReader(JsonNode object) {
+        this.object = RequestJson.requireObject(object);
+    }
+
+    @Nullable JsonNode readNode(String field) {
+        knownFields.add(field);
+        JsonNode node = object.get(field);
+        return node == null || node.isNull() ? null : node;
+    }
+
+    JsonNode requireNode(String field) {
+        JsonNode node = readNode(field);
+        if (node == null) {
+            throw createInvalidRequest(field + " is required.");
+        }
+        return node;
+    }
+
+    /** Reads a string of any length, which may be empty. */
+    String readText(String field) {
+        JsonNode node = readNode(field);
+        return node == null ? "" : convertText(field, node);
+    }
+
+    String requireText(String field) {
+        return convertText(field, requireNode(field));
+    }
+
+    /** Reads an id, number or name, which is short and not empty. */
+    String readName(String field) {
+        JsonNode node = readNode(field);
+        return node == null ? "" : convertName(field, node);
+    }
+
+    String requireName(String field) {
+        return convertName(field, requireNode(field));
+    }
+
+    int readTimeoutMillis(String field) {
+        JsonNode node = readNode(field);
+        return node == null ? 0 : (int) convertPositiveInteger(field, node, CallLimits.MAX_TIMEOUT_MILLIS);
+    }
+
+    long requirePositiveInteger(String field, long maximum) {
+        return convertPositiveInteger(field, requireNode(field), maximum);
+    }
+
+    boolean readBoolean(String field) {
+        JsonNode node = readNode(field);
+        if (node != null && !node.isBoolean()) {
+            throw createInvalidRequest(field + " must be true or false.");
+        }
+        return node != null && node.booleanValue();
+    }
+
+    <E extends Enum<E>> E readEnum(String field, EnumNames<E> names, E defaultValue) {
+        JsonNode node = readNode(field);
+        return node == null ? defaultValue : convertEnum(field, node, names);
+    }
+
+    <E extends Enum<E>> E requireEnum(String field, EnumNames<E> names) {
+        return convertEnum(field, requireNode(field), names);
+    }
+
+    /** Reads the field {@code cause}: a Q.850 number or its name. */
+    int readCause() {
+        JsonNode node = readNode("cause");
+        if (node == null) {
+            return 0;
+        }
+        return node.isString()
+                ? convertEnum("cause", node, EnumNames.CAUSES).getCode()
+                : (int) convertPositiveInteger("cause", node, HangupCause.MAX_CODE);
+    }
+
+    /** Rejects a field that was not read, since it is probably a misspelled one. */
+    void rejectUnknownFields() {
+        for (String field : object.propertyNames()) {
+            if (!knownFields.contains(field)) {
+                throw createInvalidRequest("Unknown field " + quoteValue(field) + ". This type accepts: " + String.join(", ", knownFields) + ".");
+            }
+        }
+    }
+
+    static String convertName(String field, JsonNode node) {
+        return requireLength(field, convertText(field, node), CallLimits.MAX_NAME_LENGTH);
+    }
+
+    static String requireLength(String field, String value, int maxLength) {
+        int length = value.codePointCount(0, value.length());
+        if (length == 0 || length > maxLength) {
+            throw createInvalidRequest(field + " must have 1 to " + maxLength + " characters, but has " + length + ".");
+        }
+        return value;
+    }
+
+    /** Rejects an unpaired surrogate, which UTF-8 cannot store. */
+    static String requireWellFormed(String field, String value) {
+        int index = 0;
+        while (index < value.length()) {
+            int codePoint = value.codePointAt(index);
+            if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+                throw createInvalidRequest(field + " has an unpaired surrogate at index " + index + ".");
+            }
+            index += Character.charCount(codePoint);
+        }
+        return value;
+    }
+
+    private static String convertText(String field, JsonNode node) {
+        if (!node.isString()) {
+            throw createInvalidRequest(field + " must be a string.");
+        }
+        return requireWellFormed(field, node.stringValue());
+    }
+
+    private static long convertPositiveInteger(String field, JsonNode node, long maximum) {
+        if (!node.isIntegralNumber() || !node.canConvertToLong() || node.longValue() < 1 || node.longValue() > maximum) {
+            throw createInvalidRequest(field + " must be an integer from 1 to " + maximum + ".");
+        }
+        return node.longValue();
+    }
+
+    private static <E extends Enum<E>> E convertEnum(String field, JsonNode node, EnumNames<E> names) {
+        String name = convertText(field, node);
+        E constant = names.findConstant(name);
+        if (constant == null) {
+            throw createInvalidRequest(field + " is " + quoteValue(name) + ", but must be one of: " + String.join(", ", names.getNames()) + ".");
+        }
+        return constant;
+    }
+
+    private static String quoteValue(String value) {
+        var quoted = new StringBuilder("\"");
+        value.codePoints()
+                .limit(MAX_QUOTED_LENGTH)
+                .forEach(codePoint -> quoted.appendCodePoint(Character.getType(codePoint) == Character.SURROGATE ? '?' : codePoint));
+        return quoted.append('"').toString();
+    }
+}
