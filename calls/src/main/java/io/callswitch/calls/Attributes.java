@@ -26,11 +26,15 @@ public final class Attributes {
         }
         int byteCount = 1;
         for (Attribute attribute : attributes) {
-            byteCount += ByteString.copyFromUtf8(attribute.getKey() + attribute.getValueJson()).size() + PUNCTUATION_BYTES;
+            byteCount += ByteString.copyFromUtf8(attribute.getKey() + attribute.getValueJson())
+                            .size()
+                    + PUNCTUATION_BYTES;
         }
         if (byteCount > CallLimits.MAX_ATTRIBUTE_BYTES) {
-            throw new ProblemException(errorCode, "The call's attributes would take " + byteCount
-                    + " bytes, and the limit is " + CallLimits.MAX_ATTRIBUTE_BYTES + ".");
+            throw new ProblemException(
+                    errorCode,
+                    "The call's attributes would take " + byteCount + " bytes, and the limit is "
+                            + CallLimits.MAX_ATTRIBUTE_BYTES + ".");
         }
     }
 

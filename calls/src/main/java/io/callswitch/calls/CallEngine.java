@@ -50,7 +50,8 @@ public final class CallEngine {
             case BLIND_TRANSFER -> Splits.transferLeg(transition, editor, command);
             case LEAVE_CONFERENCE -> Splits.leaveConference(transition, editor, command);
             case ORIGINATE, INCOMING, BRIDGE, ATTENDED_TRANSFER, CONFERENCE, TYPE_UNSPECIFIED, UNRECOGNIZED ->
-                throw new IllegalArgumentException("Command type " + command.getType() + " does not apply to one existing call");
+                throw new IllegalArgumentException(
+                        "Command type " + command.getType() + " does not apply to one existing call");
         }
         return transition.build();
     }
@@ -82,7 +83,11 @@ public final class CallEngine {
                 Digits.finishGather(editor, leg, Reason.TIMEOUT);
             }
         }
-        Hangups.releaseLegs(editor, leg -> isDue(leg.getRingDeadlineMicros(), nowMicros), HangupCause.NO_ANSWER, Reason.RING_TIMEOUT);
+        Hangups.releaseLegs(
+                editor,
+                leg -> isDue(leg.getRingDeadlineMicros(), nowMicros),
+                HangupCause.NO_ANSWER,
+                Reason.RING_TIMEOUT);
         if (isDue(call.getEndDeadlineMicros(), nowMicros)) {
             Hangups.releaseLegs(editor, _ -> true, HangupCause.RECOVERY_ON_TIMER_EXPIRY, Reason.MAX_DURATION);
         }

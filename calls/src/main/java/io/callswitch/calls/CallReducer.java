@@ -41,7 +41,8 @@ public final class CallReducer {
     /** Returns the state of a join's source once the call {@code successorId} has replaced it. */
     public static CallState supersedeByJoin(CallState source, String successorId, long timeMicros) {
         return closeCall(source, CallState.Status.SUPERSEDED, timeMicros)
-                .addSuccessors(CallState.Successor.newBuilder().setCallId(successorId).addAllLegIds(Calls.getLegIds(source)))
+                .addSuccessors(
+                        CallState.Successor.newBuilder().setCallId(successorId).addAllLegIds(Calls.getLegIds(source)))
                 .build();
     }
 
@@ -56,7 +57,9 @@ public final class CallReducer {
     private static CallState.Builder supersedeBySplit(CallState source, Event event) {
         CallState.Builder closed = closeCall(source, CallState.Status.SUPERSEDED, event.getTimeMicros());
         for (RelatedCall target : event.getTargetsList()) {
-            closed.addSuccessors(CallState.Successor.newBuilder().setCallId(target.getCallId()).addAllLegIds(target.getLegIdsList()));
+            closed.addSuccessors(CallState.Successor.newBuilder()
+                    .setCallId(target.getCallId())
+                    .addAllLegIds(target.getLegIdsList()));
         }
         return closed;
     }
@@ -78,9 +81,14 @@ public final class CallReducer {
     private static CallState.Builder updateCall(CallState call, Event event) {
         CallState.Builder next = call.toBuilder();
         switch (event.getType()) {
-            case CALL_ATTRIBUTES_CHANGED -> next.clearAttributes()
-                    .addAllAttributes(Attributes.mergeChanges(call.getAttributesList(), event.getAttributeChanges().getAttributesList()));
-            case CALL_ENQUEUED -> next.setQueueStay(event.getQueueStay()).setQueue(event.getQueueStay().getQueue());
+            case CALL_ATTRIBUTES_CHANGED ->
+                next.clearAttributes()
+                        .addAllAttributes(Attributes.mergeChanges(
+                                call.getAttributesList(),
+                                event.getAttributeChanges().getAttributesList()));
+            case CALL_ENQUEUED ->
+                next.setQueueStay(event.getQueueStay())
+                        .setQueue(event.getQueueStay().getQueue());
             case CALL_DEQUEUED -> {
                 // After a join, the event may close the other source's stay, which the state never held.
                 if (call.getQueueStay().getStayId().equals(event.getQueueStay().getStayId())) {
@@ -89,18 +97,22 @@ public final class CallReducer {
             }
             case RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED -> next.setRecording(event.getRecording());
             case RECORDING_STOPPED -> {
-                if (call.getRecording().getRecordingId().equals(event.getRecording().getRecordingId())) {
+                if (call.getRecording()
+                        .getRecordingId()
+                        .equals(event.getRecording().getRecordingId())) {
                     next.clearRecording();
                 }
             }
             case PLAYBACK_STARTED -> next.addPlaybacks(event.getPlayback());
             case PLAYBACK_FINISHED -> {
-                next.removePlaybacks(Calls.findPlaybackIndex(call, event.getPlayback().getPlaybackId()));
+                next.removePlaybacks(
+                        Calls.findPlaybackIndex(call, event.getPlayback().getPlaybackId()));
                 if (event.getSignalSequence() != 0) {
                     updateLeg(call, event, next);
                 }
             }
-            case LEG_CREATED -> next.addLegs(event.getNewLeg().getLeg()).setCreatedLegCount(call.getCreatedLegCount() + 1);
+            case LEG_CREATED ->
+                next.addLegs(event.getNewLeg().getLeg()).setCreatedLegCount(call.getCreatedLegCount() + 1);
             case LEG_HANGUP -> {
                 next.removeLegs(getLegIndex(call, event.getLegId()));
                 if (!Calls.hasCreatedLeg(call, event.getLegId())) {
@@ -123,9 +135,13 @@ public final class CallReducer {
         }
         switch (event.getType()) {
             case LEG_RINGING -> leg.setState(Leg.State.RINGING).setRingingAtMicros(timeMicros);
-            case LEG_ANSWERED -> leg.setState(Leg.State.ANSWERED).setAnsweredAtMicros(timeMicros).clearRingDeadlineMicros();
+            case LEG_ANSWERED ->
+                leg.setState(Leg.State.ANSWERED).setAnsweredAtMicros(timeMicros).clearRingDeadlineMicros();
             case LEG_HELD -> leg.setState(Leg.State.HELD).setHeldAtMicros(timeMicros);
-            case LEG_UNHELD -> leg.setState(Leg.State.ANSWERED).setHoldMicros(Calls.getHoldMicros(previous, timeMicros)).clearHeldAtMicros();
+            case LEG_UNHELD ->
+                leg.setState(Leg.State.ANSWERED)
+                        .setHoldMicros(Calls.getHoldMicros(previous, timeMicros))
+                        .clearHeldAtMicros();
             case LEG_MUTED, LEG_UNMUTED -> leg.setMuted(event.getType() == EventType.LEG_MUTED);
             case LEG_ROLE_CHANGED -> leg.setRole(event.getRole());
             case GATHER_STARTED -> leg.setGather(event.getGather());
@@ -133,8 +149,9 @@ public final class CallReducer {
             case DTMF_RECEIVED -> collectDigit(leg, event.getText());
             case DTMF_SENT -> appendSentDigits(leg, event.getText());
             case SPEECH_TRANSCRIBED, PLAYBACK_FINISHED -> {}
-            default -> throw new IllegalStateException("Event " + event.getSequence() + " of call " + event.getCallId()
-                    + " has the unexpected type " + event.getTypeValue());
+            default ->
+                throw new IllegalStateException("Event " + event.getSequence() + " of call " + event.getCallId()
+                        + " has the unexpected type " + event.getTypeValue());
         }
         next.setLegs(index, leg);
     }
@@ -155,7 +172,8 @@ public final class CallReducer {
     private static int getLegIndex(CallState call, String legId) {
         int index = Calls.findLegIndex(call, legId);
         if (index < 0) {
-            throw new IllegalStateException("Call " + call.getCallId() + " has no leg " + legId + " at sequence " + call.getSequence());
+            throw new IllegalStateException(
+                    "Call " + call.getCallId() + " has no leg " + legId + " at sequence " + call.getSequence());
         }
         return index;
     }

@@ -34,7 +34,9 @@ public final class Calls {
     }
 
     public static List<String> getSuccessorIds(CallState call) {
-        return call.getSuccessorsList().stream().map(CallState.Successor::getCallId).toList();
+        return call.getSuccessorsList().stream()
+                .map(CallState.Successor::getCallId)
+                .toList();
     }
 
     /** Returns the time from which {@link CallEngine#expireTimers} has an effect, or {@link #NO_DEADLINE}. */
@@ -43,7 +45,8 @@ public final class Calls {
         for (int index = 0; index < call.getLegsCount(); index++) {
             Leg leg = call.getLegs(index);
             deadlineMicros = selectEarlierDeadline(deadlineMicros, leg.getRingDeadlineMicros());
-            deadlineMicros = selectEarlierDeadline(deadlineMicros, leg.getGather().getDeadlineMicros());
+            deadlineMicros =
+                    selectEarlierDeadline(deadlineMicros, leg.getGather().getDeadlineMicros());
         }
         return deadlineMicros == 0 ? NO_DEADLINE : deadlineMicros;
     }

@@ -28,13 +28,15 @@ public final class Digits {
 
     static void sendDigits(CallEditor editor, Command command) {
         Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
-        editor.emitResult(command, createLegEvent(EventType.DTMF_SENT, leg.getLegId()).setText(command.getDigits()));
+        editor.emitResult(
+                command, createLegEvent(EventType.DTMF_SENT, leg.getLegId()).setText(command.getDigits()));
     }
 
     static void startGather(CallEditor editor, Command command) {
         Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         if (leg.hasGather()) {
-            throw Calls.createInvalidState("Leg " + leg.getLegId() + " already runs gather " + leg.getGather().getGatherId() + ".");
+            throw Calls.createInvalidState("Leg " + leg.getLegId() + " already runs gather "
+                    + leg.getGather().getGatherId() + ".");
         }
         int timeoutMillis = command.getTimeoutMs() == 0 ? DEFAULT_GATHER_TIMEOUT_MILLIS : command.getTimeoutMs();
         Gather gather = Gather.newBuilder()
@@ -44,7 +46,9 @@ public final class Digits {
                 .setSensitive(command.getSensitive())
                 .setDeadlineMicros(editor.getNowMicros() + TimeUnit.MILLISECONDS.toMicros(timeoutMillis))
                 .build();
-        editor.emitResult(command, createLegEvent(EventType.GATHER_STARTED, leg.getLegId()).setGather(gather))
+        editor.emitResult(
+                        command,
+                        createLegEvent(EventType.GATHER_STARTED, leg.getLegId()).setGather(gather))
                 .setGatherId(gather.getGatherId());
     }
 
@@ -69,6 +73,8 @@ public final class Digits {
     }
 
     static void finishGather(CallEditor editor, Leg leg, Reason reason) {
-        editor.emitEvent(createLegEvent(EventType.GATHER_FINISHED, leg.getLegId()).setGather(leg.getGather()).setReason(reason));
+        editor.emitEvent(createLegEvent(EventType.GATHER_FINISHED, leg.getLegId())
+                .setGather(leg.getGather())
+                .setReason(reason));
     }
 }

@@ -29,7 +29,8 @@ public final class Directives {
      */
     public static void collectChanges(CallState call, Event event, Sink sink) {
         switch (event.getType()) {
-            case CALL_CREATED, CALL_JOINED, RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED, RECORDING_STOPPED -> collectAll(call, sink);
+            case CALL_CREATED, CALL_JOINED, RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED, RECORDING_STOPPED ->
+                collectAll(call, sink);
             case PLAYBACK_STARTED, PLAYBACK_FINISHED -> {
                 if (event.getPlayback().getLegId().isEmpty()) {
                     collectAll(call, sink);
@@ -42,7 +43,8 @@ public final class Directives {
                     collectEventLeg(call, event, sink);
                 }
             }
-            case LEG_CREATED, LEG_ANSWERED, LEG_HELD, LEG_UNHELD, LEG_MUTED, LEG_UNMUTED, LEG_ROLE_CHANGED, DTMF_SENT -> collectEventLeg(call, event, sink);
+            case LEG_CREATED, LEG_ANSWERED, LEG_HELD, LEG_UNHELD, LEG_MUTED, LEG_UNMUTED, LEG_ROLE_CHANGED, DTMF_SENT ->
+                collectEventLeg(call, event, sink);
             case LEG_HANGUP -> collectRelease(call, event, sink);
             default -> {}
         }

@@ -54,7 +54,9 @@ final class Hangups {
         }
         Playbacks.finishPlaybacks(editor, leg.getLegId());
         bill.setLeg(leg.toBuilder().clearLegId().clearGather().clearSentDigits().clearRingDeadlineMicros());
-        return createLegEvent(EventType.LEG_HANGUP, leg.getLegId()).setBill(bill).setReason(reason);
+        return createLegEvent(EventType.LEG_HANGUP, leg.getLegId())
+                .setBill(bill)
+                .setReason(reason);
     }
 
     static Bill.Builder createBill(Initiator initiator, int cause, long endedAtMicros) {
@@ -69,7 +71,8 @@ final class Hangups {
     static void completeHangup(CallEditor editor, boolean answered, Reason reason) {
         CallState call = editor.getCall();
         ReleasePolicy policy = call.getReleasePolicy();
-        boolean releasesPeer = policy == ReleasePolicy.RELEASE || (policy == ReleasePolicy.RELEASE_IF_ANSWERED && answered);
+        boolean releasesPeer =
+                policy == ReleasePolicy.RELEASE || (policy == ReleasePolicy.RELEASE_IF_ANSWERED && answered);
         if (call.getLegsCount() == 1 && releasesPeer) {
             releaseLeg(editor, call.getLegs(0), HangupCause.NORMAL_CLEARING, Reason.PEER_HANGUP);
         }
@@ -92,7 +95,8 @@ final class Hangups {
         boolean rejected = leg.getInbound() && !Calls.isAnswered(leg);
         HangupCause defaultCause = rejected ? HangupCause.CALL_REJECTED : HangupCause.NORMAL_CLEARING;
         int cause = command.getCause() == 0 ? defaultCause.getCode() : command.getCause();
-        return prepareHangup(editor, leg, createBill(Initiator.APPLICATION, cause, editor.getNowMicros()), Reason.HANGUP);
+        return prepareHangup(
+                editor, leg, createBill(Initiator.APPLICATION, cause, editor.getNowMicros()), Reason.HANGUP);
     }
 
     /** Closes the call's playbacks, recording and queue stay, and returns its last event for the caller to emit. */

@@ -36,7 +36,11 @@ final class Joins {
                 .addSources(RelatedCalls.describeSource(other, other.getSequence()))
                 .addTargets(RelatedCalls.describeTarget(target));
         editor.emitResult(command, event).setConferenceId(target.getConferenceId());
-        Hangups.releaseLegs(editor, leg -> command.getDropLegIdsList().contains(leg.getLegId()), HangupCause.NORMAL_CLEARING, Reason.ATTENDED_TRANSFER);
+        Hangups.releaseLegs(
+                editor,
+                leg -> command.getDropLegIdsList().contains(leg.getLegId()),
+                HangupCause.NORMAL_CLEARING,
+                Reason.ATTENDED_TRANSFER);
 
         // A source emits nothing after the join, so the target closes what lost a conflict.
         if (other.hasRecording() && !other.getRecording().equals(target.getRecording())) {
@@ -50,7 +54,8 @@ final class Joins {
     private static void validateSources(CallState addressed, CallState other, List<String> dropLegIds) {
         Calls.requireActive(addressed);
         if (addressed.getCallId().equals(other.getCallId())) {
-            throw new ProblemException(ErrorCode.INVALID_REQUEST, "other_call_id names the addressed call " + addressed.getCallId() + ".");
+            throw new ProblemException(
+                    ErrorCode.INVALID_REQUEST, "other_call_id names the addressed call " + addressed.getCallId() + ".");
         }
         Calls.requireActive(other);
         LegCommands.requireLegCount(addressed.getLegsCount() + other.getLegsCount());
@@ -63,7 +68,8 @@ final class Joins {
         }
         for (CallState source : List.of(addressed, other)) {
             if (!dropLegIds.isEmpty() && dropLegIds.containsAll(Calls.getLegIds(source))) {
-                throw Calls.createInvalidState("Call " + source.getCallId() + " has no leg besides those in drop_leg_ids.");
+                throw Calls.createInvalidState(
+                        "Call " + source.getCallId() + " has no leg besides those in drop_leg_ids.");
             }
         }
     }
@@ -73,11 +79,13 @@ final class Joins {
         for (Leg leg : other.getLegsList()) {
             // Without an explicit role, a monitor of a merged conference must not become audible.
             boolean keepsRole = command.getRoleValue() == 0;
-            target.addLegs(keepsRole ? leg : leg.toBuilder().setRole(command.getRole()).build());
+            target.addLegs(
+                    keepsRole ? leg : leg.toBuilder().setRole(command.getRole()).build());
         }
         if (!addressed.getConferenceId().isEmpty()) {
             target.setConferenceId(addressed.getConferenceId());
-        } else if (command.getType() == Command.Type.CONFERENCE || !other.getConferenceId().isEmpty()) {
+        } else if (command.getType() == Command.Type.CONFERENCE
+                || !other.getConferenceId().isEmpty()) {
             target.setConferenceId(CallIds.formatConferenceId(target.getCallId()));
         } else {
             target.setReleasePolicy(Hangups.selectReleasePolicy(command));
@@ -91,7 +99,8 @@ final class Joins {
                 .setFrom(callerSide.getFrom())
                 .setTo(callerSide.getTo())
                 .setQueue(addressed.getQueue().isEmpty() ? other.getQueue() : addressed.getQueue())
-                .setEndDeadlineMicros(Calls.selectEarlierDeadline(addressed.getEndDeadlineMicros(), other.getEndDeadlineMicros()))
+                .setEndDeadlineMicros(
+                        Calls.selectEarlierDeadline(addressed.getEndDeadlineMicros(), other.getEndDeadlineMicros()))
                 .addAllPlaybacks(addressed.getPlaybacksList())
                 .addAllPlaybacks(other.getPlaybacksList());
         // The addressed call comes last, so it wins.

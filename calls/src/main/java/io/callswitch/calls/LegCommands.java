@@ -25,7 +25,10 @@ final class LegCommands {
         long nowMicros = transition.getNowMicros();
         CallState.Builder call = transition.allocateCall();
         Leg leg = createLeg(call, command, Trunks.SIMULATOR, nowMicros);
-        call.setInteractionId(command.getInteractionId().isEmpty() ? "i" + call.getCallId().substring(1) : command.getInteractionId())
+        call.setInteractionId(
+                        command.getInteractionId().isEmpty()
+                                ? "i" + call.getCallId().substring(1)
+                                : command.getInteractionId())
                 .addLegs(leg)
                 .setCreatedLegCount(1)
                 .addAllAttributes(Attributes.mergeChanges(List.of(), command.getAttributesList()))
@@ -33,7 +36,8 @@ final class LegCommands {
                 .setTo(command.getTo())
                 .setQueue(command.getQueue())
                 .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()));
-        var event = createLegEvent(EventType.CALL_CREATED, leg.getLegId()).setReason(leg.getInbound() ? Reason.INCOMING : Reason.ORIGINATE);
+        var event = createLegEvent(EventType.CALL_CREATED, leg.getLegId())
+                .setReason(leg.getInbound() ? Reason.INCOMING : Reason.ORIGINATE);
         transition.editCall(call.build()).emitResult(command, event).setLegId(leg.getLegId());
     }
 
@@ -41,9 +45,13 @@ final class LegCommands {
         CallState call = editor.getCall();
         requireLegCount(call.getLegsCount() + 1);
         Leg leg = createLeg(call, command, call.getLegs(0).getTrunk(), editor.getNowMicros());
-        var newLeg = NewLeg.newBuilder().setLeg(leg).setCaller(call.getFrom()).addAllAttributes(call.getAttributesList());
+        var newLeg =
+                NewLeg.newBuilder().setLeg(leg).setCaller(call.getFrom()).addAllAttributes(call.getAttributesList());
         editor.addAgent(leg.getAgentId());
-        editor.emitResult(command, createLegEvent(EventType.LEG_CREATED, leg.getLegId()).setNewLeg(newLeg)).setLegId(leg.getLegId());
+        editor.emitResult(
+                        command,
+                        createLegEvent(EventType.LEG_CREATED, leg.getLegId()).setNewLeg(newLeg))
+                .setLegId(leg.getLegId());
     }
 
     /** Returns the next leg of {@code call}, for the destination in {@code command}. */
@@ -68,7 +76,8 @@ final class LegCommands {
 
     static void requireLegCount(int legCount) {
         if (legCount > CallLimits.MAX_LEG_COUNT) {
-            throw Calls.createInvalidState("The call would have " + legCount + " legs, and the limit is " + CallLimits.MAX_LEG_COUNT + ".");
+            throw Calls.createInvalidState(
+                    "The call would have " + legCount + " legs, and the limit is " + CallLimits.MAX_LEG_COUNT + ".");
         }
     }
 
@@ -99,9 +108,12 @@ final class LegCommands {
     static void setRole(CallEditor editor, Command command) {
         Leg leg = requireConferenceLeg(editor.getCall(), command.getLegId());
         if (leg.getRole() == command.getRole()) {
-            throw Calls.createInvalidState("Leg " + leg.getLegId() + " already has the role " + formatName(leg.getRole()) + ".");
+            throw Calls.createInvalidState(
+                    "Leg " + leg.getLegId() + " already has the role " + formatName(leg.getRole()) + ".");
         }
-        editor.emitResult(command, createLegEvent(EventType.LEG_ROLE_CHANGED, leg.getLegId()).setRole(command.getRole()));
+        editor.emitResult(
+                command,
+                createLegEvent(EventType.LEG_ROLE_CHANGED, leg.getLegId()).setRole(command.getRole()));
     }
 
     static Leg requireConferenceLeg(CallState call, String legId) {
@@ -114,8 +126,8 @@ final class LegCommands {
     private static void changeState(CallEditor editor, Command command, Leg.State expectedState, EventType type) {
         Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         if (leg.getState() != expectedState) {
-            throw Calls.createInvalidState("Leg " + leg.getLegId() + " is in state " + formatName(leg.getState()) + ", and "
-                    + formatName(command.getType()) + " requires " + formatName(expectedState) + ".");
+            throw Calls.createInvalidState("Leg " + leg.getLegId() + " is in state " + formatName(leg.getState())
+                    + ", and " + formatName(command.getType()) + " requires " + formatName(expectedState) + ".");
         }
         editor.emitResult(command, createLegEvent(type, leg.getLegId()));
     }

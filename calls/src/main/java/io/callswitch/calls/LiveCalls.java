@@ -27,7 +27,11 @@ public final class LiveCalls {
             calls.remove(event.getSources(index).getCallId());
         }
         if (Calls.isActive(call)) {
-            putCall(LiveCall.newBuilder().setCall(call).setEpoch(event.getEpoch()).setOwner(event.getOwner()).build());
+            putCall(LiveCall.newBuilder()
+                    .setCall(call)
+                    .setEpoch(event.getEpoch())
+                    .setOwner(event.getOwner())
+                    .build());
         } else {
             calls.remove(event.getCallId());
         }
@@ -49,7 +53,11 @@ public final class LiveCalls {
     /** Captures the calls now. The result encodes them later, on any thread. */
     public Supplier<ByteString> captureSnapshot() {
         List<LiveCall> capturedCalls = copyCalls();
-        return () -> LiveCallsSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION).addAllCalls(capturedCalls).build().toByteString();
+        return () -> LiveCallsSnapshot.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .addAllCalls(capturedCalls)
+                .build()
+                .toByteString();
     }
 
     /** Replaces every call with those of a snapshot. */
@@ -58,10 +66,12 @@ public final class LiveCalls {
         try {
             snapshot = LiveCallsSnapshot.parseFrom(content);
         } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalArgumentException("The live calls snapshot of " + content.size() + " bytes is malformed", exception);
+            throw new IllegalArgumentException(
+                    "The live calls snapshot of " + content.size() + " bytes is malformed", exception);
         }
         if (snapshot.getFormatVersion() != FORMAT_VERSION) {
-            throw new IllegalArgumentException("The live calls snapshot has format version " + snapshot.getFormatVersion() + ", expected " + FORMAT_VERSION);
+            throw new IllegalArgumentException("The live calls snapshot has format version "
+                    + snapshot.getFormatVersion() + ", expected " + FORMAT_VERSION);
         }
         calls.clear();
         snapshot.getCallsList().forEach(this::putCall);

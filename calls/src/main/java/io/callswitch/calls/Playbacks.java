@@ -25,7 +25,10 @@ final class Playbacks {
                 .setText(command.getText())
                 .build();
         requireCapacity(editor.getCall(), List.of(playback));
-        editor.emitResult(command, createLegEvent(EventType.PLAYBACK_STARTED, command.getLegId()).setPlayback(playback))
+        editor.emitResult(
+                        command,
+                        createLegEvent(EventType.PLAYBACK_STARTED, command.getLegId())
+                                .setPlayback(playback))
                 .setPlaybackId(playback.getPlaybackId());
     }
 
@@ -33,11 +36,13 @@ final class Playbacks {
         CallState call = editor.getCall();
         int index = Calls.findPlaybackIndex(call, command.getPlaybackId());
         if (index < 0) {
-            throw Calls.createInvalidState("Playback " + command.getPlaybackId() + " has finished or is not in call " + call.getCallId() + ".");
+            throw Calls.createInvalidState("Playback " + command.getPlaybackId() + " has finished or is not in call "
+                    + call.getCallId() + ".");
         }
         Playback playback = call.getPlaybacks(index);
         if (!command.getLegId().isEmpty() && !isAudible(playback, command.getLegId())) {
-            throw Calls.createInvalidState("Playback " + playback.getPlaybackId() + " is not for leg " + command.getLegId() + ".");
+            throw Calls.createInvalidState(
+                    "Playback " + playback.getPlaybackId() + " is not for leg " + command.getLegId() + ".");
         }
         editor.emitResult(command, createFinishedEvent(playback, Reason.STOPPED));
     }
@@ -66,8 +71,9 @@ final class Playbacks {
         int playbackCount = call.getPlaybacksCount() + additions.size();
         int byteCount = countBytes(call.getPlaybacksList()) + countBytes(additions);
         if (playbackCount > CallLimits.MAX_PLAYBACK_COUNT || byteCount > CallLimits.MAX_PLAYBACK_BYTES) {
-            throw Calls.createInvalidState("The call would have " + playbackCount + " unfinished playbacks of " + byteCount
-                    + " bytes, and the limits are " + CallLimits.MAX_PLAYBACK_COUNT + " and " + CallLimits.MAX_PLAYBACK_BYTES + ".");
+            throw Calls.createInvalidState("The call would have " + playbackCount + " unfinished playbacks of "
+                    + byteCount + " bytes, and the limits are " + CallLimits.MAX_PLAYBACK_COUNT + " and "
+                    + CallLimits.MAX_PLAYBACK_BYTES + ".");
         }
     }
 

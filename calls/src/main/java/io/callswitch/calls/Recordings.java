@@ -24,10 +24,12 @@ final class Recordings {
     static void setPaused(CallEditor editor, Command command, boolean paused) {
         Recording recording = requireRecording(editor.getCall());
         if (recording.getPaused() == paused) {
-            throw Calls.createInvalidState("Recording " + recording.getRecordingId() + (paused ? " is already paused." : " is not paused."));
+            throw Calls.createInvalidState(
+                    "Recording " + recording.getRecordingId() + (paused ? " is already paused." : " is not paused."));
         }
         EventType type = paused ? EventType.RECORDING_PAUSED : EventType.RECORDING_RESUMED;
-        editor.emitResult(command, createEvent(type).setRecording(recording.toBuilder().setPaused(paused)));
+        editor.emitResult(
+                command, createEvent(type).setRecording(recording.toBuilder().setPaused(paused)));
     }
 
     static void stopRecording(CallEditor editor, Command command) {

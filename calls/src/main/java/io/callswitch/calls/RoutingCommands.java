@@ -17,7 +17,8 @@ final class RoutingCommands {
 
     static void setAttributes(CallEditor editor, Command command) {
         var changes = AttributeChanges.newBuilder().addAllAttributes(command.getAttributesList());
-        editor.emitResult(command, createEvent(EventType.CALL_ATTRIBUTES_CHANGED).setAttributeChanges(changes));
+        editor.emitResult(
+                command, createEvent(EventType.CALL_ATTRIBUTES_CHANGED).setAttributeChanges(changes));
         // Checking the merged result avoids a second merge. A rejection discards the whole transition.
         Attributes.requireWithinLimit(editor.getCall().getAttributesList(), ErrorCode.REQUEST_TOO_LARGE);
     }
@@ -25,7 +26,8 @@ final class RoutingCommands {
     static void enqueueCall(CallEditor editor, Command command) {
         CallState call = editor.getCall();
         if (call.getQueueStay().getQueue().equals(command.getQueue())) {
-            throw Calls.createInvalidState("Call " + call.getCallId() + " is already in queue " + command.getQueue() + ".");
+            throw Calls.createInvalidState(
+                    "Call " + call.getCallId() + " is already in queue " + command.getQueue() + ".");
         }
         editor.emitResult(command, prepareEnqueue(editor, command.getQueue()));
     }
@@ -36,7 +38,8 @@ final class RoutingCommands {
             throw Calls.createInvalidState("Call " + call.getCallId() + " is not enqueued.");
         }
         if (!command.getQueue().isEmpty() && !command.getQueue().equals(call.getQueue())) {
-            throw Calls.createInvalidState("Call " + call.getCallId() + " is in queue " + call.getQueue() + ", not " + command.getQueue() + ".");
+            throw Calls.createInvalidState("Call " + call.getCallId() + " is in queue " + call.getQueue() + ", not "
+                    + command.getQueue() + ".");
         }
         editor.emitResult(command, createDequeuedEvent(call.getQueueStay(), Reason.DEQUEUED));
     }
@@ -46,7 +49,10 @@ final class RoutingCommands {
         if (editor.getCall().hasQueueStay()) {
             editor.emitEvent(createDequeuedEvent(editor.getCall().getQueueStay(), Reason.MOVED));
         }
-        var stay = QueueStay.newBuilder().setStayId(editor.formatNextEventId('q')).setQueue(queue).setEnqueuedAtMicros(editor.getNowMicros());
+        var stay = QueueStay.newBuilder()
+                .setStayId(editor.formatNextEventId('q'))
+                .setQueue(queue)
+                .setEnqueuedAtMicros(editor.getNowMicros());
         return createEvent(EventType.CALL_ENQUEUED).setQueueStay(stay);
     }
 

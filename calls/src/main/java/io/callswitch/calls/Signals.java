@@ -22,7 +22,9 @@ final class Signals {
         }
         long expectedSequence = leg.getLastSignalSequence() + 1;
         if (signal.getSignalSequence() != expectedSequence) {
-            return signal.getSignalSequence() < expectedSequence ? new SignalResult.Duplicate() : new SignalResult.Early(expectedSequence);
+            return signal.getSignalSequence() < expectedSequence
+                    ? new SignalResult.Duplicate()
+                    : new SignalResult.Early(expectedSequence);
         }
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
@@ -52,26 +54,30 @@ final class Signals {
                 return new SignalResult.Forward(successor.getCallId());
             }
         }
-        boolean hungUp = Calls.hasCreatedLeg(call, legId) || call.getEndedInheritedLegIdsList().contains(legId);
+        boolean hungUp = Calls.hasCreatedLeg(call, legId)
+                || call.getEndedInheritedLegIdsList().contains(legId);
         return hungUp ? new SignalResult.Duplicate() : new SignalResult.UnknownLeg();
     }
 
     /** Returns the event that {@code signal} maps to, or null if it does not apply to the leg's state. */
-    private static Event.@Nullable Builder prepareEvent(CallEditor editor, Leg leg, Signal signal, long occurredAtMicros) {
+    private static Event.@Nullable Builder prepareEvent(
+            CallEditor editor, Leg leg, Signal signal, long occurredAtMicros) {
         return switch (signal.getType()) {
             case RINGING -> leg.getState() == Leg.State.CREATED ? createEvent(EventType.LEG_RINGING) : null;
             case ANSWER -> Calls.isAnswered(leg) ? null : createEvent(EventType.LEG_ANSWERED);
             case HOLD -> leg.getState() == Leg.State.ANSWERED ? createEvent(EventType.LEG_HELD) : null;
             case UNHOLD -> leg.getState() == Leg.State.HELD ? createEvent(EventType.LEG_UNHELD) : null;
-            case DTMF -> Digits.isReceivable(signal.getDigit())
-                    ? createEvent(EventType.DTMF_RECEIVED).setText(Digits.maskDigit(leg, signal.getDigit()))
-                    : null;
+            case DTMF ->
+                Digits.isReceivable(signal.getDigit())
+                        ? createEvent(EventType.DTMF_RECEIVED).setText(Digits.maskDigit(leg, signal.getDigit()))
+                        : null;
             case SPEECH -> createEvent(EventType.SPEECH_TRANSCRIBED).setText(signal.getText());
             case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal);
             case HANGUP -> {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;
                 int cause = hasCause ? signal.getCause() : HangupCause.NORMAL_CLEARING.getCode();
-                yield Hangups.prepareHangup(editor, leg, Hangups.createBill(Bill.Initiator.PHONE, cause, occurredAtMicros), Reason.HANGUP);
+                yield Hangups.prepareHangup(
+                        editor, leg, Hangups.createBill(Bill.Initiator.PHONE, cause, occurredAtMicros), Reason.HANGUP);
             }
             case TYPE_UNSPECIFIED, UNRECOGNIZED -> null;
         };

@@ -33,12 +33,18 @@ final class Splits {
         this.source = sourceEditor.getCall();
         this.command = command;
         this.reason = Reason.valueOf(command.getType().name());
-        this.moved = createTarget(transition, source, List.of(leg.toBuilder().clearRole().build()));
-        List<Leg> otherLegs = source.getLegsList().stream().filter(other -> !other.getLegId().equals(leg.getLegId())).toList();
+        this.moved = createTarget(
+                transition, source, List.of(leg.toBuilder().clearRole().build()));
+        List<Leg> otherLegs = source.getLegsList().stream()
+                .filter(other -> !other.getLegId().equals(leg.getLegId()))
+                .toList();
         this.remainder = otherLegs.isEmpty()
                 ? null
-                : createTarget(transition, source, otherLegs).setConferenceId(source.getConferenceId()).setReleasePolicy(source.getReleasePolicy());
-        inheritCallActivities(source, remainder != null && !source.getConferenceId().isEmpty() ? remainder : moved);
+                : createTarget(transition, source, otherLegs)
+                        .setConferenceId(source.getConferenceId())
+                        .setReleasePolicy(source.getReleasePolicy());
+        inheritCallActivities(
+                source, remainder != null && !source.getConferenceId().isEmpty() ? remainder : moved);
     }
 
     static void transferLeg(TransitionBuilder transition, CallEditor editor, Command command) {
@@ -60,7 +66,8 @@ final class Splits {
     }
 
     private static CallState.Builder createTarget(TransitionBuilder transition, CallState source, List<Leg> legs) {
-        CallState.Builder target = transition.allocateCall()
+        CallState.Builder target = transition
+                .allocateCall()
                 .setInteractionId(source.getInteractionId())
                 .setDirectiveVersionBase(Directives.getVersion(source) + 1)
                 .addAllLegs(legs)
@@ -93,7 +100,8 @@ final class Splits {
     }
 
     private void emitEvents(String newLegId) {
-        List<CallState> targets = remainder == null ? List.of(moved.build()) : List.of(moved.build(), remainder.build());
+        List<CallState> targets =
+                remainder == null ? List.of(moved.build()) : List.of(moved.build(), remainder.build());
         Event.Builder event = createLegEvent(EventType.CALL_SPLIT, command.getLegId())
                 .setReason(reason)
                 .addSources(RelatedCalls.describeSource(source, source.getSequence() + 1));
@@ -128,7 +136,9 @@ final class Splits {
     /** Starts a separate recording in the target that did not inherit the source's. */
     private void continueRecording(CallEditor editor) {
         if (source.hasRecording() && !editor.getCall().hasRecording()) {
-            editor.emitEvent(Recordings.createStartedEvent(editor, source.getRecording().getPaused()).setReason(Reason.SPLIT));
+            editor.emitEvent(
+                    Recordings.createStartedEvent(editor, source.getRecording().getPaused())
+                            .setReason(Reason.SPLIT));
         }
     }
 }

@@ -39,7 +39,10 @@ final class TransitionBuilder {
     }
 
     Event addEvent(Event.Builder builder) {
-        Event event = builder.setEpoch(context.getEpoch()).setOwner(context.getOwner()).setTimeMicros(nowMicros).build();
+        Event event = builder.setEpoch(context.getEpoch())
+                .setOwner(context.getOwner())
+                .setTimeMicros(nowMicros)
+                .build();
         events.add(event);
         return event;
     }

@@ -33,7 +33,8 @@ public final class CommandJson {
     public static Command parseCreation(JsonNode body, @Nullable String idempotencyKey) {
         Command command = parseAnyCommand(body, idempotencyKey);
         if (!Commands.isCreation(command)) {
-            throw createInvalidRequest("type must be originate or incoming. Send other commands to /v1/calls/{call_id}/commands.");
+            throw createInvalidRequest(
+                    "type must be originate or incoming. Send other commands to /v1/calls/{call_id}/commands.");
         }
         return command;
     }
@@ -82,20 +83,29 @@ public final class CommandJson {
             case DIAL -> readLegOptions(fields, command.setTo(fields.requireName("to")));
             case HANGUP -> command.setLegId(fields.readName("leg_id")).setCause(fields.readCause());
             case PLAY -> readPlayback(fields, command);
-            case STOP_PLAYBACK -> command.setPlaybackId(fields.requireName("playback_id")).setLegId(fields.readName("leg_id"));
+            case STOP_PLAYBACK ->
+                command.setPlaybackId(fields.requireName("playback_id")).setLegId(fields.readName("leg_id"));
             case GATHER -> readGather(fields, command);
-            case SEND_DTMF -> command.setLegId(fields.requireName("leg_id"))
-                    .setDigits(requireKeys("digits", fields.requireName("digits"), CallLimits.MAX_DIGIT_COUNT));
+            case SEND_DTMF ->
+                command.setLegId(fields.requireName("leg_id"))
+                        .setDigits(requireKeys("digits", fields.requireName("digits"), CallLimits.MAX_DIGIT_COUNT));
             case SET_ATTRIBUTES -> command.addAllAttributes(convertAttributes(fields.requireNode("attributes")));
             case ENQUEUE -> command.setQueue(fields.requireName("queue"));
             case DEQUEUE -> command.setQueue(fields.readName("queue"));
             case BRIDGE -> readBridge(fields, command);
             case ATTENDED_TRANSFER -> readBridge(fields, command.addAllDropLegIds(readDropLegIds(fields)));
             case BLIND_TRANSFER -> readBlindTransfer(fields, command);
-            case CONFERENCE -> command.setOtherCallId(fields.requireName("other_call_id"))
-                    .setRole(fields.readEnum("role", EnumNames.ROLES, ConferenceRole.PARTICIPANT));
-            case SET_ROLE -> command.setLegId(fields.requireName("leg_id")).setRole(fields.requireEnum("role", EnumNames.ROLES));
-            case START_RECORDING, PAUSE_RECORDING, RESUME_RECORDING, STOP_RECORDING, TYPE_UNSPECIFIED, UNRECOGNIZED -> {}
+            case CONFERENCE ->
+                command.setOtherCallId(fields.requireName("other_call_id"))
+                        .setRole(fields.readEnum("role", EnumNames.ROLES, ConferenceRole.PARTICIPANT));
+            case SET_ROLE ->
+                command.setLegId(fields.requireName("leg_id")).setRole(fields.requireEnum("role", EnumNames.ROLES));
+            case START_RECORDING,
+                    PAUSE_RECORDING,
+                    RESUME_RECORDING,
+                    STOP_RECORDING,
+                    TYPE_UNSPECIFIED,
+                    UNRECOGNIZED -> {}
         }
     }
 
@@ -131,7 +141,9 @@ public final class CommandJson {
     }
 
     private static void readPlayback(FieldReader fields, Command.Builder command) {
-        command.setLegId(fields.readName("leg_id")).setMedia(fields.readText("media")).setText(fields.readText("text"));
+        command.setLegId(fields.readName("leg_id"))
+                .setMedia(fields.readText("media"))
+                .setText(fields.readText("text"));
         if (command.getMedia().isEmpty() == command.getText().isEmpty()) {
             throw createInvalidRequest("play requires exactly one of media and text.");
         }
@@ -144,12 +156,14 @@ public final class CommandJson {
                 .setTimeoutMs(fields.readTimeoutMillis("timeout_ms"))
                 .setSensitive(fields.readBoolean("sensitive"));
         if (command.getSensitive() && command.getTerminator().chars().anyMatch(Character::isDigit)) {
-            throw createInvalidRequest("terminator of a sensitive gather cannot be 0 to 9, because the trunk masks those keys.");
+            throw createInvalidRequest(
+                    "terminator of a sensitive gather cannot be 0 to 9, because the trunk masks those keys.");
         }
     }
 
     private static void readBridge(FieldReader fields, Command.Builder command) {
-        command.setOtherCallId(fields.requireName("other_call_id")).setKeepOnFailure(fields.readBoolean("keep_on_failure"));
+        command.setOtherCallId(fields.requireName("other_call_id"))
+                .setKeepOnFailure(fields.readBoolean("keep_on_failure"));
     }
 
     private static void readBlindTransfer(FieldReader fields, Command.Builder command) {
@@ -169,7 +183,8 @@ public final class CommandJson {
     private static SortedSet<String> readDropLegIds(FieldReader fields) {
         JsonNode array = fields.requireNode("drop_leg_ids");
         if (!array.isArray() || array.isEmpty() || array.size() > CallLimits.MAX_LEG_COUNT) {
-            throw createInvalidRequest("drop_leg_ids must be an array of 1 to " + CallLimits.MAX_LEG_COUNT + " leg ids.");
+            throw createInvalidRequest(
+                    "drop_leg_ids must be an array of 1 to " + CallLimits.MAX_LEG_COUNT + " leg ids.");
         }
         var legIds = new TreeSet<String>();
         for (JsonNode element : array) {
@@ -183,7 +198,8 @@ public final class CommandJson {
 
     private static String requireKeys(String field, String keys, int maxLength) {
         if (keys.length() > maxLength || keys.chars().anyMatch(key -> Digits.KEYS.indexOf(key) < 0)) {
-            throw createInvalidRequest(field + " must have at most " + maxLength + " of the characters " + Digits.KEYS + ".");
+            throw createInvalidRequest(
+                    field + " must have at most " + maxLength + " of the characters " + Digits.KEYS + ".");
         }
         return keys;
     }
@@ -194,7 +210,8 @@ public final class CommandJson {
         }
         var attributes = new ArrayList<Attribute>(object.size());
         for (Map.Entry<String, JsonNode> property : object.properties()) {
-            String key = FieldReader.requireLength("A key of attributes", property.getKey(), CallLimits.MAX_NAME_LENGTH);
+            String key =
+                    FieldReader.requireLength("A key of attributes", property.getKey(), CallLimits.MAX_NAME_LENGTH);
             String valueJson = property.getValue().isNull() ? "" : RequestJson.formatCanonical(property.getValue());
             attributes.add(Attribute.newBuilder()
                     .setKey(FieldReader.requireWellFormed("A key of attributes", key))

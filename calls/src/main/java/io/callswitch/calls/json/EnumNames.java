@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The public names of one enum's constants. */
 public final class EnumNames<E extends Enum<E>> {
-    public static final EnumNames<EventType> EVENT_TYPES = new EnumNames<>(EventType.class, name -> name.replaceFirst("_", "."));
+    public static final EnumNames<EventType> EVENT_TYPES =
+            new EnumNames<>(EventType.class, name -> name.replaceFirst("_", "."));
     public static final EnumNames<Command.Type> COMMAND_TYPES = new EnumNames<>(Command.Type.class);
     public static final EnumNames<Signal.Type> SIGNAL_TYPES = new EnumNames<>(Signal.Type.class);
 

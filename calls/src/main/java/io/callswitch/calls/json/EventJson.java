@@ -49,7 +49,8 @@ public final class EventJson {
             case CALL -> CallJson.writeContent(output, event.getCall());
             case NEW_LEG -> writeNewLeg(output, event);
             case BILL -> writeBill(output, event.getBill());
-            case ATTRIBUTE_CHANGES -> output.writeAttributes(event.getAttributeChanges().getAttributesList());
+            case ATTRIBUTE_CHANGES ->
+                output.writeAttributes(event.getAttributeChanges().getAttributesList());
             case QUEUE_STAY -> writeQueueStay(output, event);
             case PLAYBACK -> CallJson.writePlayback(output, event.getPlayback());
             case GATHER -> CallJson.writeGather(output, event.getGather());
@@ -109,7 +110,8 @@ public final class EventJson {
     private static void writeQueueStay(JsonOutput output, Event event) {
         CallJson.writeQueueStay(output, event.getQueueStay());
         if (event.getType() == EventType.CALL_DEQUEUED) {
-            output.writeDuration("wait_ms", event.getTimeMicros() - event.getQueueStay().getEnqueuedAtMicros());
+            output.writeDuration(
+                    "wait_ms", event.getTimeMicros() - event.getQueueStay().getEnqueuedAtMicros());
             output.writeBoolean("abandoned", event.getReason() == Event.Reason.HANGUP);
         }
     }
@@ -117,7 +119,8 @@ public final class EventJson {
     private static void writeRecording(JsonOutput output, Event event) {
         CallJson.writeRecording(output, event.getRecording());
         if (event.getType() == EventType.RECORDING_STOPPED) {
-            output.writeDuration("duration_ms", event.getTimeMicros() - event.getRecording().getStartedAtMicros());
+            output.writeDuration(
+                    "duration_ms", event.getTimeMicros() - event.getRecording().getStartedAtMicros());
         }
     }
 }

@@ -23,7 +23,8 @@ final class FieldReader {
         this.object = RequestJson.requireObject(object);
     }
 
-    @Nullable JsonNode readNode(String field) {
+    @Nullable
+    JsonNode readNode(String field) {
         knownFields.add(field);
         JsonNode node = object.get(field);
         return node == null || node.isNull() ? null : node;
@@ -98,7 +99,8 @@ final class FieldReader {
     void rejectUnknownFields() {
         for (String field : object.propertyNames()) {
             if (!knownFields.contains(field)) {
-                throw createInvalidRequest("Unknown field " + quoteValue(field) + ". This type accepts: " + String.join(", ", knownFields) + ".");
+                throw createInvalidRequest("Unknown field " + quoteValue(field) + ". This type accepts: "
+                        + String.join(", ", knownFields) + ".");
             }
         }
     }
@@ -136,7 +138,10 @@ final class FieldReader {
     }
 
     private static long convertPositiveInteger(String field, JsonNode node, long maximum) {
-        if (!node.isIntegralNumber() || !node.canConvertToLong() || node.longValue() < 1 || node.longValue() > maximum) {
+        if (!node.isIntegralNumber()
+                || !node.canConvertToLong()
+                || node.longValue() < 1
+                || node.longValue() > maximum) {
             throw createInvalidRequest(field + " must be an integer from 1 to " + maximum + ".");
         }
         return node.longValue();
@@ -146,7 +151,8 @@ final class FieldReader {
         String name = convertText(field, node);
         E constant = names.findConstant(name);
         if (constant == null) {
-            throw createInvalidRequest(field + " is " + quoteValue(name) + ", but must be one of: " + String.join(", ", names.getNames()) + ".");
+            throw createInvalidRequest(field + " is " + quoteValue(name) + ", but must be one of: "
+                    + String.join(", ", names.getNames()) + ".");
         }
         return constant;
     }
@@ -155,7 +161,8 @@ final class FieldReader {
         var quoted = new StringBuilder("\"");
         value.codePoints()
                 .limit(MAX_QUOTED_LENGTH)
-                .forEach(codePoint -> quoted.appendCodePoint(Character.getType(codePoint) == Character.SURROGATE ? '?' : codePoint));
+                .forEach(codePoint ->
+                        quoted.appendCodePoint(Character.getType(codePoint) == Character.SURROGATE ? '?' : codePoint));
         return quoted.append('"').toString();
     }
 }

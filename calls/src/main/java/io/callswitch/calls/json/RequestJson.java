@@ -16,7 +16,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class RequestJson {
     private static final int MAX_NESTING_DEPTH = 32;
     private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
-                    .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_NESTING_DEPTH)
+                            .build())
                     .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .build())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -28,8 +30,10 @@ public final class RequestJson {
     /** Returns the JSON object in {@code body}, or throws {@link ProblemException}. */
     public static JsonNode parseObject(byte[] body) {
         if (body.length > CallLimits.MAX_REQUEST_BYTES) {
-            throw new ProblemException(ErrorCode.REQUEST_TOO_LARGE,
-                    "The request has " + body.length + " bytes, and the limit is " + CallLimits.MAX_REQUEST_BYTES + ".");
+            throw new ProblemException(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "The request has " + body.length + " bytes, and the limit is " + CallLimits.MAX_REQUEST_BYTES
+                            + ".");
         }
         try {
             return requireObject(MAPPER.readTree(body));

@@ -53,7 +53,8 @@ public final class SignalJson {
     private static String readDigit(FieldReader fields) {
         String digit = fields.requireText("digit");
         if (!Digits.isReceivable(digit)) {
-            throw createInvalidRequest("digit must be one of the characters " + Digits.KEYS + ", or " + Digits.MASK + " if it is masked.");
+            throw createInvalidRequest(
+                    "digit must be one of the characters " + Digits.KEYS + ", or " + Digits.MASK + " if it is masked.");
         }
         return digit;
     }
