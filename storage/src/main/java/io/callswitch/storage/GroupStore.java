@@ -45,7 +45,8 @@ public interface GroupStore {
     /**
      * Evaluates {@code content} on a worker and saves it durably. Then, in the same step as {@code callback}, it becomes
      * the current snapshot: the entries up to its index are dropped, and the later ones too unless the log has its term
-     * at its index. A group saves one snapshot at a time.
+     * at its index. Like any change, that step is durable only at the next {@link Storage#runAfterSync}. A group saves
+     * one snapshot at a time, and {@link #clear} discards it.
      */
     void saveSnapshot(SnapshotHeader header, Supplier<ByteString> content, Runnable callback);
 

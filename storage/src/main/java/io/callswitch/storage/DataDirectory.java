@@ -1,0 +1,128 @@
+package io.callswitch.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The layout, identity and quarantine of a data directory. Every method that takes a disk blocks. */
+final class DataDirectory {
+    static final String IDENTITY = "identity";
+    static final String WAL = "wal";
+    static final String SNAPSHOTS = "snapshots";
+    static final String QUARANTINE = "quarantine";
+    static final long FIRST_SEGMENT_NUMBER = 1;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+    private static final List<String> NON_DATA_NAMES = List.of(QUARANTINE, "lock", "lost+found");
+    private static final Pattern SEGMENT_NAME = Pattern.compile("0{7}[01][0-9a-f]{8}");
+    private static final int MAGIC = 0x4353574c;
+    private static final int FORMAT_VERSION = 1;
+    private static final int IDENTITY_FIELD_BYTES = 16;
+    private static final int IDENTITY_BYTES = IDENTITY_FIELD_BYTES + Integer.BYTES;
+
+    private DataDirectory() {}
+
+    static String getSegmentPath(long segmentNumber) {
+        return WAL + "/" + HexFormat.of().toHexDigits(segmentNumber);
+    }
+
+    static List<Long> listSegmentNumbers(Disk disk) {
+        return disk.listDirectory(WAL).stream()
+                .filter(SEGMENT_NAME.asMatchPredicate())
+                .map(HexFormat::fromHexDigitsToLong)
+                .toList();
+    }
+
+    static boolean isEmpty(Disk disk) {
+        return listDataNames(disk).isEmpty();
+    }
+
+    /** Writes a log with one empty batch and then the identity, so that an identity without a log is corruption. */
+    static void format(Disk disk, long storageId) {
+        if (storageId == 0 || !isEmpty(disk)) {
+            throw new IllegalArgumentException("expected a non-zero storageId and an empty data directory, got "
+                    + storageId + " and " + listDataNames(disk));
+        }
+        disk.createDirectory(WAL);
+        disk.createDirectory(SNAPSHOTS);
+        long location = Locations.createLocation(FIRST_SEGMENT_NUMBER, 0);
+        ByteBuffer batch = new BatchBuffer().finishBatch(storageId, location, 0, 0);
+        DiskIo.writeFile(disk, getSegmentPath(FIRST_SEGMENT_NUMBER), List.of(batch));
+        disk.syncDirectory(WAL);
+        disk.syncDirectory("");
+
+        ByteBuffer identity = ByteBuffer.allocate(IDENTITY_BYTES);
+        identity.putInt(MAGIC).putInt(FORMAT_VERSION).putLong(storageId);
+        identity.putInt(DiskIo.computeChecksum(identity, 0, IDENTITY_FIELD_BYTES));
+        DiskIo.writeFile(disk, IDENTITY, List.of(identity.flip()));
+        disk.syncDirectory("");
+    }
+
+    static long readStorageId(Disk disk) {
+        ByteBuffer identity;
+        try (DiskFile file = openExistingFile(disk, IDENTITY)) {
+            identity = DiskIo.readFully(file, 0, ByteBuffer.allocate(IDENTITY_BYTES));
+            // The process that wrote it may have stopped before its own sync.
+            file.sync();
+        }
+        if (identity.getInt() != MAGIC
+                || identity.getInt(IDENTITY_FIELD_BYTES) != DiskIo.computeChecksum(identity, 0, IDENTITY_FIELD_BYTES)) {
+            throw new CorruptionException("file " + IDENTITY + " fails its checksum");
+        }
+        int version = identity.getInt();
+        if (version != FORMAT_VERSION) {
+            throw new IllegalStateException("the data directory has format version %d, but this release reads only %d"
+                    .formatted(version, FORMAT_VERSION));
+        }
+        return identity.getLong();
+    }
+
+    static DiskFile openExistingFile(Disk disk, String path) {
+        checkExists(disk, path);
+        return disk.openFile(path);
+    }
+
+    static void checkExists(Disk disk, String path) {
+        if (!disk.exists(path)) {
+            throw new CorruptionException(path + " is missing");
+        }
+    }
+
+    /** Moves all data to a new quarantine directory. The identity goes first, so that a restart finishes the move. */
+    static void quarantine(Disk disk, String reason) {
+        disk.createDirectory(QUARANTINE);
+        disk.syncDirectory("");
+        int number = 1;
+        while (disk.exists(QUARANTINE + "/" + number)) {
+            number++;
+        }
+        String target = QUARANTINE + "/" + number;
+        LOGGER.warn("Moving the data directory's content to {} and taking a new storage id: {}", target, reason);
+        disk.createDirectory(target);
+        disk.syncDirectory(QUARANTINE);
+        DiskIo.writeFile(disk, target + "/reason.txt", List.of(UTF_8.encode(reason + "\n")));
+        if (disk.exists(IDENTITY)) {
+            moveDurably(disk, List.of(IDENTITY), target);
+        }
+        moveDurably(disk, listDataNames(disk), target);
+    }
+
+    private static void moveDurably(Disk disk, List<String> names, String targetDirectory) {
+        names.forEach(name -> disk.rename(name, targetDirectory + "/" + name));
+        disk.syncDirectory(targetDirectory);
+        disk.syncDirectory("");
+    }
+
+    private static List<String> listDataNames(Disk disk) {
+        return disk.listDirectory("").stream()
+                .filter(name -> !NON_DATA_NAMES.contains(name))
+                .toList();
+    }
+}

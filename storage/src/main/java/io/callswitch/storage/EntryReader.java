@@ -1,0 +1,75 @@
+package io.callswitch.storage;
+
+import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.Worker;
+import io.callswitch.storage.proto.LogEntry;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads synced entries on a worker, with one read for records that lie close together. */
+final class EntryReader {
+    private static final int MAX_GAP_BYTES = 4096;
+
+    private final Disk disk;
+    private final Worker worker;
+    private long readEntryCount;
+
+    EntryReader(Disk disk, Worker worker) {
+        this.disk = disk;
+        this.worker = worker;
+    }
+
+    long getReadEntryCount() {
+        return readEntryCount;
+    }
+
+    /** Passes one entry per pointer to {@code callback}. The pointers must be current at this call. */
+    void readEntries(List<EntryPointer> pointers, Consumer<List<LogEntry>> callback) {
+        readEntryCount += pointers.size();
+        worker.submit(() -> readRecords(pointers), callback);
+    }
+
+    private List<LogEntry> readRecords(List<EntryPointer> pointers) {
+        List<LogEntry> entries = new ArrayList<>(pointers.size());
+        try (var segmentFile = new SegmentFile(disk)) {
+            while (entries.size() < pointers.size()) {
+                List<EntryPointer> span = selectSpan(pointers.subList(entries.size(), pointers.size()));
+                long start = span.getFirst().location();
+                ByteBuffer bytes = ByteBuffer.allocate((int) (getEnd(span.getLast()) - start));
+                DiskIo.readFully(segmentFile.openSegment(start), Locations.getOffset(start), bytes);
+                for (EntryPointer pointer : span) {
+                    entries.add(parseEntry(pointer, bytes.position((int) (pointer.location() - start))));
+                }
+            }
+        }
+        return entries;
+    }
+
+    private static List<EntryPointer> selectSpan(List<EntryPointer> pointers) {
+        long start = pointers.getFirst().location();
+        int count = 1;
+        for (; count < pointers.size(); count++) {
+            long gapBytes = pointers.get(count).location() - getEnd(pointers.get(count - 1));
+            if (gapBytes < 0 || gapBytes > MAX_GAP_BYTES || getEnd(pointers.get(count)) - start > DiskIo.CHUNK_BYTES) {
+                break;
+            }
+        }
+        return pointers.subList(0, count);
+    }
+
+    private static LogEntry parseEntry(EntryPointer pointer, ByteBuffer bytes) {
+        EntryRecord entryRecord = EntryRecord.decode(bytes);
+        int groupId = pointer.owner().getGroupId();
+        if (entryRecord.groupId() != groupId || entryRecord.index() != pointer.index()) {
+            throw new CorruptionException("the record at %s is not entry %d of group %d"
+                    .formatted(Locations.formatLocation(pointer.location()), pointer.index(), groupId));
+        }
+        return entryRecord.parseEntry();
+    }
+
+    private static long getEnd(EntryPointer pointer) {
+        return pointer.location() + pointer.recordBytes();
+    }
+}

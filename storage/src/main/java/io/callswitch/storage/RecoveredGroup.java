@@ -1,0 +1,79 @@
+package io.callswitch.storage;
+
+import io.callswitch.storage.proto.GroupMetadata;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Rebuilds one group: first its metadata and index range, then the last record of each index in that range. */
+final class RecoveredGroup {
+    private final Map<Long, LogEntry> configurationsByLocation = new HashMap<>();
+    private GroupMetadata metadata;
+    private long lastIndex;
+    private long[] locations = new long[0];
+    private long[] terms = new long[0];
+    private int[] recordSizes = new int[0];
+
+    RecoveredGroup(int groupId) {
+        metadata = GroupMetadata.newBuilder().setGroupId(groupId).build();
+    }
+
+    GroupMetadata getMetadata() {
+        return metadata;
+    }
+
+    void applyMetadata(GroupMetadata newMetadata) {
+        metadata = newMetadata;
+        lastIndex = newMetadata.getLastIndex();
+    }
+
+    /** Applies an append. A record that was copied forward lies inside the range and so changes nothing. */
+    void extendRange(long index) {
+        lastIndex = Math.max(lastIndex, index);
+    }
+
+    void allocateRange(long maxEntryCount) {
+        long entryCount = lastIndex - getSnapshotIndex();
+        if (entryCount < 0 || entryCount > maxEntryCount) {
+            throw new CorruptionException("group %d has %d entries, but the log has room for %d"
+                    .formatted(metadata.getGroupId(), entryCount, maxEntryCount));
+        }
+        locations = new long[Math.toIntExact(entryCount)];
+        terms = new long[locations.length];
+        recordSizes = new int[locations.length];
+    }
+
+    void addRecord(EntryRecord entryRecord, long location) {
+        if (entryRecord.index() > getSnapshotIndex() && entryRecord.index() <= lastIndex) {
+            int slot = (int) (entryRecord.index() - getSnapshotIndex() - 1);
+            LogEntry entry = entryRecord.parseEntry();
+            locations[slot] = location;
+            terms[slot] = entry.getTerm();
+            recordSizes[slot] = entryRecord.getRecordBytes();
+            if (entry.hasConfiguration()) {
+                configurationsByLocation.put(location, entry);
+            }
+        }
+    }
+
+    void checkComplete() {
+        for (int slot = 0; slot < locations.length; slot++) {
+            if (locations[slot] == 0) {
+                throw new CorruptionException("entry %d of group %d is in no segment"
+                        .formatted(getSnapshotIndex() + 1 + slot, metadata.getGroupId()));
+            }
+        }
+    }
+
+    void copyEntriesTo(EntryIndex entries) {
+        entries.reset(getSnapshotIndex(), metadata.getSnapshot().getTerm());
+        for (int slot = 0; slot < locations.length; slot++) {
+            long location = locations[slot];
+            entries.addEntry(terms[slot], location, recordSizes[slot], configurationsByLocation.get(location));
+        }
+    }
+
+    private long getSnapshotIndex() {
+        return metadata.getSnapshot().getIndex();
+    }
+}

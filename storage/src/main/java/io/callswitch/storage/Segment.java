@@ -1,0 +1,17 @@
+package io.callswitch.storage;
+
+/** The space accounting of one file of the write-ahead log. */
+final class Segment {
+    final long number;
+    final int preallocatedBytes;
+    /** The end of the last closed batch. */
+    int writtenBytes;
+    /** The size of the entry records that some group's index still points to. */
+    long liveBytes;
+
+    Segment(long number, int preallocatedBytes, int writtenBytes) {
+        this.number = number;
+        this.preallocatedBytes = preallocatedBytes;
+        this.writtenBytes = writtenBytes;
+    }
+}

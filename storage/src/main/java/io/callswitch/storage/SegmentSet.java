@@ -1,0 +1,151 @@
+package io.callswitch.storage;
+
+import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.Worker;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The segments in use, and the spare ones that a worker prepares by writing zeros or by renaming an old segment. */
+final class SegmentSet {
+    private static final int MAX_SPARE_COUNT = 4;
+
+    private final Disk disk;
+    private final Worker worker;
+    private final StorageSettings settings;
+    private final List<Segment> segments = new ArrayList<>();
+    private final ArrayDeque<Segment> spares = new ArrayDeque<>();
+    private long lastPreparedNumber;
+    private int nextPreallocatedBytes;
+    private long totalBytes;
+    private long liveBytes;
+    private long recycledCount;
+
+    /** {@code worker} also runs the reads, so a read that was submitted earlier finds its segment. */
+    SegmentSet(Disk disk, Worker worker, StorageSettings settings) {
+        this.disk = disk;
+        this.worker = worker;
+        this.settings = settings;
+        nextPreallocatedBytes = settings.initialSegmentBytes();
+    }
+
+    /** Replaces all segments. No entry may be live. */
+    void restoreSegments(List<Segment> recoveredSegments) {
+        segments.clear();
+        segments.addAll(recoveredSegments);
+        totalBytes = segments.stream().mapToLong(SegmentSet::getFileBytes).sum();
+        lastPreparedNumber = getCurrent().number;
+    }
+
+    /** Replaces the previous process's spare segments, of which one may hold a torn batch, with a new one. */
+    void prepareFirstSpare(Runnable callback) {
+        long currentNumber = getCurrent().number;
+        Runnable deleteOldSpares = () -> {
+            for (long number : DataDirectory.listSegmentNumbers(disk)) {
+                if (number > currentNumber) {
+                    disk.delete(DataDirectory.getSegmentPath(number));
+                }
+            }
+        };
+        worker.execute(deleteOldSpares, () -> createSpare(callback));
+    }
+
+    Segment getOldest() {
+        return segments.getFirst();
+    }
+
+    Segment getCurrent() {
+        return segments.getLast();
+    }
+
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    long getLiveBytes() {
+        return liveBytes;
+    }
+
+    long getRecycledCount() {
+        return recycledCount;
+    }
+
+    boolean hasExcessGarbage() {
+        return totalBytes - getFileBytes(getCurrent()) > 2 * liveBytes + settings.garbageSlackBytes();
+    }
+
+    void addLiveBytes(long location, int deltaBytes) {
+        segments.get((int) (Locations.getSegmentNumber(location) - getOldest().number)).liveBytes += deltaBytes;
+        liveBytes += deltaBytes;
+    }
+
+    void addWrittenBytes(int byteCount) {
+        Segment current = getCurrent();
+        totalBytes -= getFileBytes(current);
+        current.writtenBytes += byteCount;
+        totalBytes += getFileBytes(current);
+    }
+
+    /** Makes a spare segment the current one, if one is ready. */
+    void advanceToSpare() {
+        Segment spare = spares.poll();
+        if (spare != null) {
+            segments.add(spare);
+            totalBytes += getFileBytes(spare);
+            if (spare.number == lastPreparedNumber) {
+                createSpare(() -> {});
+            }
+        }
+    }
+
+    /** Recycles or deletes the oldest segment. The changes that made its entries obsolete must be durable. */
+    void releaseOldest() {
+        Segment segment = segments.removeFirst();
+        int fileBytes = getFileBytes(segment);
+        totalBytes -= fileBytes;
+        String path = DataDirectory.getSegmentPath(segment.number);
+        boolean hasFullSize = fileBytes >= settings.maxSegmentBytes() && fileBytes <= 2 * settings.maxSegmentBytes();
+        if (hasFullSize && lastPreparedNumber - getCurrent().number < MAX_SPARE_COUNT) {
+            recycledCount++;
+            var spare = new Segment(++lastPreparedNumber, fileBytes, 0);
+            changeDirectory(
+                    () -> disk.rename(path, DataDirectory.getSegmentPath(spare.number)), () -> spares.add(spare));
+        } else {
+            changeDirectory(() -> disk.delete(path), () -> {});
+        }
+    }
+
+    private void createSpare(Runnable callback) {
+        var spare = new Segment(++lastPreparedNumber, nextPreallocatedBytes, 0);
+        nextPreallocatedBytes = Math.min(2 * nextPreallocatedBytes, settings.maxSegmentBytes());
+        changeDirectory(() -> writeZeros(spare.number, spare.preallocatedBytes), () -> {
+            spares.add(spare);
+            callback.run();
+        });
+    }
+
+    /** Syncs each change by itself, so that the segments on disk stay consecutive. */
+    private void changeDirectory(Runnable change, Runnable callback) {
+        Runnable task = () -> {
+            change.run();
+            disk.syncDirectory(DataDirectory.WAL);
+        };
+        worker.execute(task, callback);
+    }
+
+    private void writeZeros(long segmentNumber, int byteCount) {
+        ByteBuffer zeros = ByteBuffer.allocate(Math.min(byteCount, DiskIo.CHUNK_BYTES));
+        try (DiskFile file = disk.openFile(DataDirectory.getSegmentPath(segmentNumber))) {
+            for (int position = 0; position < byteCount; position += zeros.capacity()) {
+                file.write(position, zeros.slice(0, Math.min(zeros.capacity(), byteCount - position)));
+            }
+            file.sync();
+        }
+    }
+
+    private static int getFileBytes(Segment segment) {
+        return Math.max(segment.preallocatedBytes, segment.writtenBytes);
+    }
+}

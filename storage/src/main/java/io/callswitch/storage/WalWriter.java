@@ -1,0 +1,239 @@
+package io.callswitch.storage;
+
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.Metrics;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.Worker;
+import io.callswitch.storage.Storage.Position;
+import io.callswitch.storage.proto.BatchMetadata;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.ArrayDeque;
+
+/** Group commit: one batch fills while the worker writes and syncs the previous one. */
+final class WalWriter {
+    private static final long NO_LOCATION = -1;
+    /** A segment ends once less than this fraction is free. A larger last batch extends the file. */
+    private static final int RESERVE_DIVISOR = 16;
+    /** Bounds the share of checkpoints in the log, so that copying forward always reduces garbage. */
+    private static final int MIN_CHECKPOINTS_PER_SEGMENT = 8;
+
+    private final Scheduler scheduler;
+    private final StorageSettings settings;
+    private final SegmentSet segments;
+    private final MetadataTracker metadata;
+    private final Worker worker;
+    private final SegmentFile segmentFile;
+    private final CycleEndTask flushTask;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private Runnable syncListener = () -> {};
+    private BatchBuffer openBatch = new BatchBuffer();
+    private BatchBuffer syncingBatch = new BatchBuffer();
+    private Position syncedPosition = new Position(0, 0);
+    private long syncedLocation;
+    /** The start of the open batch, or {@link #NO_LOCATION} if nothing has requested a batch. */
+    private long openLocation = NO_LOCATION;
+
+    private long storageId;
+    private long bootCount;
+    private boolean active;
+    private boolean syncing;
+    private boolean sealScheduled;
+    private long sealBatchNumber;
+    private int checkpointBytes;
+    private long syncStartMicros;
+    private long syncCount;
+    private long syncMicros;
+    private long writtenBytes;
+
+    WalWriter(
+            Scheduler scheduler, Disk disk, StorageSettings settings, SegmentSet segments, MetadataTracker metadata) {
+        this.scheduler = scheduler;
+        this.settings = settings;
+        this.segments = segments;
+        this.metadata = metadata;
+        worker = scheduler.createWorker("wal-sync");
+        segmentFile = new SegmentFile(disk);
+        flushTask = new CycleEndTask(scheduler, this::flush);
+    }
+
+    void registerMetrics(Metrics metrics) {
+        metrics.registerCounter("wal_syncs", "Batches written and synced.", () -> (double) syncCount);
+        metrics.registerCounter("wal_sync_seconds", "Time from closing to syncing batches.", () -> syncMicros / 1e6);
+        metrics.registerCounter("wal_written_bytes", "Size of the synced batches.", () -> (double) writtenBytes);
+    }
+
+    void restorePosition(long recoveredStorageId, Position position) {
+        storageId = recoveredStorageId;
+        syncedPosition = position;
+    }
+
+    /** Starts the next boot in a new segment, so that a torn tail is never overwritten. A spare must be ready. */
+    void activate(Runnable newSyncListener) {
+        syncListener = newSyncListener;
+        bootCount = syncedPosition.bootCount() + 1;
+        active = true;
+        segments.advanceToSpare();
+        requestBatch();
+    }
+
+    long getStorageId() {
+        return storageId;
+    }
+
+    long getBootCount() {
+        return bootCount;
+    }
+
+    Position getSyncedPosition() {
+        return syncedPosition;
+    }
+
+    /** Returns the end of the last batch that this process synced. */
+    long getSyncedLocation() {
+        return syncedLocation;
+    }
+
+    long getSyncDelayMicros() {
+        return syncing ? scheduler.getMonotonicMicros() - syncStartMicros : 0;
+    }
+
+    boolean isBacklogged() {
+        return openBatch.getSize() + syncingBatch.getSize() >= settings.maxUnsyncedBytes();
+    }
+
+    void checkActive() {
+        if (!active) {
+            throw new IllegalStateException("storage " + storageId + " was changed before activate() completed");
+        }
+    }
+
+    /** Adds an entry record to the open batch and returns its location. */
+    long addEntry(int groupId, long index, LogEntry entry) {
+        requestBatch();
+        long location = Locations.createLocation(
+                Locations.getSegmentNumber(openLocation), Locations.getOffset(openLocation) + openBatch.getSize());
+        openBatch.addEntry(groupId, index, entry);
+        return location;
+    }
+
+    /** Makes the open batch record the metadata that {@code group} has when the batch closes. */
+    void addGroupMetadata(GroupLog group) {
+        requestBatch();
+        metadata.markChanged(group);
+    }
+
+    void runAfterSync(Runnable callback) {
+        if (active && metadata.hasChangedValues()) {
+            requestBatch();
+        }
+        boolean needsOpenBatch = openLocation != NO_LOCATION || metadata.hasChangedValues();
+        long batchNumber = syncedPosition.batchNumber() + (syncing ? 1 : 0) + (needsOpenBatch ? 1 : 0);
+        waiters.add(new Waiter(batchNumber, callback));
+        flushTask.requestRun();
+    }
+
+    /** Opens a batch unless one is open. If no spare segment is ready, the current file grows instead of waiting. */
+    void requestBatch() {
+        if (openLocation != NO_LOCATION) {
+            return;
+        }
+        checkActive();
+        Segment segment = segments.getCurrent();
+        if (segment.preallocatedBytes - segment.writtenBytes < segment.preallocatedBytes / RESERVE_DIVISOR
+                && segment.writtenBytes / MIN_CHECKPOINTS_PER_SEGMENT >= checkpointBytes) {
+            segments.advanceToSpare();
+            segment = segments.getCurrent();
+        }
+        openLocation = Locations.createLocation(segment.number, segment.writtenBytes);
+        flushTask.requestRun();
+    }
+
+    void closeFile() {
+        worker.execute(segmentFile::close, () -> {});
+    }
+
+    private void flush() {
+        runSyncedWaiters();
+        if (openLocation != NO_LOCATION && !syncing) {
+            submitBatch();
+        }
+    }
+
+    private void submitBatch() {
+        long location = openLocation;
+        long syncedBatchNumber = syncedPosition.batchNumber();
+        BatchBuffer batch = openBatch;
+        batch.addMetadata(takeMetadata());
+        segments.addWrittenBytes(batch.getSize());
+        openBatch = syncingBatch;
+        openLocation = NO_LOCATION;
+        syncingBatch = batch;
+        syncing = true;
+        syncStartMicros = scheduler.getMonotonicMicros();
+        worker.submit(() -> writeBatch(batch, location, syncedBatchNumber), this::handleSyncCompletion);
+    }
+
+    private BatchMetadata takeMetadata() {
+        if (Locations.getOffset(openLocation) > 0) {
+            return metadata.takeChanges();
+        }
+        BatchMetadata checkpoint = metadata.takeCheckpoint(bootCount);
+        checkpointBytes = checkpoint.getSerializedSize();
+        return checkpoint;
+    }
+
+    /** Runs on the worker, and returns the location after the batch. */
+    private long writeBatch(BatchBuffer batch, long location, long syncedBatchNumber) {
+        DiskFile file = segmentFile.openSegment(location);
+        file.write(
+                Locations.getOffset(location),
+                batch.finishBatch(storageId, location, syncedBatchNumber + 1, syncedBatchNumber));
+        file.sync();
+        return location + batch.getSize();
+    }
+
+    private void handleSyncCompletion(long endLocation) {
+        syncCount++;
+        syncMicros += getSyncDelayMicros();
+        writtenBytes += syncingBatch.getSize();
+        syncingBatch.clear();
+        syncing = false;
+        syncedLocation = endLocation;
+        syncedPosition = new Position(bootCount, syncedPosition.batchNumber() + 1);
+        runSyncedWaiters();
+        syncListener.run();
+        if (openLocation != NO_LOCATION) {
+            flushTask.requestRun();
+        }
+        scheduleSeal();
+    }
+
+    private void runSyncedWaiters() {
+        while (!waiters.isEmpty() && waiters.getFirst().batchNumber() <= syncedPosition.batchNumber()) {
+            waiters.removeFirst().callback().run();
+        }
+    }
+
+    /** Only a later header shows that a batch was synced, so an idle log gets one empty batch. */
+    private void scheduleSeal() {
+        long batchNumber = syncedPosition.batchNumber();
+        if (sealScheduled || batchNumber == sealBatchNumber) {
+            return;
+        }
+        sealScheduled = true;
+        scheduler.schedule(settings.sealDelayMicros(), () -> {
+            sealScheduled = false;
+            if (syncedPosition.batchNumber() != batchNumber) {
+                scheduleSeal();
+            } else if (!syncing && openLocation == NO_LOCATION) {
+                sealBatchNumber = batchNumber + 1;
+                requestBatch();
+                submitBatch();
+            }
+        });
+    }
+
+    private record Waiter(long batchNumber, Runnable callback) {}
+}
