@@ -39,6 +39,22 @@ public interface StateMachine {
         return true;
     }
 
+    /**
+     * Returns whether a replica that does not lead may append entries and campaign. While false, it still votes and
+     * installs snapshots, and the leader resends the entries later.
+     */
+    default boolean canAcceptEntries() {
+        return true;
+    }
+
+    /**
+     * Returns whether the leader sends each new commit index at once. Otherwise the other replicas get it with the next
+     * entry, or within two ticks. The result must be constant.
+     */
+    default boolean needsImmediateCommits() {
+        return false;
+    }
+
     /** Called when this node stops being a member. No other method is called afterwards. */
     default void onRemoved() {}
 

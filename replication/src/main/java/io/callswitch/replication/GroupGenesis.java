@@ -1,0 +1,92 @@
+package io.callswitch.replication;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.replication.group.Members;
+import io.callswitch.replication.group.RaftLog;
+import io.callswitch.replication.proto.GroupConfiguration;
+import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.storage.GroupStore.SnapshotHeader;
+import io.callswitch.storage.Storage;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the first state of a group. Every member's active storage must get the same arguments. The first voter is the
+ * preferred leader.
+ */
+public final class GroupGenesis {
+    private static final long TERM = 1;
+
+    /** One initial member. */
+    public record Member(String nodeId, long storageId, boolean voter) {}
+
+    private GroupGenesis() {}
+
+    /**
+     * Writes the members as the committed entry 1 and {@code firstPayload}, if any, as entry 2. They are durable after
+     * {@link Storage#runAfterSync}.
+     */
+    public static void writeGroup(
+            Storage storage, int groupId, List<Member> members, @Nullable ByteString firstPayload) {
+        LogEntry configurationEntry = createMembers(groupId, members).toEntry(TERM);
+        RaftLog log = createLog(storage, groupId);
+        log.appendEntry(configurationEntry);
+        if (firstPayload != null) {
+            log.appendEntry(
+                    LogEntry.newBuilder().setTerm(TERM).setPayload(firstPayload).build());
+        }
+        log.commitThrough(log.getLastIndex());
+        log.saveCommitIndex();
+    }
+
+    /** Writes the members and {@code snapshot} at index 1, and runs {@code callback} once they are durable. */
+    public static void writeGroupWithSnapshot(
+            Storage storage, int groupId, List<Member> members, ByteString snapshot, Runnable callback) {
+        ByteString configuration =
+                createMembers(groupId, members).getConfiguration().toByteString();
+        createLog(storage, groupId);
+        storage.openGroup(groupId)
+                .saveSnapshot(
+                        new SnapshotHeader(1, TERM, configuration),
+                        () -> snapshot,
+                        () -> storage.runAfterSync(callback));
+    }
+
+    private static RaftLog createLog(Storage storage, int groupId) {
+        var log = new RaftLog(groupId, storage.openGroup(groupId));
+        if (log.getTerm() != 0) {
+            throw new IllegalStateException("Group %d already exists, in term %d".formatted(groupId, log.getTerm()));
+        }
+        log.setTermAndVote(TERM, 0);
+        return log;
+    }
+
+    private static Members createMembers(int groupId, List<Member> members) {
+        if (members.stream().noneMatch(Member::voter)
+                || members.stream().map(Member::nodeId).distinct().count() != members.size()
+                || members.stream()
+                                .mapToLong(Member::storageId)
+                                .filter(id -> id != 0)
+                                .distinct()
+                                .count()
+                        != members.size()) {
+            throw new IllegalArgumentException(
+                    "Group %d needs a voter, distinct node ids and distinct non-zero storage ids, but has %s"
+                            .formatted(groupId, members));
+        }
+        var configuration = GroupConfiguration.newBuilder();
+        for (Member member : members) {
+            configuration.addMembers(GroupMember.newBuilder()
+                    .setNodeId(member.nodeId())
+                    .setStorageId(member.storageId())
+                    .setVoter(member.voter()));
+            if (member.voter()) {
+                configuration.addDesiredVoters(member.nodeId());
+            } else {
+                configuration.addDesiredLearners(member.nodeId());
+            }
+        }
+        return new Members(configuration.build());
+    }
+}

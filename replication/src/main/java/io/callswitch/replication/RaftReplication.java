@@ -1,0 +1,73 @@
+package io.callswitch.replication;
+
+import io.callswitch.replication.group.ReplicaHost;
+import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.peer.PeerExchange;
+import io.callswitch.runtime.Environment;
+import io.callswitch.storage.Storage;
+import java.util.Collection;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Implements {@link Replication} with Raft. */
+public final class RaftReplication implements Replication {
+    private final Environment environment;
+    private final ReplicaHost host;
+    private final PeerExchange exchange;
+
+    /** Takes a recovered {@code storage} that is not active yet. {@link #start} activates it. */
+    public RaftReplication(Environment environment, Storage storage, ReplicationSettings settings) {
+        this.environment = environment;
+        this.host = new ReplicaHost(environment, storage, settings);
+        this.exchange = host.getExchange();
+    }
+
+    @Override
+    public void start(StateMachine.Factory factory) {
+        environment.scheduler().execute(() -> host.start(factory));
+    }
+
+    @Override
+    public void setClusterNodes(Collection<String> nodeIds) {
+        exchange.getLiveness().setClusterNodes(nodeIds);
+    }
+
+    @Override
+    public @Nullable ReplicatedLog getLog(int groupId) {
+        return host.getLog(groupId);
+    }
+
+    @Override
+    public Collection<? extends ReplicatedLog> getLogs() {
+        return host.getLogs();
+    }
+
+    @Override
+    public @Nullable String getLeaderId(int groupId) {
+        return exchange.getDirectory().getLeaderId(groupId);
+    }
+
+    @Override
+    public void addLeaderListener(IntConsumer listener) {
+        exchange.getDirectory().addListener(listener);
+    }
+
+    @Override
+    public boolean isReachable(String nodeId) {
+        Peer peer = exchange.getPeers().findPeer(nodeId);
+        return peer != null ? peer.isReachable() : nodeId.equals(environment.nodeId());
+    }
+
+    @Override
+    public void setAvoidLeadership(boolean avoidLeadership) {
+        host.setAvoidLeadership(avoidLeadership);
+    }
+
+    @Override
+    public boolean isReady() {
+        return exchange.isStarted()
+                && !getLogs().isEmpty()
+                && getLogs().stream().allMatch(ReplicatedLog::isCaughtUp)
+                && !exchange.getLiveness().isReplacementPending();
+    }
+}

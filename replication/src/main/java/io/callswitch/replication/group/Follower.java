@@ -1,0 +1,196 @@
+package io.callswitch.replication.group;
+
+import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.Append;
+import io.callswitch.replication.proto.AppendReply;
+import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.LeaderQuery;
+import io.callswitch.storage.proto.LogEntry;
+import org.jspecify.annotations.Nullable;
+
+/** The receiving side of log replication, for voters and learners alike. */
+final class Follower {
+    private static final int QUERY_INTERVAL_TICKS = 3;
+
+    private final Replica replica;
+    private final NodeContext node;
+    private final RaftLog log;
+    private @Nullable Session session;
+    private int ticksUntilQuery;
+
+    /** What this replica has received from the leader that it follows. */
+    private static final class Session {
+        final Peer leader;
+        /** The last index known to match the leader's log. */
+        long matchIndex;
+        /** The last index that matches the leader's log and is synced. */
+        long syncedIndex;
+        /** The index to apply before the replica counts as caught up. */
+        long catchUpIndex = Long.MAX_VALUE;
+
+        long readRound;
+
+        Session(Peer leader) {
+            this.leader = leader;
+        }
+    }
+
+    Follower(Replica replica) {
+        this.replica = replica;
+        this.node = replica.node;
+        this.log = replica.log;
+    }
+
+    boolean hasLeader() {
+        return session != null;
+    }
+
+    boolean isCaughtUp() {
+        return session != null && replica.applier.getAppliedIndex() >= session.catchUpIndex;
+    }
+
+    void forgetLeader() {
+        session = null;
+        ticksUntilQuery = 0;
+        replica.snapshotReceiver.discardChunks();
+        replica.work.requestTicks();
+    }
+
+    /** Starts an election if the leader's node is unreachable or no longer announces its leadership. */
+    void checkLeader() {
+        if (session != null && !session.leader.leadsGroup(replica.getGroupId(), log.getTerm())) {
+            forgetLeader();
+            replica.election.scheduleCampaign();
+        }
+    }
+
+    @Nullable
+    Peer findAnnouncedLeader() {
+        String leaderId = node.directory.getLeaderId(replica.getGroupId());
+        return leaderId == null ? null : node.peers.findPeer(leaderId);
+    }
+
+    /** Returns whether the replica needs another tick. */
+    boolean onTick() {
+        checkLeader();
+        if (replica.isCaughtUp()
+                && log.getCommitIndex() > log.getRemovalPosition().index()) {
+            return false;
+        }
+        // The leader of an idle group sends nothing by itself, and none sends to a replica that was removed.
+        Peer leader = findAnnouncedLeader();
+        if (leader != null && --ticksUntilQuery <= 0) {
+            ticksUntilQuery = QUERY_INTERVAL_TICKS;
+            replica.sendMessage(leader, GroupMessage.newBuilder().setLeaderQuery(LeaderQuery.getDefaultInstance()));
+        }
+        return true;
+    }
+
+    void handleAppend(Peer sender, Append append) {
+        Session current = followLeader(sender);
+        current.readRound = Math.max(current.readRound, append.getReadRound());
+        if (current.catchUpIndex == Long.MAX_VALUE) {
+            current.catchUpIndex = append.getCommitIndex();
+        }
+        if (replica.snapshotReceiver.isInstalling()) {
+            return;
+        }
+        if (append.getEntriesCount() > 0
+                && (node.storage.isBacklogged() || !replica.getStateMachine().canAcceptEntries())) {
+            node.incrementCounter(Counter.APPENDS_DROPPED);
+            return;
+        }
+        if (!log.containsEntry(append.getPreviousIndex(), append.getPreviousTerm())) {
+            rejectAppend(current, append);
+            return;
+        }
+        long lastIndex = appendEntries(append);
+        if (log.commitThrough(Math.min(append.getCommitIndex(), lastIndex))) {
+            replica.work.requestFlush();
+        }
+        if (!append.getCommitOnly()) {
+            acknowledgeIndex(lastIndex);
+        }
+    }
+
+    /** Follows {@code sender}, which is sending the snapshot at {@code index}. */
+    void expectSnapshot(Peer sender, long index) {
+        Session current = followLeader(sender);
+        if (index > log.getCommitIndex()) {
+            // The first append after the snapshot sets the index.
+            current.catchUpIndex = Long.MAX_VALUE;
+            replica.work.requestTicks();
+        }
+    }
+
+    /** Tells the leader, if there is one, that the log matches through {@code index}, once that is synced. */
+    void acknowledgeIndex(long index) {
+        Session current = session;
+        if (current == null) {
+            return;
+        }
+        if (index <= current.matchIndex) {
+            sendAcknowledgment(current);
+            return;
+        }
+        current.matchIndex = index;
+        node.storage.runAfterSync(() -> {
+            current.syncedIndex = index;
+            if (current.equals(session) && !replica.isRemoved()) {
+                sendAcknowledgment(current);
+            }
+        });
+    }
+
+    private Session followLeader(Peer sender) {
+        Session current = session;
+        if (current == null) {
+            current = new Session(sender);
+            session = current;
+            replica.election.cancelCampaign();
+            replica.work.requestTicks();
+        } else if (!current.leader.equals(sender)) {
+            throw new IllegalStateException("Both %s and %s lead group %d in term %d"
+                    .formatted(current.leader.getNodeId(), sender.getNodeId(), replica.getGroupId(), log.getTerm()));
+        }
+        return current;
+    }
+
+    /** Returns the index of the message's last entry. */
+    private long appendEntries(Append append) {
+        long index = append.getPreviousIndex();
+        for (int i = 0; i < append.getEntriesCount(); i++) {
+            LogEntry entry = append.getEntries(i);
+            index++;
+            if (log.containsEntry(index, entry.getTerm())) {
+                continue;
+            }
+            if (index <= log.getLastIndex()) {
+                node.incrementCounter(Counter.LOG_TRUNCATIONS);
+                log.truncateAfter(index - 1);
+            }
+            log.appendEntry(entry);
+        }
+        return index;
+    }
+
+    private void rejectAppend(Session current, Append append) {
+        long retryIndex = append.getPreviousIndex() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
+        sendReply(
+                current,
+                AppendReply.newBuilder().setRejected(true).setIndex(retryIndex).setGeneration(append.getGeneration()));
+    }
+
+    private void sendAcknowledgment(Session current) {
+        sendReply(current, AppendReply.newBuilder().setIndex(current.syncedIndex));
+    }
+
+    private void sendReply(Session current, AppendReply.Builder reply) {
+        boolean ready =
+                isCaughtUp() && (replica.isVoter() || replica.getStateMachine().isReadyForPromotion());
+        reply.setReadRound(current.readRound)
+                .setCommitIndex(log.getCommitIndex())
+                .setLagging(!ready);
+        replica.sendMessage(current.leader, GroupMessage.newBuilder().setAppendReply(reply));
+    }
+}

@@ -1,0 +1,273 @@
+package io.callswitch.replication.group;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One term of leadership: appends entries, decides when they are committed and drives the followers' replicators. */
+final class Leader {
+    final LeadershipTransfer transfer;
+    final MembershipChanger membership;
+    private final Replica replica;
+    private final NodeContext node;
+    private final RaftLog log;
+    private final PendingReads reads = new PendingReads();
+    private final long firstIndex;
+    private List<Replicator> replicators = List.of();
+    private List<Replicator> voters = List.of();
+    private long[] quorumValues = new long[0];
+    private long syncRequestedIndex;
+    private long syncedIndex;
+    private long unappliedBytes;
+    private long previousTickCommitIndex;
+    private long recentCommitIndex;
+    private boolean established;
+    private boolean proposalsPaused;
+    private boolean closed;
+
+    Leader(Replica replica) {
+        this.replica = replica;
+        this.node = replica.node;
+        this.log = replica.log;
+        this.firstIndex = log.getLastIndex() + 1;
+        this.transfer = new LeadershipTransfer(replica, this);
+        this.membership = new MembershipChanger(replica, this);
+    }
+
+    void start() {
+        updateReplicators();
+        log.appendEntry(LogEntry.newBuilder().setTerm(log.getTerm()).build());
+        replica.work.requestFlush();
+    }
+
+    void close() {
+        closed = true;
+        replicators.forEach(Replicator::close);
+        if (established) {
+            replica.getStateMachine().onLeadershipLost();
+        }
+        reads.failAll();
+    }
+
+    /** Returns whether an entry of this term is applied. */
+    boolean isEstablished() {
+        return established;
+    }
+
+    boolean canPropose() {
+        boolean allowed = established
+                && !transfer.isRunning()
+                && unappliedBytes < node.settings.flow().maxUnappliedBytes()
+                && !node.storage.isBacklogged();
+        if (!allowed) {
+            pauseProposals();
+        }
+        return allowed;
+    }
+
+    /** Arranges for the state machine to be told when it can propose again. */
+    void pauseProposals() {
+        if (established && !proposalsPaused) {
+            proposalsPaused = true;
+            replica.work.requestFlush();
+        }
+    }
+
+    long propose(ByteString payload) {
+        log.appendEntry(
+                LogEntry.newBuilder().setTerm(log.getTerm()).setPayload(payload).build());
+        unappliedBytes += payload.size();
+        replica.work.requestFlush();
+        return log.getLastIndex();
+    }
+
+    void proposeMembers(Members members) {
+        log.appendEntry(members.toEntry(log.getTerm()));
+        updateReplicators();
+        replica.work.requestFlush();
+    }
+
+    void confirmLeadership(Consumer<Boolean> callback) {
+        reads.addRead(log.getLastIndex(), callback);
+        replica.work.requestFlush();
+    }
+
+    void handleMessage(Peer sender, GroupMessage message) {
+        if (message.hasAppend() || message.hasSnapshotChunk()) {
+            throw new IllegalStateException("%s leads group %d in term %d, but got entries of that term from %s"
+                    .formatted(node.nodeId, replica.getGroupId(), log.getTerm(), sender.getNodeId()));
+        }
+        replica.work.requestFlush();
+        Replicator replicator = findReplicator(sender.getStorageId());
+        if (replicator == null) {
+            membership.handleNonMemberMessage(sender, message);
+        } else if (message.hasAppendReply()) {
+            replicator.handleReply(message.getAppendReply());
+            advanceCommitIndex();
+        } else if (message.hasSnapshotReply()) {
+            replicator.handleSnapshotReply(message.getSnapshotReply());
+        } else if (message.hasLeaderQuery()) {
+            replicator.requestProbe();
+        }
+    }
+
+    void onEntryApplied(long index, LogEntry entry) {
+        if (index > firstIndex) {
+            unappliedBytes -= entry.getPayload().size();
+        } else if (index == firstIndex) {
+            established = true;
+            replica.getStateMachine().onLeadershipAcquired(log.getTerm());
+        }
+        if (!entry.hasPayload()) {
+            membership.requestCheck();
+        }
+    }
+
+    void onPeersChanged() {
+        if (checkQuorum()) {
+            membership.requestCheck();
+        }
+    }
+
+    void flush() {
+        if (!reads.isEmpty()) {
+            long confirmedRound = getQuorumValue(Long.MAX_VALUE, Replicator::getConfirmedReadRound);
+            reads.completeReads(confirmedRound, replica.getAppliedIndex());
+        }
+        if (proposalsPaused) {
+            resumeProposals();
+        }
+        membership.flush();
+        long readRound = reads.closeRound();
+        for (int i = 0; i < replicators.size(); i++) {
+            replicators.get(i).flush(readRound);
+        }
+        transfer.flush();
+        requestLocalSync();
+    }
+
+    /** Returns whether the replica needs another tick. */
+    boolean onTick() {
+        if (node.isDiskStalled() && !voters.isEmpty()) {
+            replica.stepDown(Counter.DISK_STALL_STEP_DOWNS);
+            return true;
+        }
+        if (!checkQuorum()) {
+            return true;
+        }
+        recentCommitIndex = previousTickCommitIndex;
+        previousTickCommitIndex = log.getCommitIndex();
+        boolean busy = syncedIndex < log.getLastIndex() || recentCommitIndex < log.getLastIndex();
+        for (Replicator replicator : replicators) {
+            busy |= replicator.onTick();
+        }
+        busy |= transfer.onTick();
+        busy |= membership.onTick();
+        return busy;
+    }
+
+    /** Returns whether a member is reachable, has a warm state machine and holds what was committed a tick ago. */
+    boolean isCaughtUp(GroupMember member) {
+        if (node.isLocal(member)) {
+            return established;
+        }
+        Replicator replicator = findReplicator(member.getStorageId());
+        return replicator != null && replicator.hasCaughtUpWith(Math.max(recentCommitIndex, firstIndex));
+    }
+
+    /** Returns whether a reachable follower is catching up from the entries through {@code index}. */
+    boolean isSendingEntriesThrough(long index) {
+        return replicators.stream().anyMatch(replicator -> replicator.needsEntriesThrough(index));
+    }
+
+    @Nullable
+    Replicator findReplicator(long storageId) {
+        for (int i = 0; i < replicators.size(); i++) {
+            if (replicators.get(i).getStorageId() == storageId) {
+                return replicators.get(i);
+            }
+        }
+        return null;
+    }
+
+    /** Steps down unless a majority is reachable, and returns whether the leadership continues. */
+    private boolean checkQuorum() {
+        if (!log.getMembers().hasMajority(node::isReachable)) {
+            replica.stepDown(Counter.QUORUM_LOSSES);
+        }
+        return !closed;
+    }
+
+    private void resumeProposals() {
+        if (canPropose()) {
+            proposalsPaused = false;
+            replica.getStateMachine().onProposalsResumed();
+        } else if (node.storage.isBacklogged()) {
+            replica.work.requestRetry();
+        }
+    }
+
+    private void requestLocalSync() {
+        long index = log.getLastIndex();
+        if (index > syncRequestedIndex) {
+            syncRequestedIndex = index;
+            node.storage.runAfterSync(() -> {
+                syncedIndex = index;
+                if (!closed) {
+                    advanceCommitIndex();
+                }
+            });
+        }
+    }
+
+    private void advanceCommitIndex() {
+        long index = getQuorumValue(syncedIndex, Replicator::getMatchIndex);
+        // An entry of an earlier term commits only together with one of this term.
+        if (index >= firstIndex && log.commitThrough(index)) {
+            replica.work.requestFlush();
+        }
+    }
+
+    /** Returns the highest value that a majority of the voters has reached. */
+    private long getQuorumValue(long localValue, ToLongFunction<Replicator> followerValue) {
+        for (int i = 0; i < voters.size(); i++) {
+            quorumValues[i] = followerValue.applyAsLong(voters.get(i));
+        }
+        quorumValues[voters.size()] = localValue;
+        Arrays.sort(quorumValues);
+        return quorumValues[voters.size() / 2];
+    }
+
+    private void updateReplicators() {
+        List<Replicator> obsolete = new ArrayList<>(replicators);
+        List<Replicator> updated = new ArrayList<>();
+        voters = new ArrayList<>();
+        for (GroupMember member : log.getMembers().getAll()) {
+            // An earlier storage id of this node is at most a learner, and can receive nothing.
+            if (member.getNodeId().equals(node.nodeId)) {
+                continue;
+            }
+            Replicator replicator = findReplicator(member.getStorageId());
+            if (replicator == null) {
+                replicator = new Replicator(replica, member);
+            }
+            replicator.setVoter(member.getVoter());
+            obsolete.remove(replicator);
+            updated.add(replicator);
+            if (member.getVoter()) {
+                voters.add(replicator);
+            }
+        }
+        obsolete.forEach(Replicator::close);
+        replicators = updated;
+        quorumValues = new long[voters.size() + 1];
+    }
+}

@@ -1,0 +1,186 @@
+package io.callswitch.replication.group;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.callswitch.replication.proto.HardState;
+import io.callswitch.storage.GroupStore;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The stored state of one replica: its term, vote, commit index, entries and the configurations among them. */
+public final class RaftLog {
+    private final int groupId;
+    private final GroupStore store;
+    private final NavigableMap<Long, Members> configurations = new TreeMap<>();
+    private HardState hardState;
+    private Members members;
+    private long commitIndex;
+    private Runnable membersListener = () -> {};
+
+    /** Reads the state of {@code store} without changing it. */
+    public RaftLog(int groupId, GroupStore store) {
+        this.groupId = groupId;
+        this.store = store;
+        try {
+            hardState = HardState.parseFrom(store.getHardState());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The hard state of group " + groupId + " is malformed", e);
+        }
+        var snapshot = store.getSnapshotHeader();
+        // A snapshot is saved outside the write-ahead log, so it can be durable before the term that preceded it.
+        if (snapshot.term() > hardState.getTerm()) {
+            hardState = hardState.toBuilder()
+                    .setTerm(snapshot.term())
+                    .clearVotedStorageId()
+                    .build();
+        }
+        commitIndex = Math.max(snapshot.index(), Math.min(hardState.getCommitIndex(), store.getLastIndex()));
+        members = Members.parseFrom(snapshot.configuration());
+        configurations.put(snapshot.index(), members);
+        for (long index = snapshot.index() + 1; index <= store.getLastIndex(); index++) {
+            LogEntry entry = store.getCachedEntry(index);
+            if (entry != null && entry.hasConfiguration()) {
+                members = Members.parseFrom(entry.getConfiguration());
+                configurations.put(index, members);
+            }
+        }
+    }
+
+    void setMembersListener(Runnable listener) {
+        membersListener = listener;
+    }
+
+    GroupStore getStore() {
+        return store;
+    }
+
+    public long getTerm() {
+        return hardState.getTerm();
+    }
+
+    long getVotedStorageId() {
+        return hardState.getVotedStorageId();
+    }
+
+    public void setTermAndVote(long term, long votedStorageId) {
+        saveHardState(hardState.toBuilder().setTerm(term).setVotedStorageId(votedStorageId));
+    }
+
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
+    /** Raises the commit index in memory, and returns whether it changed. */
+    public boolean commitThrough(long index) {
+        if (index <= commitIndex) {
+            return false;
+        }
+        commitIndex = index;
+        return true;
+    }
+
+    public void saveCommitIndex() {
+        if (commitIndex != hardState.getCommitIndex()) {
+            saveHardState(hardState.toBuilder());
+        }
+    }
+
+    public long getLastIndex() {
+        return store.getLastIndex();
+    }
+
+    public long getLastTerm() {
+        return store.getTerm(store.getLastIndex());
+    }
+
+    LogPosition getLastPosition() {
+        return new LogPosition(getLastTerm(), getLastIndex());
+    }
+
+    /** Returns the committed position at which this replica last dropped its log. */
+    LogPosition getRemovalPosition() {
+        return new LogPosition(hardState.getRemovalTerm(), hardState.getRemovalIndex());
+    }
+
+    long getSnapshotIndex() {
+        return store.getSnapshotHeader().index();
+    }
+
+    /** Returns the latest configuration, which is in effect whether or not it is committed. */
+    public Members getMembers() {
+        return members;
+    }
+
+    long getMembersIndex() {
+        return configurations.lastKey();
+    }
+
+    Members getMembersAt(long index) {
+        return Objects.requireNonNull(configurations.floorEntry(index)).getValue();
+    }
+
+    /**
+     * Returns whether the log or the snapshot holds the leader's entry at {@code index}.
+     *
+     * @throws IllegalStateException if a different entry is committed there
+     */
+    boolean containsEntry(long index, long term) {
+        if (index > getLastIndex()) {
+            return false;
+        }
+        var snapshot = store.getSnapshotHeader();
+        boolean matches = index < snapshot.index() ? term <= snapshot.term() : store.getTerm(index) == term;
+        if (!matches && index <= commitIndex) {
+            throw new IllegalStateException(
+                    "The leader of group %d has term %d at index %d, which conflicts with the local log, committed through index %d. The node stops and keeps its data."
+                            .formatted(groupId, term, index, commitIndex));
+        }
+        return matches;
+    }
+
+    public void appendEntry(LogEntry entry) {
+        store.appendEntry(entry);
+        if (entry.hasConfiguration()) {
+            configurations.put(getLastIndex(), Members.parseFrom(entry.getConfiguration()));
+            updateMembers();
+        }
+    }
+
+    void truncateAfter(long index) {
+        store.truncateAfter(index);
+        configurations.tailMap(index, false).clear();
+        updateMembers();
+    }
+
+    /** Takes over a snapshot that the store has just made current. */
+    void adoptSnapshot() {
+        var snapshot = store.getSnapshotHeader();
+        commitThrough(snapshot.index());
+        configurations.headMap(snapshot.index(), true).clear();
+        configurations.tailMap(getLastIndex(), false).clear();
+        configurations.put(snapshot.index(), Members.parseFrom(snapshot.configuration()));
+        updateMembers();
+    }
+
+    /** Drops the entries and the snapshot. The instance must not be used afterwards. */
+    void clear(LogPosition removalPosition) {
+        commitIndex = 0;
+        saveHardState(
+                hardState.toBuilder().setRemovalTerm(removalPosition.term()).setRemovalIndex(removalPosition.index()));
+        store.clear();
+    }
+
+    private void updateMembers() {
+        Members latestMembers = getMembersAt(Long.MAX_VALUE);
+        if (!latestMembers.getConfiguration().equals(members.getConfiguration())) {
+            members = latestMembers;
+            membersListener.run();
+        }
+    }
+
+    private void saveHardState(HardState.Builder builder) {
+        hardState = builder.setCommitIndex(commitIndex).build();
+        store.setHardState(hardState.toByteString());
+    }
+}

@@ -1,0 +1,154 @@
+package io.callswitch.replication.group;
+
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.peer.PeerExchange;
+import io.callswitch.replication.peer.WitnessCheck;
+import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.RemovalReply;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Environment;
+import io.callswitch.storage.Storage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and drops the replicas of one node, and routes messages to them. */
+public final class ReplicaHost implements PeerExchange.Listener {
+    private final PeerExchange exchange;
+    private final NodeContext node;
+    private final CycleEndTask membersTask;
+    private final Int2ObjectMap<Replica> replicasById = new Int2ObjectOpenHashMap<>();
+    private List<Replica> replicas = List.of();
+    private StateMachine.@Nullable Factory factory;
+
+    public ReplicaHost(Environment environment, Storage storage, ReplicationSettings settings) {
+        this.exchange = new PeerExchange(environment, storage, settings.timing(), this);
+        this.node = new NodeContext(environment, storage, settings, exchange);
+        this.membersTask = new CycleEndTask(environment.scheduler(), this::publishMembers);
+    }
+
+    public void start(StateMachine.Factory stateMachineFactory) {
+        factory = stateMachineFactory;
+        List<WitnessCheck.Voters> voters = new ArrayList<>();
+        List<List<GroupMember>> members = new ArrayList<>();
+        for (int groupId : getStoredGroupIds(node.storage)) {
+            Members groupMembers = loadLog(groupId).getMembers();
+            voters.add(new WitnessCheck.Voters(groupId, groupMembers.getVoterNodeIds()));
+            members.add(groupMembers.getAll());
+        }
+        exchange.getLiveness().setGroupMembers(members);
+        exchange.start(voters, () -> {
+            node.storage.setCompactionListener(this::requestSnapshot);
+            getStoredGroupIds(node.storage).forEach(groupId -> openReplica(groupId, loadLog(groupId)));
+            membersTask.requestRun();
+        });
+        node.scheduler.scheduleRepeating(node.settings.timing().tickMicros(), this::onTick);
+    }
+
+    /** Returns the groups of which {@code storage} holds entries or a snapshot. */
+    public static List<Integer> getStoredGroupIds(Storage storage) {
+        return storage.getGroupIds().stream()
+                .filter(groupId -> storage.openGroup(groupId).getLastIndex() > 0)
+                .toList();
+    }
+
+    public void setAvoidLeadership(boolean avoidLeadership) {
+        node.avoidLeadership = avoidLeadership;
+    }
+
+    public PeerExchange getExchange() {
+        return exchange;
+    }
+
+    public @Nullable ReplicatedLog getLog(int groupId) {
+        return replicasById.get(groupId);
+    }
+
+    /** Returns the replicas by ascending group id. A later change does not affect the returned list. */
+    public List<? extends ReplicatedLog> getLogs() {
+        return replicas;
+    }
+
+    @Override
+    public void onGroupMessage(Peer sender, GroupMessage message) {
+        int groupId = message.getGroupId();
+        Replica replica = replicasById.get(groupId);
+        if (replica != null) {
+            replica.handleMessage(sender, message);
+            if (replica.isRemoved()) {
+                replicasById.remove(groupId);
+                updateReplicas();
+                replica.getStateMachine().onRemoved();
+            }
+        } else if (message.hasRemoval()) {
+            node.outbox.sendMessage(
+                    sender,
+                    GroupMessage.newBuilder()
+                            .setGroupId(groupId)
+                            .setTerm(message.getTerm())
+                            .setRemovalReply(RemovalReply.getDefaultInstance())
+                            .build());
+        } else if (message.hasAppend() || message.hasSnapshotChunk()) {
+            RaftLog log = loadLog(groupId);
+            if (message.getTerm() >= log.getRemovalPosition().term()) {
+                openReplica(groupId, log).handleMessage(sender, message);
+            }
+        }
+    }
+
+    @Override
+    public void onPeersChanged() {
+        replicas.forEach(Replica::onPeersChanged);
+    }
+
+    private void onTick() {
+        exchange.onTick();
+        if (node.isDiskStalled()) {
+            // The leaders of idle groups step down too.
+            replicas.forEach(replica -> replica.work.requestTicks());
+        }
+        node.replicaScheduler.onTick();
+    }
+
+    private void requestSnapshot(int groupId) {
+        Replica replica = replicasById.get(groupId);
+        if (replica != null) {
+            replica.compactor.requestSnapshot();
+        }
+    }
+
+    private RaftLog loadLog(int groupId) {
+        return new RaftLog(groupId, node.storage.openGroup(groupId));
+    }
+
+    private Replica openReplica(int groupId, RaftLog log) {
+        var replica = new Replica(node, groupId, log, membersTask::requestRun);
+        replicasById.put(groupId, replica);
+        updateReplicas();
+        replica.start(Objects.requireNonNull(factory));
+        return replica;
+    }
+
+    private void updateReplicas() {
+        node.replicaCount = replicasById.size();
+        replicas = replicasById.values().stream()
+                .sorted(Comparator.comparingInt(Replica::getGroupId))
+                .toList();
+        membersTask.requestRun();
+    }
+
+    private void publishMembers() {
+        exchange.getLiveness()
+                .setGroupMembers(replicas.stream()
+                        .map(replica -> replica.log.getMembers().getAll())
+                        .toList());
+    }
+}

@@ -1,0 +1,96 @@
+package io.callswitch.replication.group;
+
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Runs the deferred work of the replicas that have any, so that an idle replica costs nothing. */
+final class ReplicaScheduler {
+    private static final long RETRY_MICROS = 2_000;
+
+    private final Scheduler scheduler;
+    private final CycleEndTask flushTask;
+    private final Queue<Registration> flushQueue = new ArrayDeque<>();
+    private final Queue<Registration> retryQueue = new ArrayDeque<>();
+    private final Queue<Registration> tickQueue = new ArrayDeque<>();
+
+    /** One replica's membership in the queues. */
+    final class Registration {
+        private final Replica replica;
+        private boolean flushRequested;
+        private boolean retryRequested;
+        private boolean ticksRequested;
+
+        private Registration(Replica replica) {
+            this.replica = replica;
+        }
+
+        /** Flushes the replica at the end of this cycle, and ticks it until it is idle. */
+        void requestFlush() {
+            if (!flushRequested) {
+                flushRequested = true;
+                flushQueue.add(this);
+                flushTask.requestRun();
+            }
+            requestTicks();
+        }
+
+        /** Flushes the replica shortly, when a peer's buffer may have room again. */
+        void requestRetry() {
+            if (!retryRequested) {
+                retryRequested = true;
+                if (retryQueue.isEmpty()) {
+                    scheduler.schedule(RETRY_MICROS, ReplicaScheduler.this::retryReplicas);
+                }
+                retryQueue.add(this);
+            }
+        }
+
+        void requestTicks() {
+            if (!ticksRequested) {
+                ticksRequested = true;
+                tickQueue.add(this);
+            }
+        }
+    }
+
+    ReplicaScheduler(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        this.flushTask = new CycleEndTask(scheduler, this::flushReplicas);
+    }
+
+    Registration registerReplica(Replica replica) {
+        return new Registration(replica);
+    }
+
+    int getActiveCount() {
+        return tickQueue.size();
+    }
+
+    void onTick() {
+        for (int remaining = tickQueue.size(); remaining > 0; remaining--) {
+            Registration registration = tickQueue.remove();
+            registration.ticksRequested = false;
+            if (registration.replica.onTick()) {
+                registration.requestTicks();
+            }
+        }
+    }
+
+    private void flushReplicas() {
+        while (!flushQueue.isEmpty()) {
+            Registration registration = flushQueue.remove();
+            registration.flushRequested = false;
+            registration.replica.flush();
+        }
+    }
+
+    private void retryReplicas() {
+        while (!retryQueue.isEmpty()) {
+            Registration registration = retryQueue.remove();
+            registration.retryRequested = false;
+            registration.requestFlush();
+        }
+    }
+}

@@ -1,0 +1,277 @@
+package io.callswitch.replication.group;
+
+import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.Append;
+import io.callswitch.replication.proto.AppendReply;
+import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.SnapshotReply;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the leader's log to one member. Appends are pipelined up to a window of bytes. A lost one makes the member
+ * reject the next, or the empty probe that follows a quiet tick, and the replicator then rewinds.
+ */
+final class Replicator {
+    private final Replica replica;
+    private final NodeContext node;
+    private final RaftLog log;
+    private final Peer peer;
+    private final long storageId;
+    private final InFlightWindow window;
+    private final LongFunction<@Nullable LogEntry> cache;
+    private final boolean immediateCommits;
+
+    /** The end of the log at creation. Acknowledgments below it may date from an earlier membership of the node. */
+    private final long creationIndex;
+
+    private boolean voter;
+    private int sessionNumber;
+    private int generation = 1;
+    private long sentIndex;
+    private long matchIndex;
+    private long sentCommitIndex;
+    private long confirmedCommitIndex;
+    private long readRound;
+    private long confirmedReadRound;
+    private boolean lagging = true;
+    private boolean probeRequested = true;
+    private boolean sentSinceTick;
+    private boolean reading;
+    private boolean closed;
+    private @Nullable SnapshotSender snapshotSender;
+
+    Replicator(Replica replica, GroupMember member) {
+        this.replica = replica;
+        this.node = replica.node;
+        this.log = replica.log;
+        this.peer = node.peers.getOrAddPeer(member.getNodeId());
+        this.storageId = member.getStorageId();
+        this.window = new InFlightWindow(node.settings.flow().maxInFlightBytes());
+        this.cache = log.getStore()::getCachedEntry;
+        this.immediateCommits = replica.getStateMachine().needsImmediateCommits();
+        this.creationIndex = log.getLastIndex();
+        this.voter = member.getVoter();
+        this.sessionNumber = peer.getSessionNumber();
+        this.sentIndex = getSendLimit();
+    }
+
+    Peer getPeer() {
+        return peer;
+    }
+
+    long getStorageId() {
+        return storageId;
+    }
+
+    long getMatchIndex() {
+        return matchIndex;
+    }
+
+    long getConfirmedReadRound() {
+        return confirmedReadRound;
+    }
+
+    void setVoter(boolean voter) {
+        this.voter = voter;
+    }
+
+    boolean isReachable() {
+        return !closed && peer.isReachable() && peer.getStorageId() == storageId;
+    }
+
+    boolean hasCaughtUpWith(long index) {
+        return isReachable()
+                && sessionNumber == peer.getSessionNumber()
+                && !lagging
+                && matchIndex >= Math.max(index, creationIndex);
+    }
+
+    boolean needsEntriesThrough(long index) {
+        return isReachable() && matchIndex < index;
+    }
+
+    void requestProbe() {
+        probeRequested = true;
+        replica.work.requestFlush();
+    }
+
+    void close() {
+        closed = true;
+        stopSnapshot();
+    }
+
+    void flush(long currentReadRound) {
+        if (!isReachable()) {
+            stopSnapshot();
+            return;
+        }
+        if (sessionNumber != peer.getSessionNumber()) {
+            sessionNumber = peer.getSessionNumber();
+            lagging = true;
+            stopSnapshot();
+            rewindTo(sentIndex);
+        }
+        if (voter && currentReadRound > readRound) {
+            readRound = currentReadRound;
+            probeRequested = true;
+        }
+        if (sentIndex < log.getSnapshotIndex()) {
+            if (snapshotSender == null) {
+                snapshotSender = new SnapshotSender(replica, this);
+            }
+            return;
+        }
+        sendPendingEntries();
+        if (probeRequested) {
+            sendAppend(createAppend());
+        } else if (immediateCommits && sentCommitIndex < Math.min(log.getCommitIndex(), sentIndex)) {
+            sendAppend(createAppend().setCommitOnly(true));
+        }
+    }
+
+    void handleReply(AppendReply reply) {
+        confirmedReadRound = Math.max(confirmedReadRound, reply.getReadRound());
+        long index = reply.getIndex();
+        if (reply.getRejected()) {
+            if (reply.getGeneration() == generation) {
+                node.incrementCounter(Counter.APPEND_REWINDS);
+                matchIndex = Math.min(matchIndex, index);
+                rewindTo(index);
+            }
+            return;
+        }
+        lagging = reply.getLagging();
+        confirmedCommitIndex = reply.getCommitIndex();
+        matchIndex = Math.max(matchIndex, index);
+        sentIndex = Math.max(sentIndex, index);
+        window.releaseThrough(index);
+        if (snapshotSender != null && snapshotSender.isCoveredBy(index)) {
+            stopSnapshot();
+            probeRequested = true;
+        }
+    }
+
+    void handleSnapshotReply(SnapshotReply reply) {
+        if (snapshotSender != null) {
+            snapshotSender.handleReply(reply);
+        }
+    }
+
+    /** Returns whether the member is reachable and has not confirmed everything. */
+    boolean onTick() {
+        boolean quiet = !sentSinceTick;
+        sentSinceTick = false;
+        if (!isReachable()) {
+            return false;
+        }
+        if (snapshotSender != null) {
+            if (!snapshotSender.onTick()) {
+                stopSnapshot();
+                requestProbe();
+            }
+            return true;
+        }
+        boolean busy = lagging
+                || matchIndex < getSendLimit()
+                || confirmedCommitIndex < log.getCommitIndex()
+                || confirmedReadRound < readRound;
+        if (busy && quiet) {
+            requestProbe();
+        }
+        return busy;
+    }
+
+    /** A learner gets only committed entries, so one message brings it an entry and the right to apply it. */
+    private long getSendLimit() {
+        return voter ? log.getLastIndex() : log.getCommitIndex();
+    }
+
+    private void rewindTo(long index) {
+        generation++;
+        sentIndex = index;
+        probeRequested = true;
+        window.releaseThrough(Long.MAX_VALUE);
+    }
+
+    private void sendPendingEntries() {
+        while (sentIndex < getSendLimit() && !window.isFull() && !reading) {
+            if (!node.outbox.isWritable(peer)) {
+                replica.work.requestRetry();
+                return;
+            }
+            if (!sendEntries(cache)) {
+                reading = true;
+                node.catchUpReads.submitJob(this::sendEntriesFromDisk);
+            }
+        }
+    }
+
+    private void sendEntriesFromDisk(Runnable completion) {
+        long firstIndex = sentIndex + 1;
+        Runnable finish = () -> {
+            reading = false;
+            replica.work.requestFlush();
+            completion.run();
+        };
+        if (!isReachable() || firstIndex <= log.getSnapshotIndex() || firstIndex > log.getLastIndex()) {
+            finish.run();
+            return;
+        }
+        node.incrementCounter(Counter.CATCH_UP_READS);
+        log.getStore().readEntries(firstIndex, node.settings.flow().maxAppendBytes(), entries -> {
+            if (isReachable() && firstIndex == sentIndex + 1 && !entries.isEmpty()) {
+                sendEntries(
+                        index -> index - firstIndex < entries.size() ? entries.get((int) (index - firstIndex)) : null);
+            }
+            finish.run();
+        });
+    }
+
+    /** Sends one append with the next entries that {@code source} has, and returns whether it had any. */
+    private boolean sendEntries(LongFunction<@Nullable LogEntry> source) {
+        Append.Builder append = createAppend();
+        long limit = getSendLimit();
+        int maxBytes = node.settings.flow().maxAppendBytes();
+        int bytes = 0;
+        while (sentIndex < limit && bytes < maxBytes) {
+            LogEntry entry = source.apply(sentIndex + 1);
+            if (entry == null) {
+                break;
+            }
+            append.addEntries(entry);
+            bytes += entry.getSerializedSize();
+            sentIndex++;
+        }
+        if (bytes > 0) {
+            window.addAppend(sentIndex, bytes);
+            sendAppend(append);
+        }
+        return bytes > 0;
+    }
+
+    private Append.Builder createAppend() {
+        return Append.newBuilder()
+                .setPreviousIndex(sentIndex)
+                .setPreviousTerm(log.getStore().getTerm(sentIndex))
+                .setCommitIndex(log.getCommitIndex())
+                .setGeneration(generation)
+                .setReadRound(readRound);
+    }
+
+    private void sendAppend(Append.Builder append) {
+        sentCommitIndex = Math.min(log.getCommitIndex(), sentIndex);
+        probeRequested = false;
+        sentSinceTick |= !append.getCommitOnly();
+        replica.sendMessage(peer, GroupMessage.newBuilder().setAppend(append));
+    }
+
+    private void stopSnapshot() {
+        if (snapshotSender != null) {
+            snapshotSender.stop();
+            snapshotSender = null;
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.callswitch.replication.peer;
+
+import io.callswitch.replication.proto.Announcement;
+import io.callswitch.replication.proto.LedGroup;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Environment;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Announces the groups that this node leads, and derives each group's leader from all nodes' announcements. */
+public final class LeaderDirectory {
+    private final String localNodeId;
+    private final PeerTable peers;
+    private final Outbox outbox;
+    private final CycleEndTask notificationTask;
+    private final Int2LongMap localTerms = new Int2LongOpenHashMap();
+    private final Int2ObjectMap<Claim> leaders = new Int2ObjectOpenHashMap<>();
+    private final List<IntConsumer> listeners = new ArrayList<>();
+    private final NavigableSet<Integer> changedGroupIds = new TreeSet<>();
+    private long version;
+
+    private record Claim(String nodeId, long term) {}
+
+    LeaderDirectory(Environment environment, PeerTable peers, Outbox outbox) {
+        this.localNodeId = environment.nodeId();
+        this.peers = peers;
+        this.outbox = outbox;
+        this.notificationTask = new CycleEndTask(environment.scheduler(), this::notifyListeners);
+    }
+
+    /** Returns the reachable node that claims the highest term of a group. */
+    public @Nullable String getLeaderId(int groupId) {
+        Claim claim = leaders.get(groupId);
+        return claim == null ? null : claim.nodeId();
+    }
+
+    /** Adds a listener, which runs at the end of a cycle in which a group's leader or its term changed. */
+    public void addListener(IntConsumer listener) {
+        listeners.add(listener);
+    }
+
+    public void announceLeadership(int groupId, long term) {
+        localTerms.put(groupId, term);
+        publishChange(groupId);
+    }
+
+    public void withdrawLeadership(int groupId) {
+        localTerms.remove(groupId);
+        publishChange(groupId);
+    }
+
+    long getVersion() {
+        return version;
+    }
+
+    Announcement createAnnouncement() {
+        var announcement = Announcement.newBuilder().setVersion(version);
+        for (Int2LongMap.Entry entry : localTerms.int2LongEntrySet()) {
+            announcement.addGroups(
+                    LedGroup.newBuilder().setGroupId(entry.getIntKey()).setTerm(entry.getLongValue()));
+        }
+        return announcement.build();
+    }
+
+    void replaceAnnouncement(Peer peer, Announcement announcement) {
+        Int2LongMap previousTerms = peer.ledTerms;
+        peer.announcementVersion = announcement.getVersion();
+        peer.ledTerms = new Int2LongOpenHashMap(announcement.getGroupsCount());
+        for (LedGroup group : announcement.getGroupsList()) {
+            peer.ledTerms.put(group.getGroupId(), group.getTerm());
+        }
+        previousTerms.keySet().forEach(this::resolveLeader);
+        resolveClaims(peer);
+    }
+
+    /** Resolves the leader of each group that {@code peer} claims. */
+    void resolveClaims(Peer peer) {
+        peer.ledTerms.keySet().forEach(this::resolveLeader);
+    }
+
+    private void publishChange(int groupId) {
+        version++;
+        resolveLeader(groupId);
+        for (Peer peer : peers.getPeers()) {
+            if (peer.intervalTicks > 0) {
+                outbox.sendHeartbeat(peer);
+            }
+        }
+    }
+
+    private void resolveLeader(int groupId) {
+        long term = localTerms.get(groupId);
+        String nodeId = localNodeId;
+        for (Peer peer : peers.getPeers()) {
+            if (peer.leadsGroup(groupId, term + 1)) {
+                term = peer.ledTerms.get(groupId);
+                nodeId = peer.getNodeId();
+            }
+        }
+        Claim claim = term == 0 ? null : new Claim(nodeId, term);
+        Claim previousClaim = claim == null ? leaders.remove(groupId) : leaders.put(groupId, claim);
+        if (!Objects.equals(claim, previousClaim)) {
+            changedGroupIds.add(groupId);
+            notificationTask.requestRun();
+        }
+    }
+
+    private void notifyListeners() {
+        while (!changedGroupIds.isEmpty()) {
+            int groupId = changedGroupIds.removeFirst();
+            for (int i = 0; i < listeners.size(); i++) {
+                listeners.get(i).accept(groupId);
+            }
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package io.callswitch.replication.peer;
+
+import io.callswitch.replication.ReplicationSettings.Timing;
+import io.callswitch.replication.proto.Announcement;
+import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.replication.proto.Heartbeat;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Network;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Node-level heartbeats and failure detection. Voters of a common group exchange a heartbeat on every tick, and all
+ * other nodes less often. Each side requests an interval, and both use the shorter one. Silence is counted in local
+ * ticks, so a local pause of any length counts as one tick.
+ */
+public final class Liveness implements Network.ConnectionListener {
+    /** The slow interval grows with the cluster, which keeps the cost of an idle node constant. */
+    private static final int MAX_SLOW_HEARTBEATS_PER_TICK = 8;
+
+    private static final int MISSED_HEARTBEAT_LIMIT = 3;
+
+    private final String localNodeId;
+    private final Timing timing;
+    private final PeerTable peers;
+    private final Outbox outbox;
+    private final LeaderDirectory directory;
+    private final Runnable changeListener;
+    private final long incarnation;
+    private long sequence;
+    private int slowIntervalTicks;
+    private long timeoutCount;
+
+    Liveness(
+            Environment environment,
+            Timing timing,
+            PeerTable peers,
+            Outbox outbox,
+            LeaderDirectory directory,
+            Runnable changeListener) {
+        this.localNodeId = environment.nodeId();
+        this.timing = timing;
+        this.peers = peers;
+        this.outbox = outbox;
+        this.directory = directory;
+        this.changeListener = changeListener;
+        this.incarnation = environment.scheduler().getRandom().nextLong() | 1;
+        this.slowIntervalTicks = timing.slowHeartbeatTicks();
+        environment.metrics().registerCounter("peer_timeouts", "Peers whose heartbeats timed out.", () -> timeoutCount);
+    }
+
+    public void setClusterNodes(Collection<String> nodeIds) {
+        slowIntervalTicks = Math.max(timing.slowHeartbeatTicks(), nodeIds.size() / MAX_SLOW_HEARTBEATS_PER_TICK);
+        peers.getPeers().forEach(peer -> peer.clusterNode = false);
+        for (String nodeId : nodeIds) {
+            if (!nodeId.equals(localNodeId)) {
+                peers.getOrAddPeer(nodeId).clusterNode = true;
+            }
+        }
+        peers.getPeers().forEach(this::updateInterval);
+    }
+
+    /** Sets the members of each local group. */
+    public void setGroupMembers(List<List<GroupMember>> groups) {
+        for (Peer peer : peers.getPeers()) {
+            peer.fellowVoter = false;
+            peer.memberStorageIds.clear();
+        }
+        for (List<GroupMember> members : groups) {
+            boolean localVoter = members.stream()
+                    .anyMatch(member -> member.getVoter() && member.getNodeId().equals(localNodeId));
+            for (GroupMember member : members) {
+                if (!member.getNodeId().equals(localNodeId)) {
+                    Peer peer = peers.getOrAddPeer(member.getNodeId());
+                    peer.memberStorageIds.add(member.getStorageId());
+                    peer.fellowVoter |= localVoter && member.getVoter();
+                }
+            }
+        }
+        peers.getPeers().forEach(this::updateInterval);
+    }
+
+    /** Returns whether a reachable peer has a group that lists this node under an earlier storage id. */
+    public boolean isReplacementPending() {
+        return peers.getPeers().stream().anyMatch(peer -> peer.reachable && peer.replacementPending);
+    }
+
+    @Override
+    public void onConnected(String peerId) {
+        Peer peer = peers.findPeer(peerId);
+        if (peer != null) {
+            outbox.sendHeartbeat(peer);
+        }
+    }
+
+    @Override
+    public void onDisconnected(String peerId) {
+        Peer peer = peers.findPeer(peerId);
+        if (peer != null) {
+            markSilent(peer);
+        }
+    }
+
+    void onTick() {
+        for (Peer peer : peers.getPeers()) {
+            int timeoutTicks = Math.max(timing.failureTicks(), MISSED_HEARTBEAT_LIMIT * peer.intervalTicks + 1);
+            if (peer.heard && ++peer.silentTicks >= timeoutTicks) {
+                timeoutCount++;
+                markSilent(peer);
+            }
+            if (peer.intervalTicks > 0 && --peer.ticksUntilHeartbeat <= 0) {
+                peer.ticksUntilHeartbeat = peer.intervalTicks;
+                outbox.sendHeartbeat(peer);
+            }
+        }
+    }
+
+    Heartbeat.Builder createHeartbeat(Peer peer) {
+        int currentStorageIdCount = peer.memberStorageIds.contains(peer.storageId) ? 1 : 0;
+        var heartbeat = Heartbeat.newBuilder()
+                .setIncarnation(incarnation)
+                .setSequence(++sequence)
+                .setHeardIncarnation(peer.heard ? peer.incarnation : 0)
+                .setRequestedIntervalTicks(getRequiredIntervalTicks(peer))
+                .setReceivedAnnouncementVersion(peer.announcementVersion)
+                .setReplacementPending(peer.memberStorageIds.size() > currentStorageIdCount);
+        if (peer.confirmedAnnouncementVersion != directory.getVersion()) {
+            heartbeat.setAnnouncement(directory.createAnnouncement());
+        }
+        return heartbeat;
+    }
+
+    /** Returns whether the heartbeat is the peer's latest and its sender hears this process. */
+    boolean handleHeartbeat(Peer peer, long storageId, Heartbeat heartbeat) {
+        boolean restarted = heartbeat.getIncarnation() != peer.incarnation;
+        if (!restarted && heartbeat.getSequence() <= peer.heartbeatSequence) {
+            return false;
+        }
+        boolean changed = restarted || storageId != peer.storageId;
+        if (changed) {
+            peer.incarnation = heartbeat.getIncarnation();
+            peer.storageId = storageId;
+            peer.heard = false;
+            peer.reachable = false;
+            outbox.discardMessages(peer);
+            directory.replaceAnnouncement(peer, Announcement.getDefaultInstance());
+        }
+        if (!peer.heard) {
+            outbox.sendHeartbeat(peer);
+        }
+        peer.heard = true;
+        peer.heartbeatSequence = heartbeat.getSequence();
+        peer.started = heartbeat.getStarted();
+        peer.requestedIntervalTicks = heartbeat.getRequestedIntervalTicks();
+        peer.replacementPending = heartbeat.getReplacementPending();
+        peer.hearsLocalNode = heartbeat.getHeardIncarnation() == incarnation;
+        peer.confirmedAnnouncementVersion = peer.hearsLocalNode ? heartbeat.getReceivedAnnouncementVersion() : 0;
+        if (heartbeat.getAnnouncement().getVersion() > peer.announcementVersion) {
+            directory.replaceAnnouncement(peer, heartbeat.getAnnouncement());
+            changed = true;
+        }
+        updateInterval(peer);
+        if (updateReachability(peer) || changed) {
+            changeListener.run();
+        }
+        return peer.hearsLocalNode;
+    }
+
+    private void markSilent(Peer peer) {
+        peer.heard = false;
+        outbox.sendHeartbeat(peer);
+        updateInterval(peer);
+        if (updateReachability(peer)) {
+            changeListener.run();
+        }
+    }
+
+    /** Returns whether the reachability changed. */
+    private boolean updateReachability(Peer peer) {
+        boolean reachable = peer.heard && peer.hearsLocalNode && peer.started;
+        if (reachable == peer.reachable) {
+            return false;
+        }
+        peer.reachable = reachable;
+        if (reachable) {
+            peer.sessionNumber++;
+        }
+        directory.resolveClaims(peer);
+        return true;
+    }
+
+    private int getRequiredIntervalTicks(Peer peer) {
+        if (peer.fellowVoter) {
+            return 1;
+        }
+        return peer.clusterNode || !peer.memberStorageIds.isEmpty() ? slowIntervalTicks : 0;
+    }
+
+    private void updateInterval(Peer peer) {
+        int required = getRequiredIntervalTicks(peer);
+        int requested = peer.heard ? peer.requestedIntervalTicks : 0;
+        int intervalTicks = required == 0 || requested == 0 ? required + requested : Math.min(required, requested);
+        if (intervalTicks != peer.intervalTicks && intervalTicks > 0) {
+            // The peer has not learned the new interval yet, so its silence so far does not count.
+            peer.silentTicks = 0;
+            // The offset spreads the slow heartbeats over the ticks of their interval.
+            peer.ticksUntilHeartbeat = 1 + Math.floorMod(peer.getNodeId().hashCode(), intervalTicks);
+            outbox.sendHeartbeat(peer);
+        }
+        peer.intervalTicks = intervalTicks;
+    }
+}

@@ -1,0 +1,73 @@
+package io.callswitch.replication.peer;
+
+import io.callswitch.replication.proto.GroupMessage;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What this node knows of another one, and the messages queued for it. There is one instance per node id. */
+public final class Peer {
+    private final String nodeId;
+
+    // What the peer's latest heartbeat said.
+    long storageId;
+    long incarnation;
+    long heartbeatSequence;
+    int requestedIntervalTicks;
+    boolean started;
+    boolean hearsLocalNode;
+    boolean replacementPending;
+    long announcementVersion;
+    long confirmedAnnouncementVersion;
+    Int2LongMap ledTerms = Int2LongMaps.EMPTY_MAP;
+
+    // What this node needs of the peer.
+    boolean clusterNode;
+    boolean fellowVoter;
+    final LongSet memberStorageIds = new LongArraySet();
+
+    // Failure detection.
+    boolean heard;
+    boolean reachable;
+    int intervalTicks;
+    int silentTicks;
+    int ticksUntilHeartbeat;
+    int sessionNumber;
+
+    // The open batch.
+    final List<GroupMessage> queuedMessages = new ArrayList<>();
+    int queuedBytes;
+    boolean heartbeatQueued;
+    boolean batchOpen;
+
+    Peer(String nodeId) {
+        this.nodeId = nodeId;
+    }
+
+    public String getNodeId() {
+        return nodeId;
+    }
+
+    /** Returns the storage id in the peer's latest heartbeat, or 0 before the first one. */
+    public long getStorageId() {
+        return storageId;
+    }
+
+    /** Returns whether the peer has opened its groups, and it and this node hear each other. */
+    public boolean isReachable() {
+        return reachable;
+    }
+
+    /** Returns a number that rises whenever the peer becomes reachable, possibly after a restart or lost messages. */
+    public int getSessionNumber() {
+        return sessionNumber;
+    }
+
+    /** Returns whether the peer is reachable and announces that it leads the group in {@code minTerm} or later. */
+    public boolean leadsGroup(int groupId, long minTerm) {
+        return reachable && ledTerms.get(groupId) >= Math.max(1, minTerm);
+    }
+}

@@ -1,0 +1,132 @@
+package io.callswitch.replication.peer;
+
+import io.callswitch.replication.ReplicationSettings.Timing;
+import io.callswitch.replication.proto.DiskPosition;
+import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.PeerBatch;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.Environment;
+import io.callswitch.storage.Storage;
+import java.util.List;
+
+/** The node's end of the replication channel: writes each batch's header, and dispatches each received batch. */
+public final class PeerExchange {
+    public static final Channel<PeerBatch> CHANNEL = new Channel<>(Channel.Id.REPLICATION, PeerBatch.parser());
+    private static final int FORMAT_VERSION = 1;
+
+    private final Environment environment;
+    private final Storage storage;
+    private final Listener listener;
+    private final PeerTable peers = new PeerTable();
+    private final Outbox outbox;
+    private final LeaderDirectory directory;
+    private final Liveness liveness;
+    private final WitnessedPositions witnessedPositions;
+    private final WitnessCheck witnessCheck;
+    private long incompatibleBatchCount;
+
+    /** Receives what concerns the groups. */
+    public interface Listener {
+        /** Handles a message from the current storage id of {@code sender} to the local one. */
+        void onGroupMessage(Peer sender, GroupMessage message);
+
+        /** Called after a peer's reachability, storage id or announcement has changed. */
+        void onPeersChanged();
+    }
+
+    public PeerExchange(Environment environment, Storage storage, Timing timing, Listener listener) {
+        this.environment = environment;
+        this.storage = storage;
+        this.listener = listener;
+        this.outbox = new Outbox(environment, this::createHeader);
+        this.directory = new LeaderDirectory(environment, peers, outbox);
+        this.liveness = new Liveness(environment, timing, peers, outbox, directory, listener::onPeersChanged);
+        this.witnessedPositions = new WitnessedPositions(storage);
+        this.witnessCheck = new WitnessCheck(environment, storage, peers, timing.witnessTicks());
+        environment
+                .metrics()
+                .registerCounter(
+                        "replication_incompatible_batches",
+                        "Batches dropped because of their format version.",
+                        () -> incompatibleBatchCount);
+    }
+
+    /** Starts the heartbeats and the witness check, and runs {@code callback} once the groups may be opened. */
+    public void start(List<WitnessCheck.Voters> storedGroups, Runnable callback) {
+        environment.network().registerReceiver(CHANNEL, this::handleBatch);
+        environment.network().addConnectionListener(liveness);
+        witnessCheck.start(storedGroups, () -> {
+            witnessedPositions.startSaving();
+            callback.run();
+            peers.getPeers().forEach(outbox::sendHeartbeat);
+        });
+    }
+
+    public boolean isStarted() {
+        return witnessCheck.hasPassed();
+    }
+
+    public void onTick() {
+        liveness.onTick();
+        witnessCheck.onTick();
+    }
+
+    public PeerTable getPeers() {
+        return peers;
+    }
+
+    public Outbox getOutbox() {
+        return outbox;
+    }
+
+    public LeaderDirectory getDirectory() {
+        return directory;
+    }
+
+    public Liveness getLiveness() {
+        return liveness;
+    }
+
+    private PeerBatch.Builder createHeader(Peer peer) {
+        var batch = PeerBatch.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setStorageId(storage.getStorageId())
+                .setTargetStorageId(peer.storageId);
+        if (isStarted()) {
+            Storage.Position position = storage.getSyncedPosition();
+            batch.setPosition(DiskPosition.newBuilder()
+                    .setBootCount(position.bootCount())
+                    .setBatchNumber(position.batchNumber()));
+        }
+        if (peer.heartbeatQueued) {
+            batch.setHeartbeat(liveness.createHeartbeat(peer)
+                    .setStarted(isStarted())
+                    .setWitnessedPosition(witnessedPositions.getPosition(peer.storageId)));
+        }
+        return batch;
+    }
+
+    private void handleBatch(String senderId, PeerBatch batch) {
+        if (batch.getFormatVersion() != FORMAT_VERSION) {
+            incompatibleBatchCount++;
+            return;
+        }
+        Peer peer = peers.getOrAddPeer(senderId);
+        boolean addressed = batch.getTargetStorageId() == storage.getStorageId();
+        witnessedPositions.recordPosition(batch.getStorageId(), batch.getPosition());
+        if (batch.hasHeartbeat()
+                && liveness.handleHeartbeat(peer, batch.getStorageId(), batch.getHeartbeat())
+                && addressed) {
+            witnessCheck.handleAnswer(peer, batch.getHeartbeat().getWitnessedPosition());
+        }
+        if (batch.getStorageId() != peer.storageId) {
+            return;
+        }
+        peer.silentTicks = 0;
+        if (addressed && isStarted()) {
+            for (int i = 0; i < batch.getMessagesCount(); i++) {
+                listener.onGroupMessage(peer, batch.getMessages(i));
+            }
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package io.callswitch.replication.peer;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The other nodes that this one has heard of. */
+public final class PeerTable {
+    private final Map<String, Peer> peersById = new HashMap<>();
+    private List<Peer> peers = List.of();
+
+    public Peer getOrAddPeer(String nodeId) {
+        Peer peer = peersById.get(nodeId);
+        if (peer == null) {
+            peer = new Peer(nodeId);
+            peersById.put(nodeId, peer);
+            peers = new ArrayList<>(peers);
+            peers.add(peer);
+        }
+        return peer;
+    }
+
+    public @Nullable Peer findPeer(String nodeId) {
+        return peersById.get(nodeId);
+    }
+
+    /** Returns the peers in the order of their addition. A later addition does not change the returned list. */
+    List<Peer> getPeers() {
+        return peers;
+    }
+}
