@@ -1,0 +1,181 @@
+package io.callswitch.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.callswitch.calls.json.CallJson;
+import io.callswitch.calls.json.CommandJson;
+import io.callswitch.calls.json.EventJson;
+import io.callswitch.calls.json.RequestJson;
+import io.callswitch.calls.json.SignalJson;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.protocol.proto.Signal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * One owner, one follower and one gateway with no replication, driven by JSON in which {@code '} stands for a quote.
+ * After every action it checks that the follower derives the owner's state from the encoded events.
+ */
+final class InMemorySwitch implements CallContext {
+    /** 2027-01-08T09:00:00Z. */
+    private static final long START_MICROS = 1_799_398_800_000_000L;
+
+    final List<JsonNode> events = new ArrayList<>();
+    final Map<String, CallState> calls = new HashMap<>();
+    final Map<String, Directive> directives = new HashMap<>();
+    final LiveCalls liveCalls = new LiveCalls();
+
+    private final Map<String, CallState> followerCalls = new HashMap<>();
+    private long nowMicros = START_MICROS;
+    private long callCount;
+    private long requestCount;
+
+    @Override
+    public long getNowMicros() {
+        return nowMicros;
+    }
+
+    @Override
+    public long getEpoch() {
+        return 3;
+    }
+
+    @Override
+    public String getOwner() {
+        return "switch-2";
+    }
+
+    @Override
+    public String allocateCallId() {
+        return CallIds.formatCallId(0, ++callCount);
+    }
+
+    static JsonNode parseJson(String text) {
+        return RequestJson.parseObject(text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the new call's id. */
+    String createCall(String body) {
+        Command command = CommandJson.parseCreation(parseJson(body), "r" + ++requestCount);
+        Transition transition = CallEngine.createCall(command, this);
+        commitTransition(transition);
+        return transition.result().getCallId();
+    }
+
+    /** Returns the response. */
+    JsonNode sendCommand(String callId, String body) {
+        Command command = CommandJson.parseCommand(parseJson(body), "r" + ++requestCount);
+        Transition transition = Commands.isJoin(command)
+                ? CallEngine.joinCalls(calls.get(callId), calls.get(command.getOtherCallId()), command, this)
+                : CallEngine.executeCommand(calls.get(callId), command, this);
+        commitTransition(transition);
+        return JsonMapper.shared().readTree(CommandJson.renderResult(command.getRequestId(), transition.result()));
+    }
+
+    SignalResult sendSignal(String callId, String body) {
+        Signal signal = SignalJson.parseSignal(callId, parseJson(body));
+        SignalResult result = CallEngine.applySignal(calls.get(callId), signal, this);
+        if (result instanceof SignalResult.Forward(String successorId)) {
+            return sendSignal(successorId, body);
+        }
+        if (result instanceof SignalResult.Applied(Transition transition)) {
+            commitTransition(transition);
+        }
+        if (result instanceof SignalResult.Skipped(CallState call)) {
+            calls.put(callId, call);
+            followerCalls.put(
+                    callId,
+                    CallReducer.skipSignal(followerCalls.get(callId), signal.getLegId(), signal.getSignalSequence()));
+        }
+        return result;
+    }
+
+    void advanceTime(long millis) {
+        nowMicros += millis * 1000;
+        for (var liveCall : liveCalls.copyCalls()) {
+            CallState call = calls.get(liveCall.getCall().getCallId());
+            if (Calls.getNextDeadlineMicros(call) <= nowMicros) {
+                commitTransition(CallEngine.expireTimers(call, this));
+            }
+        }
+    }
+
+    JsonNode readCall(String callId) {
+        return JsonMapper.shared().readTree(CallJson.renderCall(calls.get(callId), getEpoch(), getOwner()));
+    }
+
+    List<JsonNode> findEvents(String type) {
+        return events.stream()
+                .filter(event -> event.get("type").asString().equals(type))
+                .toList();
+    }
+
+    /** Returns the values at {@code pointer} in the events of one type. */
+    List<String> findValues(String type, String pointer) {
+        return findEvents(type).stream()
+                .map(event -> event.at(pointer).asString(""))
+                .toList();
+    }
+
+    List<String> getEventTypes(String callId) {
+        return events.stream()
+                .filter(event -> event.get("call_id").asString().equals(callId))
+                .map(event -> event.get("type").asString())
+                .toList();
+    }
+
+    void commitTransition(Transition transition) {
+        transition.events().forEach(event -> applyEvent(copyThroughCodec(event)));
+        for (CallState call : transition.calls()) {
+            calls.put(call.getCallId(), call);
+            assertThat(followerCalls.get(call.getCallId())).isEqualTo(call);
+            // The directives that the events caused must equal what a new owner would send.
+            Directives.collectAll(
+                    call,
+                    (_, expected) -> assertThat(clearCounters(directives.get(expected.getLegId())))
+                            .isEqualTo(clearCounters(expected)));
+        }
+    }
+
+    private void applyEvent(Event event) {
+        CallState call = CallReducer.applyEvent(followerCalls.get(event.getCallId()), event);
+        followerCalls.put(event.getCallId(), call);
+        if (event.getType() == EventType.CALL_JOINED) {
+            for (RelatedCall source : event.getSourcesList()) {
+                followerCalls.compute(
+                        source.getCallId(),
+                        (_, state) -> CallReducer.supersedeByJoin(state, event.getCallId(), event.getTimeMicros()));
+            }
+        }
+        Directives.collectChanges(call, event, (_, directive) -> {
+            Directive previous = directives.put(directive.getLegId(), directive);
+            assertThat(directive.getVersion()).isGreaterThan(previous == null ? 0 : previous.getVersion());
+        });
+        liveCalls.applyEvent(event);
+        events.add(JsonMapper.shared().readTree(EventJson.renderEvent(events.size() + 1, event)));
+    }
+
+    private static Directive clearCounters(Directive directive) {
+        return directive.toBuilder().clearVersion().clearLastSignalSequence().build();
+    }
+
+    private static Event copyThroughCodec(Event event) {
+        try {
+            return Event.parseFrom(event.toByteString());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new AssertionError(exception);
+        }
+    }
+}

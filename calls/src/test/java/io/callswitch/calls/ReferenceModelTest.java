@@ -1,0 +1,224 @@
+package io.callswitch.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.calls.json.EnumNames;
+import io.callswitch.protocol.ProblemException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class ReferenceModelTest {
+    private static final int SEED_COUNT = 300;
+    private static final int STEP_COUNT = 300;
+
+    private final Set<String> acceptedCommandTypes = new TreeSet<>();
+    private final Set<String> emittedEventTypes = new TreeSet<>();
+    private SplittableRandom random;
+    private InMemorySwitch actual;
+    private ReferenceModel model;
+
+    @Test
+    void agreesWithModelOnRandomCommandsSignalsAndTimeouts() {
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            try {
+                runSeed(seed);
+            } catch (AssertionError | RuntimeException failure) {
+                throw new AssertionError("Seed " + seed + " failed", failure);
+            }
+        }
+        assertThat(acceptedCommandTypes).containsExactlyInAnyOrderElementsOf(EnumNames.COMMAND_TYPES.getNames());
+        assertThat(emittedEventTypes).containsExactlyInAnyOrderElementsOf(EnumNames.EVENT_TYPES.getNames());
+    }
+
+    private void runSeed(int seed) {
+        random = new SplittableRandom(seed);
+        actual = new InMemorySwitch();
+        model = new ReferenceModel();
+        for (int step = 0; step < STEP_COUNT; step++) {
+            int firstEventIndex = model.events.size();
+            runRandomAction();
+            List<JsonNode> newEvents = actual.events.subList(firstEventIndex, actual.events.size());
+            assertThat(newEvents.stream().map(this::describeEvent))
+                    .isEqualTo(model.events.subList(firstEventIndex, model.events.size()));
+            newEvents.forEach(
+                    event -> compareCall(model.calls.get(event.get("call_id").asString())));
+        }
+        var restored = new LiveCalls();
+        restored.restoreSnapshot(actual.liveCalls.captureSnapshot().get());
+        assertThat(restored.copyCalls()).isEqualTo(actual.liveCalls.copyCalls());
+        assertThat(restored.copyCalls().stream().map(call -> call.getCall().getCallId()))
+                .isEqualTo(getActiveCalls().stream().map(call -> call.id).toList());
+        model.calls.values().forEach(this::compareCall);
+    }
+
+    private void runRandomAction() {
+        int percent = random.nextInt(100);
+        if (getActiveCalls().size() < 3) {
+            String type = pickOne(List.of("originate", "incoming"));
+            String body = "{'type':'" + type + "','to':'1'" + createLegOptions()
+                    + includeRandomly(",'queue':'" + pickQueue() + "'")
+                    + includeRandomly(",'max_duration_ms':" + random.nextInt(1, 5000)) + "}";
+            actual.createCall(body);
+            model.createCall(InMemorySwitch.parseJson(body));
+            acceptedCommandTypes.add(type);
+        } else if (percent < 5) {
+            int millis = random.nextInt(500);
+            actual.advanceTime(millis);
+            model.advanceTime(millis);
+        } else if (percent < 35) {
+            sendRandomSignal();
+        } else {
+            sendRandomCommand();
+        }
+    }
+
+    private void sendRandomCommand() {
+        ReferenceModel.Call call = pickCall();
+        List<String> types = EnumNames.COMMAND_TYPES.getNames();
+        String type = pickOne(types.subList(types.indexOf("answer"), types.size()));
+        String body = "{'type':'" + type + "'" + createArguments(type, call) + "}";
+        String expectedCode = "";
+        String actualCode = "";
+        try {
+            model.executeCommand(call, InMemorySwitch.parseJson(body));
+            acceptedCommandTypes.add(type);
+        } catch (ReferenceModel.Rejection rejection) {
+            expectedCode = rejection.getMessage();
+        }
+        int firstEventIndex = actual.events.size();
+        try {
+            JsonNode response = actual.sendCommand(call.id, body);
+            assertThat(actual.events.subList(firstEventIndex, actual.events.size()))
+                    .filteredOn(event -> event.has("request_id"))
+                    .singleElement()
+                    .matches(event -> List.of("request_id", "call_id", "sequence").stream()
+                            .allMatch(field -> event.get(field).equals(response.get(field))));
+        } catch (ProblemException exception) {
+            actualCode = exception.getProblem().code().name().toLowerCase(Locale.ROOT);
+        }
+        assertThat(actualCode).as(body).isEqualTo(expectedCode);
+    }
+
+    private String createArguments(String type, ReferenceModel.Call call) {
+        String legId = pickLeg(call).id;
+        String leg = ",'leg_id':'" + legId + "'";
+        ReferenceModel.Call otherCall = pickCall();
+        String other = ",'other_call_id':'" + otherCall.id + "'";
+        String role = ",'role':'" + pickOne(List.of("participant", "monitor", "whisper", "barge")) + "'";
+        String queue = ",'queue':'" + pickQueue() + "'";
+        return switch (type) {
+            case "answer", "hold", "unhold", "mute", "unmute", "leave_conference" -> leg;
+            case "dial" -> ",'to':'2'" + createLegOptions();
+            case "hangup" -> includeRandomly(leg);
+            case "play" -> ",'text':'Hello'" + includeRandomly(leg);
+            case "stop_playback" -> createPlaybackField(call);
+            case "gather" ->
+                leg + ",'terminator':'#','max_digits':" + random.nextInt(1, 3) + ",'timeout_ms':"
+                        + random.nextInt(1, 2000);
+            case "send_dtmf" -> leg + ",'digits':'12#'";
+            case "set_attributes" ->
+                ",'attributes':{'k" + random.nextInt(3) + "':" + pickOne(List.of("null", "1", "'a'", "[true]")) + ",'k"
+                        + random.nextInt(3) + "x':" + random.nextInt(9) + "}";
+            case "enqueue" -> queue;
+            case "bridge" -> other;
+            case "attended_transfer" ->
+                other + ",'drop_leg_ids':['" + String.join("','", new TreeSet<>(List.of(legId, pickLeg(otherCall).id)))
+                        + "']";
+            case "blind_transfer" -> leg + (random.nextBoolean() ? queue : ",'to':'3'" + createLegOptions());
+            case "conference" -> other + includeRandomly(role);
+            case "set_role" -> leg + role;
+            default -> "";
+        };
+    }
+
+    private void sendRandomSignal() {
+        ReferenceModel.Call call = pickCall();
+        ReferenceModel.Leg leg = pickLeg(call);
+        String type = pickOne(EnumNames.SIGNAL_TYPES.getNames());
+        String arguments = switch (type) {
+            case "dtmf" -> ",'digit':'" + pickOne(List.of("1", "2", "#")) + "'";
+            case "speech" -> ",'text':'yes'";
+            case "playback_finished" -> createPlaybackField(call);
+            default -> "";
+        };
+        int signalSequence = Math.max(1, leg.signalCount + pickOne(List.of(0, 1, 1, 1, 1, 2)));
+        String body = "{'type':'" + type + "','leg_id':'" + leg.id + "','signal_sequence':" + signalSequence + arguments
+                + "}";
+        assertThat(actual.sendSignal(leg.firstCallId, body)).isNotInstanceOf(SignalResult.UnknownLeg.class);
+        model.applySignal(leg, InMemorySwitch.parseJson(body));
+    }
+
+    private void compareCall(ReferenceModel.Call expected) {
+        JsonNode call = actual.readCall(expected.id);
+        assertThat(call.get("status").asString()).isEqualTo(expected.status);
+        assertThat(call.get("legs")
+                        .valueStream()
+                        .map(leg -> List.of(
+                                leg.get("leg_id").asString(),
+                                leg.get("state").asString(),
+                                leg.get("role").asString(),
+                                leg.get("muted").asBoolean(),
+                                leg.get("last_signal_sequence").asInt())))
+                .isEqualTo(expected.legs.stream()
+                        .map(leg -> List.of(leg.id, leg.state, leg.role, leg.muted, leg.signalCount))
+                        .toList());
+        if (expected.status.equals("active")) {
+            var attributes = new TreeMap<String, JsonNode>();
+            call.get("attributes").forEachEntry(attributes::put);
+            assertThat(attributes).isEqualTo(expected.attributes);
+            assertThat(call.path("queue").asString("")).isEqualTo(expected.queue);
+            assertThat(call.has("queue_stay")).isEqualTo(expected.enqueued);
+            assertThat(call.has("conference_id")).isEqualTo(expected.conference);
+        }
+    }
+
+    private String describeEvent(JsonNode event) {
+        String type = event.get("type").asString();
+        emittedEventTypes.add(type);
+        return event.get("call_id").asString() + " " + event.get("sequence") + " " + type + " "
+                + event.path("leg_id").asString("");
+    }
+
+    private List<ReferenceModel.Call> getActiveCalls() {
+        return model.calls.values().stream()
+                .filter(call -> call.status.equals("active"))
+                .toList();
+    }
+
+    private ReferenceModel.Call pickCall() {
+        return pickOne(random.nextInt(30) == 0 ? model.calls.values() : getActiveCalls());
+    }
+
+    private ReferenceModel.Leg pickLeg(ReferenceModel.Call call) {
+        return pickOne(call.legs.isEmpty() || random.nextInt(20) == 0 ? model.legs.values() : call.legs);
+    }
+
+    private String pickQueue() {
+        return pickOne(List.of("sales", "support"));
+    }
+
+    private String createPlaybackField(ReferenceModel.Call call) {
+        return ",'playback_id':'" + (call.playbacks.isEmpty() ? "p0-1-1" : pickOne(call.playbacks.keySet())) + "'";
+    }
+
+    private String createLegOptions() {
+        return includeRandomly(",'agent_id':'a" + random.nextInt(3) + "'")
+                + includeRandomly(",'ring_timeout_ms':" + random.nextInt(1, 3000));
+    }
+
+    private String includeRandomly(String fields) {
+        return random.nextBoolean() ? fields : "";
+    }
+
+    private <T> T pickOne(Collection<T> values) {
+        return new ArrayList<>(values).get(random.nextInt(values.size()));
+    }
+}
