@@ -10,6 +10,10 @@
   <description>Call ownership: request ids, joins across shards, timers, trunks and routing.</description>
   <dependencies>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.callswitch</groupId>
       <artifactId>callswitch-calls</artifactId>
       <version>${project.version}</version>

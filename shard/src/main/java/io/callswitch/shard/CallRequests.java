@@ -1,0 +1,120 @@
+package io.callswitch.shard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.callswitch.calls.Commands;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
+import io.callswitch.replication.Replication;
+import io.callswitch.runtime.Environment;
+import io.callswitch.shard.proto.CallRead;
+import io.callswitch.shard.proto.Reply;
+import io.callswitch.shard.proto.Request;
+import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.LocalShards;
+import io.callswitch.shard.routing.RequestChannel;
+import io.callswitch.shard.routing.RequestRouter;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The entry point for commands, signals and reads on every node. It finds the call's owner, and retries across handoffs
+ * and elections. Methods are called on the node's scheduler. Each callback runs there exactly once; for a request that
+ * is refused at once, that is before the method returns.
+ */
+public final class CallRequests {
+    private final ClusterView cluster;
+    private final RequestChannel channel;
+    private final RequestRouter router;
+    private final MessageDigest sha256 = createSha256();
+
+    public CallRequests(Environment environment, Replication replication, ClusterView cluster, ShardSettings settings) {
+        this.cluster = cluster;
+        this.channel = new RequestChannel(environment, replication);
+        this.router = new RequestRouter(environment, replication, cluster, channel, settings);
+    }
+
+    /** Runs an {@code originate} or {@code incoming} command. */
+    public void createCall(String application, Command command, Consumer<Result<CommandResult>> callback) {
+        if (!Commands.isCreation(command)) {
+            callback.accept(Result.ofError(ErrorCode.INVALID_REQUEST, "A call is created by the type originate or incoming."));
+            return;
+        }
+        ByteBuffer digest = hashRequestId(application, command);
+        int shard = Math.floorMod(digest.getLong(Long.BYTES), Math.max(1, cluster.getShardCount()));
+        submitRequest(createCommandRequest(command, digest).setShard(shard), Reply::getResult, callback);
+    }
+
+    /** Runs a command on the call or conference {@code targetId}. */
+    public void sendCommand(String application, String targetId, Command command, Consumer<Result<CommandResult>> callback) {
+        if (Commands.isCreation(command)) {
+            callback.accept(Result.ofError(ErrorCode.INVALID_REQUEST, "The types originate and incoming do not apply to an existing call."));
+            return;
+        }
+        Request.Builder request = createCommandRequest(command, hashRequestId(application, command));
+        submitRequest(addressRequest(request, targetId), Reply::getResult, callback);
+    }
+
+    /** Applies a signal in its leg's current call. It succeeds once the signal is saved, also for a repeat. */
+    public void sendSignal(Signal signal, Consumer<Result<SignalAck>> callback) {
+        submitRequest(
+                addressRequest(Request.newBuilder().setSignal(signal), signal.getCallId()),
+                _ -> SignalAck.newBuilder().setLegId(signal.getLegId()).setSignalSequence(signal.getSignalSequence()).build(),
+                callback);
+    }
+
+    /** Reads the call or conference {@code targetId}. The read is linearizable unless its result is offline. */
+    public void readCall(String targetId, Consumer<Result<CallView>> callback) {
+        submitRequest(addressRequest(Request.newBuilder(), targetId), reply -> toView(reply.getCallRead(), false), result -> {
+            boolean offline = result instanceof Result.Failure<CallView>(Problem problem) && problem.code() == ErrorCode.CALL_OFFLINE;
+            callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
+        });
+    }
+
+    void setLocalShards(LocalShards shards) {
+        channel.setLocalShards(shards);
+    }
+
+    private <T> void submitRequest(Request.Builder request, Function<Reply, T> toValue, Consumer<Result<T>> callback) {
+        router.submitRequest(request, reply -> callback.accept(
+                reply.hasFailure() ? new Result.Failure<>(Failures.toProblem(reply.getFailure())) : Result.of(toValue.apply(reply))));
+    }
+
+    private static Request.Builder addressRequest(Request.Builder request, String targetId) {
+        boolean valid = CallIds.isCallId(targetId) || CallIds.isConferenceId(targetId);
+        return request.setTargetId(targetId).setShard(valid ? CallIds.parseShard(targetId) : CallIds.INVALID);
+    }
+
+    private static Request.Builder createCommandRequest(Command command, ByteBuffer digest) {
+        return Request.newBuilder().setCommand(command).setKey(digest.getLong(0)).setFingerprint((int) Commands.computeFingerprint(command));
+    }
+
+    private static CallView toView(CallRead read, boolean offline) {
+        return new CallView(read.getCall(), read.getEpoch(), read.getOwner(), offline);
+    }
+
+    private ByteBuffer hashRequestId(String application, Command command) {
+        sha256.update(application.getBytes(UTF_8));
+        // No UTF-8 text contains this byte, so it separates the two strings.
+        sha256.update((byte) 0xff);
+        return ByteBuffer.wrap(sha256.digest(command.getRequestId().getBytes(UTF_8)));
+    }
+
+    private static MessageDigest createSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("The JDK has no SHA-256", exception);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.callswitch.shard;
+
+/**
+ * The timeouts and caps of call ownership.
+ *
+ * @param tickMicros the interval at which timeouts and resends are checked
+ * @param resendMicros how long a request, directive or publication waits for its reply before it is resent
+ * @param offlineTimeoutMicros how long a request waits for an owner before it is refused with {@code call_offline}
+ * @param unknownTimeoutMicros how long a request that may have run is retried before {@code outcome_unknown}
+ * @param lockTimeoutMicros how long a request waits for a locked call, or a join for its other source
+ * @param trunkTimeoutMicros how long a trunk may be silent before its legs are ended
+ * @param maintenanceMicros how long bookkeeping waits for another entry before it gets its own
+ */
+public record ShardSettings(
+        long tickMicros,
+        long resendMicros,
+        long offlineTimeoutMicros,
+        long unknownTimeoutMicros,
+        long lockTimeoutMicros,
+        long trunkTimeoutMicros,
+        long maintenanceMicros,
+        Retention retention,
+        Limits limits) {
+
+    public static ShardSettings createDefault() {
+        return new ShardSettings(
+                100_000,
+                500_000,
+                1_700_000,
+                5_000_000,
+                1_100_000,
+                60_000_000,
+                5_000_000,
+                new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
+                new Limits(64 << 20, 8192, 64 << 20, 4_000_000, 1 << 20, 64 << 20, 128 << 20));
+    }
+
+    public ShardSettings withRetention(Retention newRetention) {
+        return new ShardSettings(tickMicros, resendMicros, offlineTimeoutMicros, unknownTimeoutMicros, lockTimeoutMicros, trunkTimeoutMicros, maintenanceMicros, newRetention, limits);
+    }
+
+    public ShardSettings withLimits(Limits newLimits) {
+        return new ShardSettings(tickMicros, resendMicros, offlineTimeoutMicros, unknownTimeoutMicros, lockTimeoutMicros, trunkTimeoutMicros, maintenanceMicros, retention, newLimits);
+    }
+
+    /**
+     * The lifetimes of request ids. They determine replicated state, so they must be equal on all nodes.
+     *
+     * @param outcomeMicros how long a closed call, and an inherited outcome, is stored
+     * @param creationMicros how long the request id of a creation is stored
+     */
+    public record Retention(long outcomeMicros, long creationMicros) {}
+
+    /**
+     * The caps, past which requests are refused with {@code overloaded}.
+     *
+     * @param pendingRequestBytes the memory of one node's unanswered requests
+     * @param queuedTaskCount the length of each queue of one shard's owner
+     * @param outcomeBytes the size of one shard's stored outcomes
+     * @param creationCount the number of one shard's stored creation ids
+     * @param inheritedBytes the size of the outcomes that one join copies from another shard
+     * @param softBacklogBytes the size of one shard's unpublished events at which new calls are refused
+     * @param hardBacklogBytes the size of those events at which only what ends a leg is accepted
+     */
+    public record Limits(
+            long pendingRequestBytes,
+            int queuedTaskCount,
+            long outcomeBytes,
+            int creationCount,
+            int inheritedBytes,
+            long softBacklogBytes,
+            long hardBacklogBytes) {}
+}

@@ -1,0 +1,14 @@
+package io.callswitch.shard.routing;
+
+import io.callswitch.shard.proto.CallRead;
+import org.jspecify.annotations.Nullable;
+
+/** The shard replicas of a node with the switch role. */
+public interface LocalShards {
+    /** Runs {@code attempt} if this node serves its shard, and redirects it otherwise. */
+    void handleAttempt(Attempt attempt);
+
+    /** Returns a call as the local replica has applied it, or null if the replica or the call is missing. */
+    @Nullable
+    CallRead readReplica(String targetId);
+}

@@ -1,0 +1,279 @@
+package io.callswitch.shard.routing;
+
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.replication.Replication;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Metrics;
+import io.callswitch.runtime.Network;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.proto.Reply;
+import io.callswitch.shard.proto.Request;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each request to its shard's owner, holds it in arrival order while there is none, and retries until a timeout. */
+public final class RequestRouter {
+    private static final long MIN_RETRY_DELAY_MICROS = 1000;
+
+    private final String localNodeId;
+    private final Scheduler scheduler;
+    private final Replication replication;
+    private final ClusterView cluster;
+    private final RequestChannel channel;
+    private final ShardSettings settings;
+    private final Int2ObjectMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
+    private long requestCount;
+    private long pendingBytes;
+    private boolean tickScheduled;
+    private long redirectCount;
+    private long resendCount;
+    private long offlineCount;
+    private long unknownCount;
+
+    public RequestRouter(Environment environment, Replication replication, ClusterView cluster, RequestChannel channel, ShardSettings settings) {
+        this.localNodeId = environment.nodeId();
+        this.scheduler = environment.scheduler();
+        this.replication = replication;
+        this.cluster = cluster;
+        this.channel = channel;
+        this.settings = settings;
+        channel.setReplyHandler(this::handleReply);
+        replication.addLeaderListener(this::handleLeaderChange);
+        environment.network().addConnectionListener(new Network.ConnectionListener() {
+            @Override
+            public void onConnected(String peerId) {
+                if (!Trunks.isTrunk(peerId)) {
+                    channel.announceInstance(peerId);
+                }
+            }
+        });
+        Metrics metrics = environment.metrics();
+        metrics.registerCounter("call_requests", "Commands, signals and reads that entered at this node.", () -> requestCount);
+        metrics.registerCounter("call_request_redirects", "Attempts that reached a node that does not serve their shard.", () -> redirectCount);
+        metrics.registerCounter("call_request_resends", "Attempts that were repeated for lack of a reply.", () -> resendCount);
+        metrics.registerCounter("call_requests_offline", "Requests that found no owner.", () -> offlineCount);
+        metrics.registerCounter("call_requests_unknown", "Requests that ended with an unknown outcome.", () -> unknownCount);
+        metrics.registerGauge("call_request_pending_bytes", "The memory of unanswered requests.", () -> pendingBytes);
+    }
+
+    /** Passes the final reply to {@code callback}: a failure, or the body that belongs to the request's action. */
+    public void submitRequest(Request.Builder builder, Consumer<Reply> callback) {
+        Request request = builder.setNumber(++requestCount).build();
+        Failure failure = checkAdmission(request);
+        if (failure != null) {
+            callback.accept(Reply.newBuilder().setFailure(failure).build());
+            return;
+        }
+        var pending = new PendingRequest(request, callback, scheduler.getMonotonicMicros());
+        pendingBytes += pending.sizeBytes;
+        routeRequest(pending);
+        scheduleTick();
+    }
+
+    private @Nullable Failure checkAdmission(Request request) {
+        if (cluster.getShardCount() == 0) {
+            return Failures.createFailure(ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " has not joined the cluster yet.");
+        }
+        if (request.getShard() < 0 || request.getShard() >= cluster.getShardCount()) {
+            return Failures.createNotFound(request.getTargetId());
+        }
+        if (pendingBytes >= settings.limits().pendingRequestBytes()) {
+            return Failures.createFailure(ErrorCode.OVERLOADED, "Node " + localNodeId + " has " + pendingBytes + " bytes of unanswered requests.");
+        }
+        return null;
+    }
+
+    private void routeRequest(PendingRequest pending) {
+        int shard = pending.request.getShard();
+        Route route = routes.get(shard);
+        if (route == null) {
+            route = new Route(shard);
+            routes.put(shard, route);
+        }
+        route.requests.put(pending.request.getNumber(), pending);
+        String ownerId = route.retryTimer == null ? findOwner(route) : null;
+        if (ownerId == null) {
+            scheduleRetry(route);
+        } else {
+            sendAttempt(pending, ownerId);
+        }
+    }
+
+    private @Nullable String findOwner(Route route) {
+        if (route.hintedOwnerId != null && replication.isReachable(route.hintedOwnerId)) {
+            return route.hintedOwnerId;
+        }
+        return replication.getLeaderId(route.shard);
+    }
+
+    private void sendAttempt(PendingRequest pending, String ownerId) {
+        pending.nodeId = ownerId;
+        pending.uncertainAttemptCount++;
+        pending.resendAtMicros = scheduler.getMonotonicMicros() + settings.resendMicros() * pending.uncertainAttemptCount;
+        channel.sendRequest(ownerId, pending.request);
+    }
+
+    private void handleReply(String senderId, Reply reply) {
+        Route route = routes.get(reply.getShard());
+        PendingRequest pending = route == null ? null : route.requests.get(reply.getNumber());
+        if (route == null || pending == null) {
+            return;
+        }
+        switch (reply.getBodyCase()) {
+            case REDIRECT_NODE_ID -> {
+                redirectCount++;
+                pending.uncertainAttemptCount--;
+                holdRequest(route, pending, senderId, reply.getRedirectNodeId());
+            }
+            case INTERRUPTED, BODY_NOT_SET -> holdRequest(route, pending, senderId, "");
+            case FORWARD_CALL_ID -> forwardSignal(route, pending, reply.getForwardCallId());
+            case RESULT, FAILURE, SIGNAL_SAVED, CALL_READ -> {
+                route.retryDelayMicros = MIN_RETRY_DELAY_MICROS;
+                if (reply.hasFailure() && Failures.isRefusal(reply.getFailure())) {
+                    handleRefusal(route, pending, reply);
+                } else {
+                    completeRequest(route, pending, reply);
+                }
+            }
+        }
+    }
+
+    private void handleRefusal(Route route, PendingRequest pending, Reply reply) {
+        pending.uncertainAttemptCount--;
+        if (pending.mayHaveEffect()) {
+            // Another attempt may still be queued at the owner. Its refusal would make this one final.
+            pending.resendAtMicros = scheduler.getMonotonicMicros() + settings.lockTimeoutMicros();
+        } else {
+            completeRequest(route, pending, reply);
+        }
+    }
+
+    private void holdRequest(Route route, PendingRequest pending, String senderId, String hintedOwnerId) {
+        if (senderId.equals(pending.nodeId)) {
+            pending.nodeId = null;
+            route.hintedOwnerId = hintedOwnerId.isEmpty() ? null : hintedOwnerId;
+            scheduleRetry(route);
+        }
+    }
+
+    private void forwardSignal(Route route, PendingRequest pending, String callId) {
+        route.requests.remove(pending.request.getNumber());
+        pending.uncertainAttemptCount--;
+        pending.nodeId = null;
+        pending.request = pending.request.toBuilder().setTargetId(callId).setShard(CallIds.parseShard(callId)).build();
+        routeRequest(pending);
+    }
+
+    private void completeRequest(Route route, PendingRequest pending, Reply reply) {
+        route.requests.remove(pending.request.getNumber());
+        pendingBytes -= pending.sizeBytes;
+        pending.callback.accept(reply);
+    }
+
+    private void handleLeaderChange(int groupId) {
+        Route route = routes.get(groupId);
+        if (route == null) {
+            return;
+        }
+        route.hintedOwnerId = null;
+        route.retryDelayMicros = MIN_RETRY_DELAY_MICROS;
+        if (route.retryTimer != null) {
+            route.retryTimer.cancel();
+        }
+        route.retryTimer = route.requests.isEmpty() ? null : scheduler.schedule(0, () -> retryRequests(route));
+    }
+
+    private void scheduleRetry(Route route) {
+        if (route.retryTimer == null) {
+            route.retryTimer = scheduler.schedule(route.retryDelayMicros, () -> retryRequests(route));
+            route.retryDelayMicros = Math.min(2 * route.retryDelayMicros, settings.tickMicros());
+        }
+    }
+
+    /** Sends the held requests, and those whose latest attempt went to a previous owner. */
+    private void retryRequests(Route route) {
+        // A held request has no attempt in flight, so this is when a refusal can be certain.
+        checkTimeouts(route);
+        route.retryTimer = null;
+        if (route.requests.isEmpty()) {
+            return;
+        }
+        String ownerId = findOwner(route);
+        if (ownerId == null) {
+            scheduleRetry(route);
+            return;
+        }
+        for (PendingRequest pending : route.requests.values()) {
+            if (!ownerId.equals(pending.nodeId)) {
+                sendAttempt(pending, ownerId);
+            }
+        }
+    }
+
+    private void scheduleTick() {
+        if (!tickScheduled && pendingBytes > 0) {
+            tickScheduled = true;
+            scheduler.schedule(settings.tickMicros(), () -> {
+                tickScheduled = false;
+                List.copyOf(routes.values()).forEach(this::checkTimeouts);
+                scheduleTick();
+            });
+        }
+    }
+
+    private void checkTimeouts(Route route) {
+        if (route.requests.isEmpty()) {
+            return;
+        }
+        long nowMicros = scheduler.getMonotonicMicros();
+        String ownerId = findOwner(route);
+        boolean isolated = !cluster.isOnline() && (ownerId == null || ownerId.equals(localNodeId));
+        for (PendingRequest pending : List.copyOf(route.requests.values())) {
+            long timeoutMicros = pending.mayHaveEffect() ? settings.unknownTimeoutMicros() : settings.offlineTimeoutMicros();
+            if ((isolated && !localNodeId.equals(pending.nodeId)) || nowMicros - pending.startMicros >= timeoutMicros) {
+                completeRequest(route, pending, Reply.newBuilder().setFailure(createTimeoutFailure(pending)).build());
+            } else if (pending.nodeId != null && nowMicros >= pending.resendAtMicros) {
+                resendCount++;
+                pending.nodeId = null;
+                scheduleRetry(route);
+            }
+        }
+    }
+
+    private Failure createTimeoutFailure(PendingRequest pending) {
+        int shard = pending.request.getShard();
+        if (pending.mayHaveEffect()) {
+            unknownCount++;
+            return Failures.createFailure(ErrorCode.OUTCOME_UNKNOWN, "The owner of shard " + shard + " did not confirm the request, which may have taken effect. Retry it unchanged.");
+        }
+        offlineCount++;
+        return Failures.createFailure(ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " reaches no owner of shard " + shard + ". Retry the request unchanged.");
+    }
+
+    /** The unanswered requests of one shard, oldest first. */
+    private static final class Route {
+        final int shard;
+        final Long2ObjectMap<PendingRequest> requests = new Long2ObjectLinkedOpenHashMap<>();
+        long retryDelayMicros = MIN_RETRY_DELAY_MICROS;
+
+        @Nullable
+        String hintedOwnerId;
+
+        /** While it is set, new requests are held too, so that they do not overtake the held ones. */
+        Scheduler.@Nullable Timer retryTimer;
+
+        Route(int shard) {
+            this.shard = shard;
+        }
+    }
+}
