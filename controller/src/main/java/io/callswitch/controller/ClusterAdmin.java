@@ -1,0 +1,184 @@
+package io.callswitch.controller;
+
+import io.callswitch.controller.proto.ControllerChange;
+import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.controller.proto.NodeReport;
+import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.protocol.proto.TokenRecord;
+import io.callswitch.runtime.Scheduler;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's requests, which any node accepts on its core scheduler. Each is safe to repeat, and continues when its
+ * caller or this node stops. A success carries the version of the controller state that includes the change.
+ */
+public final class ClusterAdmin {
+    private static final int MAX_TOKEN_COUNT = 10_000;
+    private static final long MIN_POLL_INTERVAL_MICROS = 10_000;
+    private static final long MAX_POLL_INTERVAL_MICROS = 200_000;
+
+    private final Scheduler scheduler;
+    private final ControllerReplica replica;
+    private final ChangeSubmitter submitter;
+    private final ReportCollector collector;
+    private final ControllerSettings settings;
+    private final int shardCount;
+
+    ClusterAdmin(
+            Scheduler scheduler,
+            ControllerReplica replica,
+            ChangeSubmitter submitter,
+            ReportCollector collector,
+            ControllerSettings settings,
+            int shardCount) {
+        this.scheduler = scheduler;
+        this.replica = replica;
+        this.submitter = submitter;
+        this.collector = collector;
+        this.settings = settings;
+        this.shardCount = shardCount;
+    }
+
+    /** Asks every reachable node for its current figures. Works without the controller's majority. */
+    public void readStatus(Consumer<ClusterStatus> callback) {
+        collector.collectReports(
+                reports -> callback.accept(ClusterStatus.create(replica.getTopology(), shardCount, reports)));
+    }
+
+    /** Succeeds once the node leads no group, serves no stream and can stop without costing a group its majority. */
+    public void drainNode(String nodeId, Consumer<Result<Long>> callback) {
+        Completion completion = reports -> {
+            if (!Topologies.isDrained(replica.getTopology(), nodeId)) {
+                throw new ProblemException(
+                        ErrorCode.INVALID_STATE, "node " + nodeId + " was undrained before its drain finished");
+            }
+            String blocker = NodeReports.findStopBlocker(nodeId, replica.getTopology(), reports);
+            return blocker == null ? null : "node " + nodeId + " is marked drained but is not safe to stop: " + blocker;
+        };
+        changeTopology(topology -> TopologyChanges.setDrained(topology, nodeId, true), completion, callback);
+    }
+
+    public void undrainNode(String nodeId, Consumer<Result<Long>> callback) {
+        changeTopology(topology -> TopologyChanges.setDrained(topology, nodeId, false), Completion.IMMEDIATE, callback);
+    }
+
+    /** Adds a node, or changes a member's addresses or failure domain. Replicas move to it once it is reachable. */
+    public void putNode(ClusterNode node, Consumer<Result<Long>> callback) {
+        changeTopology(topology -> TopologyChanges.putNode(topology, node), Completion.IMMEDIATE, callback);
+    }
+
+    /** Succeeds once the node's replicas have moved and it is no longer a member. */
+    public void removeNode(String nodeId, Consumer<Result<Long>> callback) {
+        Completion completion = _ -> Topologies.findMember(replica.getTopology(), nodeId) == null
+                ? null
+                : "the replicas of node " + nodeId + " are still moving";
+        changeTopology(topology -> TopologyChanges.startRemoval(topology, nodeId), completion, callback);
+    }
+
+    public void addToken(TokenRecord token, Consumer<Result<Long>> callback) {
+        changeState(state -> computeTokenAddition(state, token), Completion.IMMEDIATE, callback);
+    }
+
+    public void revokeToken(String tokenId, Consumer<Result<Long>> callback) {
+        changeState(state -> computeTokenRevocation(state, tokenId), Completion.IMMEDIATE, callback);
+    }
+
+    private static ControllerChange.Builder computeTokenAddition(ControllerState state, TokenRecord token) {
+        if (state.getTokensList().contains(token)) {
+            return ControllerChange.newBuilder();
+        }
+        if (state.getTokensCount() >= MAX_TOKEN_COUNT) {
+            throw new ProblemException(
+                    ErrorCode.INVALID_STATE,
+                    "the cluster has its limit of " + MAX_TOKEN_COUNT + " tokens; revoke one first");
+        }
+        return ControllerChange.newBuilder().addAddedTokens(token);
+    }
+
+    private static ControllerChange.Builder computeTokenRevocation(ControllerState state, String tokenId) {
+        if (state.getTokensList().stream().noneMatch(token -> token.getTokenId().equals(tokenId))) {
+            throw new ProblemException(ErrorCode.NOT_FOUND, "the cluster has no token with token_id " + tokenId);
+        }
+        if (state.getTokensList().stream()
+                .noneMatch(token -> !token.getTokenId().equals(tokenId)
+                        && token.getScopesList().contains(Scope.ADMIN))) {
+            throw new ProblemException(
+                    ErrorCode.INVALID_STATE,
+                    "token " + tokenId + " is the last one with the admin scope; create another first");
+        }
+        return ControllerChange.newBuilder().addRevokedTokenIds(tokenId);
+    }
+
+    private void changeTopology(UnaryOperator<Topology> edit, Completion completion, Consumer<Result<Long>> callback) {
+        changeState(
+                state -> ControllerChange.newBuilder().setTopology(edit.apply(state.getTopology())),
+                completion,
+                callback);
+    }
+
+    private void changeState(
+            Function<ControllerState, ControllerChange.Builder> computeChange,
+            Completion completion,
+            Consumer<Result<Long>> callback) {
+        submitter.submitChange(computeChange, result -> {
+            if (result instanceof Result.Success<Long>(Long version)) {
+                pollCompletion(new Operation(version, scheduler.getMonotonicMicros(), completion, callback));
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+
+    private void pollCompletion(Operation operation) {
+        collector.collectReports(reports -> {
+            long elapsedMicros = scheduler.getMonotonicMicros() - operation.commitMicros;
+            Result<Long> result = findResult(operation, reports, elapsedMicros);
+            if (result == null) {
+                scheduler.schedule(
+                        Math.clamp(elapsedMicros / 4, MIN_POLL_INTERVAL_MICROS, MAX_POLL_INTERVAL_MICROS),
+                        () -> pollCompletion(operation));
+            } else {
+                operation.callback.accept(result);
+            }
+        });
+    }
+
+    private @Nullable Result<Long> findResult(
+            Operation operation, Map<String, NodeReport> reports, long elapsedMicros) {
+        // Waiting for the reachable nodes lets a client use a new token on any of them at once.
+        if (elapsedMicros < settings.reportTimeoutMicros()
+                && reports.values().stream().anyMatch(report -> report.getStateVersion() < operation.version)) {
+            return null;
+        }
+        try {
+            String blocker = operation.completion.findBlocker(reports);
+            if (blocker == null) {
+                return Result.of(operation.version);
+            }
+            return elapsedMicros < settings.operationTimeoutMicros()
+                    ? null
+                    : Result.ofError(ErrorCode.OUTCOME_UNKNOWN, blocker);
+        } catch (ProblemException exception) {
+            return new Result.Failure<>(exception.getProblem());
+        }
+    }
+
+    private interface Completion {
+        Completion IMMEDIATE = _ -> null;
+
+        /** Returns why the operation is unfinished, or null if it has finished. */
+        @Nullable
+        String findBlocker(Map<String, NodeReport> reports);
+    }
+
+    private record Operation(long version, long commitMicros, Completion completion, Consumer<Result<Long>> callback) {}
+}

@@ -1,0 +1,108 @@
+package io.callswitch.controller;
+
+import io.callswitch.controller.proto.Member;
+import io.callswitch.controller.proto.NodeReport;
+import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster as one node sees it.
+ *
+ * @param offlineShardCount the shards that no reachable, online node owns
+ */
+public record ClusterStatus(
+        List<NodeStatus> nodes,
+        int shardCount,
+        int offlineShardCount,
+        @Nullable String controllerLeaderId,
+        @Nullable String feedLeaderId,
+        long feedOffset,
+        List<String> warnings) {
+
+    static ClusterStatus create(Topology topology, int shardCount, Map<String, NodeReport> reports) {
+        Map<Integer, String> leaders = NodeReports.findLeaders(reports);
+        List<Integer> servedGroupIds = reports.values().stream()
+                .filter(report -> report.getAvailability().getOnline())
+                .flatMap(report -> report.getLedGroupIdsList().stream())
+                .distinct()
+                .toList();
+        return new ClusterStatus(
+                topology.getMembersList().stream()
+                        .map(member -> createNodeStatus(member, reports))
+                        .toList(),
+                shardCount,
+                shardCount - countShards(servedGroupIds),
+                leaders.get(Groups.CONTROLLER),
+                leaders.get(Groups.FEED),
+                reports.values().stream()
+                        .mapToLong(NodeReport::getFeedOffset)
+                        .max()
+                        .orElse(0),
+                reports.values().stream()
+                        .flatMap(report -> report.getWarningsList().stream())
+                        .distinct()
+                        .toList());
+    }
+
+    private static NodeStatus createNodeStatus(Member member, Map<String, NodeReport> reports) {
+        NodeReport report = reports.getOrDefault(Topologies.getId(member), NodeReport.getDefaultInstance());
+        return new NodeStatus(
+                member.getNode(),
+                getState(member, report),
+                report.getCallCount(),
+                countShards(report.getLedGroupIdsList()),
+                report.getReplicaCount(),
+                report.getConsumerCount(),
+                report.getFeedOffset());
+    }
+
+    private static State getState(Member member, NodeReport report) {
+        if (member.getRemoving()) {
+            return State.REMOVING;
+        }
+        if (!report.hasAvailability()) {
+            return member.getLost() ? State.LOST : State.UNREACHABLE;
+        }
+        if (member.getNode().getDrained() || report.getAvailability().getDraining()) {
+            return report.getLedGroupIdsCount() + report.getConsumerCount() == 0 ? State.DRAINED : State.DRAINING;
+        }
+        if (Topologies.hasRole(member, Role.SWITCH) && !report.getAvailability().getOnline()) {
+            return State.OFFLINE;
+        }
+        return report.getAvailability().getReady() ? State.ONLINE : State.CATCHING_UP;
+    }
+
+    private static int countShards(Collection<Integer> groupIds) {
+        return (int) groupIds.stream().filter(Groups::isShard).count();
+    }
+
+    /** One member. The counts are 0 if it did not answer. */
+    public record NodeStatus(
+            ClusterNode node,
+            State state,
+            long callCount,
+            int ownedShardCount,
+            int replicaCount,
+            int consumerCount,
+            long feedOffset) {}
+
+    /** A member's condition. The public {@code status} is the constant's name in lower case. */
+    public enum State {
+        ONLINE,
+        CATCHING_UP,
+        /** Running, but cut off from the majority of the switch nodes. */
+        OFFLINE,
+        DRAINING,
+        DRAINED,
+        UNREACHABLE,
+        /** Unreachable for so long that its replicas are replaced. */
+        LOST,
+        REMOVING
+    }
+}

@@ -1,0 +1,231 @@
+package io.callswitch.controller;
+
+import io.callswitch.controller.proto.Availability;
+import io.callswitch.controller.proto.ControllerMessage;
+import io.callswitch.controller.proto.Member;
+import io.callswitch.controller.proto.NodeReport;
+import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.replication.Replication;
+import io.callswitch.replication.StateMachine;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Network;
+import io.callswitch.storage.Storage;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One node's part in cluster management: its view of the members, and the work that follows from that view. */
+public final class Controller implements ClusterView {
+    static final Channel<ControllerMessage> CHANNEL = new Channel<>(Channel.Id.CONTROLLER, ControllerMessage.parser());
+
+    private final Environment environment;
+    private final Replication replication;
+    private final ControllerSettings settings;
+    private final int shardCount;
+    private final ControllerReplica replica;
+    private final ChangeSubmitter submitter;
+    private final ReportCollector collector;
+    private final PeerAvailability peers;
+    private final GroupReconciler reconciler;
+    private final MemberMonitor monitor;
+    private final ClusterAdmin admin;
+    private final TokenRegistry tokens = new TokenRegistry();
+    private final List<Runnable> changeListeners = new ArrayList<>();
+    private List<ClusterNode> nodes = List.of();
+    private Availability availability = Availability.getDefaultInstance();
+    private boolean stopping;
+
+    public Controller(
+            Environment environment,
+            Storage storage,
+            Replication replication,
+            ControllerSettings settings,
+            int shardCount) {
+        this.environment = environment;
+        this.replication = replication;
+        this.settings = settings;
+        this.shardCount = shardCount;
+        replica = new ControllerReplica(storage);
+        submitter = new ChangeSubmitter(environment, replication, replica, settings);
+        collector = new ReportCollector(environment, replication, replica, settings);
+        peers = new PeerAvailability(environment, replication, settings);
+        reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
+        monitor = new MemberMonitor(replication, replica, submitter, collector, settings);
+        admin = new ClusterAdmin(environment.scheduler(), replica, submitter, collector, settings, shardCount);
+    }
+
+    /** Connects to the stored peers. Call it before {@link Replication#start}, whose witness check needs them. */
+    public void start(NodeActivity activity) {
+        connectPeers(replica.readStoredState().getTopology());
+        CycleEndTask topologyUpdate = new CycleEndTask(environment.scheduler(), this::applyTopology);
+        replica.addListener(() -> {
+            tokens.setTokens(replica.getState().getTokensList());
+            topologyUpdate.requestRun();
+        });
+        environment
+                .network()
+                .registerReceiver(CHANNEL, (senderId, message) -> handleMessage(senderId, message, activity));
+        environment.network().addConnectionListener(new Network.ConnectionListener() {
+            @Override
+            public void onDisconnected(String peerId) {
+                peers.forgetPeer(peerId);
+            }
+        });
+        environment.scheduler().scheduleRepeating(settings.tickMicros(), this::runTick);
+        environment
+                .metrics()
+                .registerGauge(
+                        "node_online",
+                        "1 if the node hears from a majority of the switch nodes.",
+                        () -> isOnline() ? 1 : 0);
+        environment
+                .metrics()
+                .registerGauge("node_draining", "1 if the node is drained or stopping.", () -> isDraining() ? 1 : 0);
+        environment
+                .metrics()
+                .registerGauge("node_ready", "1 if every replica of the node has caught up.", () -> isReady() ? 1 : 0);
+        environment
+                .metrics()
+                .registerGauge(
+                        "unreachable_nodes",
+                        "Cluster members that the node does not hear from.",
+                        () -> nodes.stream()
+                                .filter(node -> !replication.isReachable(node.getId()))
+                                .toList()
+                                .size());
+    }
+
+    /** Creates the state machine of the controller group. */
+    public StateMachine createStateMachine() {
+        return replica.createStateMachine();
+    }
+
+    public ClusterAdmin getAdmin() {
+        return admin;
+    }
+
+    public TokenRegistry getTokens() {
+        return tokens;
+    }
+
+    /** Returns whether the node holds every replica that is placed on it, and each has caught up. */
+    public boolean isReady() {
+        return availability.getReady();
+    }
+
+    /** Drains the node until its process ends, with no lasting mark. */
+    public void startStopping() {
+        stopping = true;
+        runTick();
+    }
+
+    /** Returns whether the node leads a group that another node could take over. */
+    public boolean hasTransferableLeadership() {
+        return reconciler.hasTransferableLeadership();
+    }
+
+    @Override
+    public int getShardCount() {
+        return shardCount;
+    }
+
+    @Override
+    public List<ClusterNode> getNodes() {
+        return nodes;
+    }
+
+    @Override
+    public boolean isOnline() {
+        return availability.getOnline();
+    }
+
+    @Override
+    public boolean isDraining() {
+        return availability.getDraining();
+    }
+
+    @Override
+    public void addChangeListener(Runnable listener) {
+        changeListeners.add(listener);
+    }
+
+    private void handleMessage(String senderId, ControllerMessage message, NodeActivity activity) {
+        switch (message.getContentCase()) {
+            case CHANGE -> submitter.proposeChange(message.getChange());
+            case AVAILABILITY -> peers.onAvailability(senderId, message.getAvailability());
+            case REPORT_QUERY_ID -> sendReport(senderId, message.getReportQueryId(), activity);
+            case REPORT -> collector.onReport(senderId, message.getReport());
+            case CONTENT_NOT_SET -> {}
+        }
+    }
+
+    private void sendReport(String receiverId, long queryId, NodeActivity activity) {
+        NodeReport.Builder report = NodeReports.describeGroups(replication.getLogs(), replica.getTopology())
+                .setQueryId(queryId)
+                .setStateVersion(replica.getState().getVersion())
+                .setAvailability(availability)
+                .setCallCount(activity.getCallCount())
+                .setConsumerCount(activity.getConsumerCount())
+                .setFeedOffset(activity.getFeedOffset())
+                .addAllWarnings(activity.getWarnings());
+        environment
+                .network()
+                .send(
+                        receiverId,
+                        CHANNEL,
+                        ControllerMessage.newBuilder().setReport(report).build());
+    }
+
+    private void applyTopology() {
+        Topology topology = replica.getTopology();
+        for (ClusterNode node : nodes) {
+            if (Topologies.findMember(topology, node.getId()) == null
+                    && !node.getId().equals(environment.nodeId())) {
+                environment.network().removePeer(node.getId());
+            }
+        }
+        nodes = topology.getMembersList().stream().map(Member::getNode).toList();
+        connectPeers(topology);
+        reconciler.setTopology(topology);
+        updateAvailability(environment.scheduler().getMonotonicMicros());
+        changeListeners.forEach(Runnable::run);
+    }
+
+    private void connectPeers(Topology topology) {
+        for (Member member : topology.getMembersList()) {
+            if (!Topologies.getId(member).equals(environment.nodeId())) {
+                environment
+                        .network()
+                        .addPeer(Topologies.getId(member), member.getNode().getPeerAddress());
+            }
+        }
+        replication.setClusterNodes(
+                topology.getMembersList().stream().map(Topologies::getId).toList());
+    }
+
+    private void runTick() {
+        long nowMicros = environment.scheduler().getMonotonicMicros();
+        updateAvailability(nowMicros);
+        submitter.onTick(nowMicros);
+        collector.onTick(nowMicros);
+        monitor.onTick(nowMicros, isOnline());
+    }
+
+    private void updateAvailability(long nowMicros) {
+        Topology topology = replica.getTopology();
+        Availability previous = availability;
+        availability = Availability.newBuilder()
+                .setDraining(stopping || (!nodes.isEmpty() && Topologies.isDrained(topology, environment.nodeId())))
+                .setOnline(SwitchMajority.isMajorityReachable(topology, replication::isReachable))
+                .setReady(!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas())
+                .build();
+        if (!availability.equals(previous)) {
+            changeListeners.forEach(Runnable::run);
+        }
+        peers.announceAvailability(availability, nowMicros);
+        reconciler.reconcileGroups(availability);
+    }
+}

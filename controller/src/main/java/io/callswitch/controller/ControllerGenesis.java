@@ -1,0 +1,46 @@
+package io.callswitch.controller;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.controller.proto.ControllerChange;
+import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.TokenRecord;
+import io.callswitch.storage.Storage;
+import java.util.List;
+
+/** The controller state of a new cluster. */
+public final class ControllerGenesis {
+    private final ControllerChange firstChange;
+
+    public ControllerGenesis(List<ClusterNode> nodes, int shardCount, List<TokenRecord> tokens) {
+        firstChange = ControllerChange.newBuilder()
+                .setTopology(TopologyChanges.createTopology(nodes, shardCount))
+                .addAllAddedTokens(tokens)
+                .build();
+    }
+
+    /** Returns the first payload of the controller's log. */
+    public ByteString getFirstPayload() {
+        return firstChange.toByteString();
+    }
+
+    public List<InitialGroup> getGroups() {
+        return firstChange.getTopology().getPlacementsList().stream()
+                .map(placement -> new InitialGroup(
+                        placement.getGroupId(),
+                        placement.getVoterIdsList(),
+                        Topologies.getLearnerIds(firstChange.getTopology(), placement)))
+                .toList();
+    }
+
+    /** Saves the copy of the state from which a node learns its peers when it first starts. */
+    public void writeState(Storage storage) {
+        storage.putValue(
+                ControllerReplica.STORAGE_KEY,
+                ControllerReplica.applyChange(ControllerState.getDefaultInstance(), firstChange)
+                        .toByteString());
+    }
+
+    /** A group's first members. The first voter is the preferred leader. */
+    public record InitialGroup(int groupId, List<String> voterIds, List<String> learnerIds) {}
+}

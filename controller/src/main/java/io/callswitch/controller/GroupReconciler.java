@@ -1,0 +1,155 @@
+package io.callswitch.controller;
+
+import io.callswitch.controller.proto.Availability;
+import io.callswitch.controller.proto.GroupPlacement;
+import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.Groups;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.ReplicatedLog.MemberStatus;
+import io.callswitch.replication.Replication;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Moves the members and the leadership of each group that this node leads toward the group's placement. */
+final class GroupReconciler {
+    /** Returns leaderships gradually, so that a restarted node compiles its hot paths under a fraction of its load. */
+    private static final int MAX_BALANCING_TRANSFERS_PER_TICK = 2;
+
+    private final String nodeId;
+    private final Replication replication;
+    private final PeerAvailability peers;
+    private final ControllerSettings settings;
+    private final Map<Integer, Goal> goals = new HashMap<>();
+    private boolean replicasComplete;
+
+    GroupReconciler(String nodeId, Replication replication, PeerAvailability peers, ControllerSettings settings) {
+        this.nodeId = nodeId;
+        this.replication = replication;
+        this.peers = peers;
+        this.settings = settings;
+    }
+
+    void setTopology(Topology topology) {
+        for (GroupPlacement placement : topology.getPlacementsList()) {
+            goals.put(
+                    placement.getGroupId(),
+                    new Goal(List.copyOf(placement.getVoterIdsList()), Topologies.getLearnerIds(topology, placement)));
+        }
+    }
+
+    void reconcileGroups(Availability availability) {
+        ReplicatedLog controllerLog = replication.getLog(Groups.CONTROLLER);
+        boolean placementCurrent = controllerLog != null && controllerLog.isCaughtUp();
+        int moveCount = 0;
+        int transferCount = 0;
+        for (ReplicatedLog log : List.copyOf(replication.getLogs())) {
+            Goal goal = log.isLeader() ? goals.get(log.getGroupId()) : null;
+            if (goal == null) {
+                continue;
+            }
+            boolean mayMove = moveCount < settings.maxConcurrentMoves() || !Groups.isShard(log.getGroupId());
+            if ((placementCurrent || log.getGroupId() == Groups.CONTROLLER) && mayMove && moveMembers(log, goal)) {
+                moveCount++;
+            }
+            if (!PeerAvailability.canServe(availability, log.getGroupId())) {
+                transferLeadership(log, findSuccessor(log, goal));
+            } else if (transferCount < MAX_BALANCING_TRANSFERS_PER_TICK
+                    && transferLeadership(log, findPreferredLeader(log, goal))) {
+                transferCount++;
+            }
+        }
+    }
+
+    /**
+     * Returns whether this node has held every replica that is placed on it, at any time since it started. Replicas
+     * that move to a running node later do not make it unready.
+     */
+    boolean hasPlacedReplicas() {
+        replicasComplete = replicasComplete
+                || goals.entrySet().stream()
+                        .filter(entry -> entry.getValue().voterIds.contains(nodeId)
+                                || entry.getValue().learnerIds.contains(nodeId))
+                        .allMatch(entry -> replication.getLog(entry.getKey()) != null);
+        return replicasComplete;
+    }
+
+    /** Returns whether this node leads a group that another node could take over. */
+    boolean hasTransferableLeadership() {
+        for (ReplicatedLog log : replication.getLogs()) {
+            Goal goal = goals.get(log.getGroupId());
+            if (log.isLeader() && goal != null && findSuccessor(log, goal) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether the group is copying its data to a new voter. */
+    private boolean moveMembers(ReplicatedLog log, Goal goal) {
+        if (goal.reachedTerm == log.getTerm()) {
+            return false;
+        }
+        log.setDesiredMembers(goal.voterIds.stream().sorted().toList(), goal.learnerIds);
+        List<String> voterIds = log.getMembers().stream()
+                .filter(MemberStatus::voter)
+                .map(MemberStatus::nodeId)
+                .toList();
+        if (voterIds.containsAll(goal.voterIds)
+                && log.getMembers().size() == goal.voterIds.size() + goal.learnerIds.size()
+                && log.canPropose()) {
+            goal.reachedTerm = log.getTerm();
+        }
+        return goal.voterIds.stream().anyMatch(id -> !voterIds.contains(id) && replication.isReachable(id));
+    }
+
+    private @Nullable String findSuccessor(ReplicatedLog log, Goal goal) {
+        List<String> candidateIds = findCandidates(log);
+        return goal.voterIds.stream()
+                .filter(candidateIds::contains)
+                .findFirst()
+                .or(() -> candidateIds.stream().findFirst())
+                .orElse(null);
+    }
+
+    private @Nullable String findPreferredLeader(ReplicatedLog log, Goal goal) {
+        for (String voterId : goal.voterIds) {
+            if (voterId.equals(nodeId)) {
+                break;
+            }
+            if (peers.isPeerStable(voterId) && findCandidates(log).contains(voterId)) {
+                return voterId;
+            }
+        }
+        return null;
+    }
+
+    private List<String> findCandidates(ReplicatedLog log) {
+        return log.getMembers().stream()
+                .filter(member ->
+                        member.voter() && member.caughtUp() && peers.canPeerServe(member.nodeId(), log.getGroupId()))
+                .map(MemberStatus::nodeId)
+                .toList();
+    }
+
+    private static boolean transferLeadership(ReplicatedLog log, @Nullable String targetId) {
+        if (targetId != null) {
+            log.transferLeadership(targetId);
+        }
+        return targetId != null;
+    }
+
+    private static final class Goal {
+        final List<String> voterIds;
+        final List<String> learnerIds;
+
+        /** The term in which this node, as leader, saw the group have these members. */
+        long reachedTerm = -1;
+
+        Goal(List<String> voterIds, List<String> learnerIds) {
+            this.voterIds = voterIds;
+            this.learnerIds = learnerIds;
+        }
+    }
+}

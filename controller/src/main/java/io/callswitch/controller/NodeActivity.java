@@ -1,0 +1,18 @@
+package io.callswitch.controller;
+
+import java.util.List;
+
+/** What the node's roles are serving, for its reports. */
+public interface NodeActivity {
+    /** Returns the number of live calls that the node owns. */
+    long getCallCount();
+
+    /** Returns the number of open event streams. */
+    int getConsumerCount();
+
+    /** Returns the last offset of the local feed replica, or 0 if there is none. */
+    long getFeedOffset();
+
+    /** Returns the conditions that an operator should act on. */
+    List<String> getWarnings();
+}

@@ -1,0 +1,98 @@
+package io.callswitch.controller;
+
+import io.callswitch.controller.proto.GroupPlacement;
+import io.callswitch.controller.proto.Member;
+import io.callswitch.controller.proto.NodeReport;
+import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.Groups;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.ReplicatedLog.MemberStatus;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a node's groups in its report, and draws conclusions from the reports of all nodes. */
+final class NodeReports {
+    private NodeReports() {}
+
+    static NodeReport.Builder describeGroups(Collection<? extends ReplicatedLog> logs, Topology topology) {
+        NodeReport.Builder report = NodeReport.newBuilder();
+        Set<String> memberIds = new TreeSet<>();
+        Set<String> requiredVoterIds = new TreeSet<>();
+        for (ReplicatedLog log : logs) {
+            if (Groups.isShard(log.getGroupId())) {
+                report.setReplicaCount(report.getReplicaCount() + 1);
+            }
+            if (log.isLeader()) {
+                report.addLedGroupIds(log.getGroupId());
+                List<MemberStatus> members = log.getMembers();
+                members.stream()
+                        .filter(member -> member.voter() || log.getGroupId() != Groups.CONTROLLER)
+                        .forEach(member -> memberIds.add(member.nodeId()));
+                requiredVoterIds.addAll(findRequiredVoters(members, topology));
+            }
+        }
+        return report.addAllMemberIds(memberIds).addAllRequiredVoterIds(requiredVoterIds);
+    }
+
+    /** Returns the node id of each group's leader. */
+    static Map<Integer, String> findLeaders(Map<String, NodeReport> reports) {
+        Map<Integer, String> leaders = new HashMap<>();
+        reports.forEach(
+                (nodeId, report) -> report.getLedGroupIdsList().forEach(groupId -> leaders.put(groupId, nodeId)));
+        return leaders;
+    }
+
+    /** Returns why a drained node cannot stop yet, or null if it can. */
+    static @Nullable String findStopBlocker(String nodeId, Topology topology, Map<String, NodeReport> reports) {
+        NodeReport own = reports.get(nodeId);
+        if (own != null
+                && (!own.getAvailability().getDraining()
+                        || own.getLedGroupIdsCount() > 0
+                        || own.getConsumerCount() > 0)) {
+            return "it still has %d leaderships, %d calls and %d event streams"
+                    .formatted(own.getLedGroupIdsCount(), own.getCallCount(), own.getConsumerCount());
+        }
+        Map<Integer, String> leaders = findLeaders(reports);
+        for (GroupPlacement placement : topology.getPlacementsList()) {
+            // A group that is moving away from the node may still have it as a voter, so the role decides.
+            if (canHaveMember(topology, placement.getGroupId(), nodeId)
+                    && !leaders.containsKey(placement.getGroupId())) {
+                return Topologies.describeGroup(placement.getGroupId()) + " has no leader";
+            }
+        }
+        if (reports.values().stream()
+                .anyMatch(report -> report.getRequiredVoterIdsList().contains(nodeId))) {
+            return "one of its groups has no majority without it, because another voter is unreachable, drained or catching up";
+        }
+        return null;
+    }
+
+    /** Returns whether every group that could have the node as a member reports that it has not. */
+    static boolean hasLeftAllGroups(String nodeId, Topology topology, Map<String, NodeReport> reports) {
+        return findStopBlocker(nodeId, topology, reports) == null
+                && reports.values().stream()
+                        .noneMatch(report -> report.getMemberIdsList().contains(nodeId));
+    }
+
+    private static boolean canHaveMember(Topology topology, int groupId, String nodeId) {
+        Member member = Topologies.findMember(topology, nodeId);
+        return member != null && Topologies.hasRole(member, Topologies.getVoterRole(groupId));
+    }
+
+    private static List<String> findRequiredVoters(List<MemberStatus> members, Topology topology) {
+        List<MemberStatus> voters = members.stream().filter(MemberStatus::voter).toList();
+        List<MemberStatus> available = voters.stream()
+                .filter(voter -> voter.caughtUp() && !Topologies.isDrained(topology, voter.nodeId()))
+                .toList();
+        return voters.stream()
+                .filter(voter ->
+                        available.size() - (available.contains(voter) ? 1 : 0) < Topologies.getMajority(voters.size()))
+                .map(MemberStatus::nodeId)
+                .toList();
+    }
+}

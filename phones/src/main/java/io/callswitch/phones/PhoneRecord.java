@@ -1,0 +1,14 @@
+package io.callswitch.phones;
+
+import java.util.List;
+
+/**
+ * What one phone did and heard, from its own point of view. A time is 0 if the phone did not do it.
+ *
+ * @param answeredAtMicros the time in the phone's first answer signal
+ * @param hungUpAtMicros the time in the phone's first hangup signal
+ * @param playbackIds every playback that the phone started to hear, with repetitions
+ * @param heardDigits the digits that the switch sent to the phone
+ */
+public record PhoneRecord(
+        String legId, long answeredAtMicros, long hungUpAtMicros, List<String> playbackIds, String heardDigits) {}

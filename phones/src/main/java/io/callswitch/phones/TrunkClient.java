@@ -1,0 +1,208 @@
+package io.callswitch.phones;
+
+import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
+import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.runtime.Network;
+import io.callswitch.runtime.Scheduler;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The phone side of the trunk protocol: it resends each signal until it is confirmed, and applies each directive
+ * version at most once. Every method runs on {@code scheduler}.
+ */
+public final class TrunkClient {
+    private final Scheduler scheduler;
+    private final TrunkSettings settings;
+    private final Listener listener;
+    private final TrunkLinks links;
+    private final Map<String, TrunkLeg> legs = new LinkedHashMap<>();
+    private final Set<TrunkLeg> unconfirmedLegs = new LinkedHashSet<>();
+    private final SequencedSet<String> finishedLegIds = new LinkedHashSet<>();
+
+    public TrunkClient(
+            Scheduler scheduler,
+            Network network,
+            Collection<String> switchNodeIds,
+            TrunkSettings settings,
+            Listener listener) {
+        this.scheduler = scheduler;
+        this.settings = settings;
+        this.listener = listener;
+        links = new TrunkLinks(scheduler, network, switchNodeIds);
+        network.registerReceiver(TrunkLinks.CHANNEL, this::handleMessage);
+        network.addConnectionListener(new Network.ConnectionListener() {
+            @Override
+            public void onConnected(String peerId) {
+                links.sendHeartbeat(peerId);
+            }
+        });
+        scheduler.execute(links::sendHeartbeats);
+        scheduler.scheduleRepeating(settings.heartbeatIntervalMicros(), links::sendHeartbeats);
+        scheduler.scheduleRepeating(settings.resendIntervalMicros() / 2, this::resendOverdueSignals);
+    }
+
+    /** Returns a leg that has not finished. */
+    public @Nullable TrunkLeg getLeg(String legId) {
+        return legs.get(legId);
+    }
+
+    public Collection<TrunkLeg> getLegs() {
+        return Collections.unmodifiableCollection(legs.values());
+    }
+
+    public boolean hasUnconfirmedSignals() {
+        return !unconfirmedLegs.isEmpty();
+    }
+
+    /** Returns the leg, which is created if no directive for it has arrived yet. Returns null if it has finished. */
+    public @Nullable TrunkLeg registerLeg(String callId, String legId) {
+        TrunkLeg leg = legs.get(legId);
+        if (leg == null && !finishedLegIds.contains(legId)) {
+            leg = new TrunkLeg(callId, legId);
+            legs.put(legId, leg);
+        }
+        return leg;
+    }
+
+    /** Numbers and sends a signal of a leg that is not released. Its time is now, unless {@code builder} has one. */
+    public Signal sendSignal(TrunkLeg leg, Signal.Builder builder) {
+        if (leg.isReleased()) {
+            throw new IllegalStateException(
+                    "leg " + leg.getLegId() + " is released and cannot send " + builder.getType());
+        }
+        Signal signal = leg.addSignal(builder, scheduler.getWallMicros());
+        if (unconfirmedLegs.add(leg)) {
+            leg.lastSendMicros = scheduler.getMonotonicMicros();
+            leg.resendCount = 0;
+        }
+        String nodeId = links.selectOwner(leg.getShard());
+        if (nodeId.equals(leg.lastNodeId)) {
+            links.getBatch(nodeId).addSignals(signal);
+        } else {
+            // On another path this signal could overtake the earlier ones, and the owner would drop it.
+            sendUnconfirmedSignals(leg, nodeId);
+        }
+        return signal;
+    }
+
+    private void handleMessage(String nodeId, TrunkMessage message) {
+        message.getSwitchNodesList().forEach(node -> links.addNode(node.getId(), node.getPeerAddress()));
+        message.getSignalAcksList().forEach(this::handleSignalAck);
+        for (Directive directive : message.getDirectivesList()) {
+            DirectiveAck ack = DirectiveAck.newBuilder()
+                    .setCallId(directive.getCallId())
+                    .setLegId(directive.getLegId())
+                    .setVersion(directive.getVersion())
+                    .setLegUnknown(isLegUnknown(directive))
+                    .build();
+            links.getBatch(nodeId).addDirectiveAcks(ack);
+            if (!ack.getLegUnknown()) {
+                handleDirective(directive);
+            }
+        }
+        if (message.hasOwnership()) {
+            BitSet movedShards = links.updateOwnership(nodeId, message.getOwnership());
+            for (TrunkLeg leg : unconfirmedLegs) {
+                if (movedShards.get(leg.getShard())) {
+                    sendUnconfirmedSignals(leg, nodeId);
+                }
+            }
+        }
+    }
+
+    /** A leg that has sent signals, though not from this process, lost its phone when the trunk restarted. */
+    private boolean isLegUnknown(Directive directive) {
+        return directive.getLastSignalSequence() > 0
+                && !legs.containsKey(directive.getLegId())
+                && !finishedLegIds.contains(directive.getLegId());
+    }
+
+    private void handleDirective(Directive directive) {
+        TrunkLeg leg = registerLeg(directive.getCallId(), directive.getLegId());
+        if (leg == null) {
+            return;
+        }
+        Directive previous = leg.getDirective();
+        if (leg.applyDirective(directive)) {
+            listener.onDirective(leg, previous);
+            finishLegIfDone(leg);
+        }
+    }
+
+    private void handleSignalAck(SignalAck ack) {
+        TrunkLeg leg = legs.get(ack.getLegId());
+        if (leg == null) {
+            return;
+        }
+        if (ack.getLegUnknown()) {
+            leg.unconfirmedSignals.clear();
+        }
+        while (!leg.unconfirmedSignals.isEmpty()
+                && leg.unconfirmedSignals.element().getSignalSequence() <= ack.getSignalSequence()) {
+            listener.onSignalConfirmed(leg.unconfirmedSignals.remove());
+        }
+        if (leg.unconfirmedSignals.isEmpty()) {
+            unconfirmedLegs.remove(leg);
+            finishLegIfDone(leg);
+        }
+    }
+
+    private void finishLegIfDone(TrunkLeg leg) {
+        if (leg.isReleased() && leg.unconfirmedSignals.isEmpty()) {
+            legs.remove(leg.getLegId());
+            finishedLegIds.add(leg.getLegId());
+            if (finishedLegIds.size() > settings.finishedLegCapacity()) {
+                finishedLegIds.removeFirst();
+            }
+            listener.onLegFinished(leg.createRecord());
+        }
+    }
+
+    /** Every second resend goes through another node, in case only the link to the owner is cut. */
+    private void resendOverdueSignals() {
+        long nowMicros = scheduler.getMonotonicMicros();
+        for (TrunkLeg leg : unconfirmedLegs) {
+            if (nowMicros - leg.lastSendMicros >= settings.resendIntervalMicros()) {
+                leg.lastSendMicros = nowMicros;
+                sendUnconfirmedSignals(
+                        leg, leg.resendCount++ % 2 == 0 ? links.selectOwner(leg.getShard()) : links.selectRandomNode());
+            }
+        }
+    }
+
+    private void sendUnconfirmedSignals(TrunkLeg leg, String nodeId) {
+        leg.lastNodeId = nodeId;
+        for (Signal signal : leg.unconfirmedSignals) {
+            links.getBatch(nodeId)
+                    .addSignals(
+                            signal.getCallId().equals(leg.getCallId())
+                                    ? signal
+                                    : signal.toBuilder()
+                                            .setCallId(leg.getCallId())
+                                            .build());
+        }
+    }
+
+    /** The phones behind a trunk. */
+    public interface Listener {
+        /** Called once {@code leg} has a newer directive than {@code previous}. Versions may be skipped. */
+        void onDirective(TrunkLeg leg, @Nullable Directive previous);
+
+        /** Called once for each signal that the switch has saved, in the leg's order. */
+        default void onSignalConfirmed(Signal signal) {}
+
+        /** Called once the leg is released and its signals are confirmed. */
+        default void onLegFinished(PhoneRecord phoneRecord) {}
+    }
+}

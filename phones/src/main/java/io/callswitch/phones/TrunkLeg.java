@@ -1,0 +1,123 @@
+package io.callswitch.phones;
+
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.Signal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The trunk's end of one leg. */
+public final class TrunkLeg {
+    private static final String MASKED_DIGIT = "X";
+
+    final Queue<Signal> unconfirmedSignals = new ArrayDeque<>(2);
+    String lastNodeId = "";
+    long lastSendMicros;
+    int resendCount;
+
+    private final String legId;
+    private final List<String> playbackIds = new ArrayList<>();
+    private String callId;
+    private @Nullable Directive directive;
+    private @Nullable Object attachment;
+    private long lastSignalSequence;
+    private long answeredAtMicros;
+    private long hungUpAtMicros;
+    private String heardDigits = "";
+
+    TrunkLeg(String callId, String legId) {
+        this.callId = callId;
+        this.legId = legId;
+    }
+
+    public String getLegId() {
+        return legId;
+    }
+
+    /** Returns the latest call that the trunk knows the leg to be in. */
+    public String getCallId() {
+        return callId;
+    }
+
+    /** Returns the newest directive, or null before the first. */
+    public @Nullable Directive getDirective() {
+        return directive;
+    }
+
+    public boolean isReleased() {
+        return directive != null && directive.getState() == Directive.State.RELEASE;
+    }
+
+    public @Nullable Object getAttachment() {
+        return attachment;
+    }
+
+    /** Stores the caller's own state for this leg. */
+    public void setAttachment(@Nullable Object attachment) {
+        this.attachment = attachment;
+    }
+
+    public PhoneRecord createRecord() {
+        return new PhoneRecord(legId, answeredAtMicros, hungUpAtMicros, List.copyOf(playbackIds), heardDigits);
+    }
+
+    /** Returns the playbacks of {@code current} that {@code previous} does not have. */
+    public static List<Directive.Playback> findNewPlaybacks(@Nullable Directive previous, Directive current) {
+        if (previous == null || current.getPlaybacksCount() == 0) {
+            return current.getPlaybacksList();
+        }
+        return current.getPlaybacksList().stream()
+                .filter(playback -> !previous.getPlaybacksList().contains(playback))
+                .toList();
+    }
+
+    int getShard() {
+        return CallIds.parseShard(callId);
+    }
+
+    /** Returns false if {@code candidate} is not newer than the current directive. */
+    boolean applyDirective(Directive candidate) {
+        if (directive != null && candidate.getVersion() <= directive.getVersion()) {
+            return false;
+        }
+        for (Directive.Playback playback : findNewPlaybacks(directive, candidate)) {
+            playbackIds.add(playback.getPlaybackId());
+        }
+        long newDigitCount = candidate.getSentDigitCount() - (directive == null ? 0 : directive.getSentDigitCount());
+        if (newDigitCount > 0) {
+            String digits = candidate.getSentDigits();
+            heardDigits += digits.substring((int) Math.max(0, digits.length() - newDigitCount));
+        }
+        directive = candidate;
+        callId = candidate.getCallId();
+        lastSignalSequence = Math.max(lastSignalSequence, candidate.getLastSignalSequence());
+        return true;
+    }
+
+    Signal addSignal(Signal.Builder builder, long wallMicros) {
+        if (builder.getOccurredAtMicros() == 0) {
+            builder.setOccurredAtMicros(wallMicros);
+        }
+        if (directive != null
+                && directive.getMaskDigits()
+                && !builder.getDigit().isEmpty()
+                && Character.isDigit(builder.getDigit().charAt(0))) {
+            builder.setDigit(MASKED_DIGIT);
+        }
+        if (builder.getType() == Signal.Type.ANSWER && answeredAtMicros == 0) {
+            answeredAtMicros = builder.getOccurredAtMicros();
+        }
+        if (builder.getType() == Signal.Type.HANGUP && hungUpAtMicros == 0) {
+            hungUpAtMicros = builder.getOccurredAtMicros();
+        }
+        Signal signal = builder.setCallId(callId)
+                .setLegId(legId)
+                .setSignalSequence(++lastSignalSequence)
+                .build();
+        unconfirmedSignals.add(signal);
+        return signal;
+    }
+}

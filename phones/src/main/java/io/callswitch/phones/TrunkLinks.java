@@ -1,0 +1,104 @@
+package io.callswitch.phones;
+
+import io.callswitch.protocol.proto.ShardOwnership;
+import io.callswitch.protocol.proto.TrunkHeartbeat;
+import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Network;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A trunk's connections to the switch nodes: which node owns which shard, and one batch per node and cycle. */
+final class TrunkLinks {
+    static final Channel<TrunkMessage> CHANNEL = new Channel<>(Channel.Id.TRUNK, TrunkMessage.parser());
+
+    private static final int MAX_SIGNALS_PER_MESSAGE = 128;
+
+    private final Scheduler scheduler;
+    private final Network network;
+    private final List<String> nodeIds;
+    private final TrunkHeartbeat heartbeat;
+    private final Map<Integer, Owner> ownersByShard = new HashMap<>();
+    private final Map<String, TrunkMessage.Builder> batches = new LinkedHashMap<>();
+    private final CycleEndTask flushTask;
+
+    TrunkLinks(Scheduler scheduler, Network network, Collection<String> nodeIds) {
+        this.scheduler = scheduler;
+        this.network = network;
+        this.nodeIds = new ArrayList<>(nodeIds);
+        heartbeat = TrunkHeartbeat.newBuilder()
+                .setInstanceId(scheduler.getRandom().nextLong())
+                .build();
+        flushTask = new CycleEndTask(scheduler, this::flushBatches);
+    }
+
+    TrunkMessage.Builder getBatch(String nodeId) {
+        flushTask.requestRun();
+        TrunkMessage.Builder batch = batches.computeIfAbsent(nodeId, _ -> TrunkMessage.newBuilder());
+        if (batch.getSignalsCount() >= MAX_SIGNALS_PER_MESSAGE) {
+            network.send(nodeId, CHANNEL, batch.build());
+            batch.clear();
+        }
+        return batch;
+    }
+
+    void sendHeartbeats() {
+        nodeIds.forEach(this::sendHeartbeat);
+    }
+
+    void sendHeartbeat(String nodeId) {
+        getBatch(nodeId).setHeartbeat(heartbeat);
+    }
+
+    void addNode(String nodeId, String address) {
+        network.addPeer(nodeId, address);
+        if (!nodeIds.contains(nodeId)) {
+            nodeIds.add(nodeId);
+        }
+    }
+
+    /** Returns the shard's owner if it is known and connected, and otherwise any node. */
+    String selectOwner(int shard) {
+        Owner owner = ownersByShard.get(shard);
+        return owner != null && network.isWritable(owner.nodeId) ? owner.nodeId : selectRandomNode();
+    }
+
+    String selectRandomNode() {
+        int firstIndex = scheduler.getRandom().nextInt(nodeIds.size());
+        for (int step = 0; step < nodeIds.size(); step++) {
+            String nodeId = nodeIds.get((firstIndex + step) % nodeIds.size());
+            if (network.isWritable(nodeId)) {
+                return nodeId;
+            }
+        }
+        return nodeIds.get(firstIndex);
+    }
+
+    /** Returns the shards that have a new epoch. */
+    BitSet updateOwnership(String nodeId, ShardOwnership ownership) {
+        BitSet movedShards = new BitSet();
+        for (int index = 0; index < ownership.getShardsCount(); index++) {
+            int shard = ownership.getShards(index);
+            Owner owner = ownersByShard.get(shard);
+            if (owner == null || ownership.getEpochs(index) > owner.epoch) {
+                ownersByShard.put(shard, new Owner(nodeId, ownership.getEpochs(index)));
+                movedShards.set(shard);
+            }
+        }
+        return movedShards;
+    }
+
+    private void flushBatches() {
+        batches.forEach((nodeId, batch) -> network.send(nodeId, CHANNEL, batch.build()));
+        batches.clear();
+    }
+
+    private record Owner(String nodeId, long epoch) {}
+}

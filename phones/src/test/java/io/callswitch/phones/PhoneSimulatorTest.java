@@ -1,0 +1,124 @@
+package io.callswitch.phones;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
+import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.runtime.Environment;
+import io.callswitch.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PhoneSimulatorTest {
+    private static final String LEG_ID = "c0-1-1";
+
+    private final Simulation simulation = new Simulation(1);
+    private final List<Signal> signals = new ArrayList<>();
+    private final List<DirectiveAck> acks = new ArrayList<>();
+    private Environment switchNode;
+    private TrunkClient trunk;
+
+    @BeforeEach
+    void startProcesses() {
+        switchNode = simulation.addMachine("switch-1").start(environment -> environment);
+        switchNode.network().registerReceiver(TrunkLinks.CHANNEL, (_, message) -> {
+            signals.addAll(message.getSignalsList());
+            acks.addAll(message.getDirectiveAcksList());
+        });
+        trunk = simulation
+                .addMachine("trunk:simulator")
+                .start(environment -> new PhoneSimulator(
+                                environment.scheduler(),
+                                environment.network(),
+                                List.of("switch-1"),
+                                TrunkSettings.createDefault())
+                        .getTrunk());
+        simulation.runFor(50_000);
+    }
+
+    @Test
+    void resendsSignalsUntilConfirmed() {
+        sendDirective(createDirective(1, Directive.State.RING));
+        assertThat(signals).extracting(Signal::getType).containsExactly(Signal.Type.RINGING, Signal.Type.ANSWER);
+        var answer = signals.getLast();
+
+        confirmSignals(1);
+        simulation.runFor(1_000_000);
+        assertThat(signals).isNotEmpty().containsOnly(answer);
+
+        confirmSignals(2);
+        simulation.runFor(1_000_000);
+        assertThat(signals).isEmpty();
+    }
+
+    @Test
+    void playsPromptOnceDespiteRepeatedAndStaleDirectives() {
+        var playing = createDirective(2, Directive.State.CONNECT)
+                .addPlaybacks(Directive.Playback.newBuilder().setPlaybackId("p1"));
+        sendDirective(playing);
+        sendDirective(playing);
+        sendDirective(createDirective(3, Directive.State.CONNECT));
+        sendDirective(playing);
+
+        assertThat(trunk.getLeg(LEG_ID).createRecord().playbackIds()).containsExactly("p1");
+        assertThat(acks).hasSize(4);
+    }
+
+    @Test
+    void ignoresRingDirectiveAfterRelease() {
+        sendDirective(createDirective(2, Directive.State.RELEASE));
+        sendDirective(createDirective(1, Directive.State.RING));
+
+        assertThat(signals).isEmpty();
+        assertThat(trunk.getLegs()).isEmpty();
+    }
+
+    @Test
+    void reportsLegOfEarlierProcessAsUnknown() {
+        sendDirective(createDirective(4, Directive.State.CONNECT).setLastSignalSequence(2));
+
+        assertThat(acks).extracting(DirectiveAck::getLegUnknown).containsExactly(true);
+    }
+
+    @Test
+    void masksDigitsButNotTerminatorDuringSensitiveGather() {
+        sendDirective(createDirective(1, Directive.State.CONNECT).setMaskDigits(true));
+        for (var digit : List.of("4", "#")) {
+            trunk.sendSignal(
+                    trunk.getLeg(LEG_ID),
+                    Signal.newBuilder().setType(Signal.Type.DTMF).setDigit(digit));
+        }
+        simulation.runFor(50_000);
+
+        assertThat(signals).extracting(Signal::getDigit).containsExactly("X", "#");
+    }
+
+    private static Directive.Builder createDirective(long version, Directive.State state) {
+        return Directive.newBuilder()
+                .setCallId("c0-1")
+                .setLegId(LEG_ID)
+                .setTo("100")
+                .setVersion(version)
+                .setState(state);
+    }
+
+    private void sendDirective(Directive.Builder directive) {
+        sendMessage(TrunkMessage.newBuilder().addDirectives(directive));
+    }
+
+    private void confirmSignals(long signalSequence) {
+        sendMessage(TrunkMessage.newBuilder()
+                .addSignalAcks(SignalAck.newBuilder().setLegId(LEG_ID).setSignalSequence(signalSequence)));
+        signals.clear();
+    }
+
+    private void sendMessage(TrunkMessage.Builder message) {
+        switchNode.network().send("trunk:simulator", TrunkLinks.CHANNEL, message.build());
+        simulation.runFor(50_000);
+    }
+}
