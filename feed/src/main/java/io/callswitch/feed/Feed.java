@@ -41,5 +41,8 @@ public interface Feed {
      */
     void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback);
 
+    /** Reads every live call at one offset, which is at least the end offset at this call. */
+    void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback);
+
     Subscriptions getSubscriptions();
 }

@@ -26,14 +26,44 @@ public record FeedSettings(
         long operationTimeoutMicros,
         long leaderlessTimeoutMicros) {
     public static FeedSettings createDefault() {
-        return new FeedSettings(24 * 3_600_000_000L, 64L << 30, 64L << 20, 32 << 10, 16 << 20, 64L << 20, 100_000, 65_536, 5_000_000, 2_000_000);
+        return new FeedSettings(
+                24 * 3_600_000_000L,
+                64L << 30,
+                64L << 20,
+                32 << 10,
+                16 << 20,
+                64L << 20,
+                100_000,
+                65_536,
+                5_000_000,
+                2_000_000);
     }
 
     public FeedSettings withRetention(long retentionMicros, long maxStoredBytes) {
-        return new FeedSettings(retentionMicros, maxStoredBytes, segmentBytes, blockBytes, cacheBytes, maxHoldbackBytes, maxSubscriptions, maxAckedOffsets, operationTimeoutMicros, leaderlessTimeoutMicros);
+        return new FeedSettings(
+                retentionMicros,
+                maxStoredBytes,
+                segmentBytes,
+                blockBytes,
+                cacheBytes,
+                maxHoldbackBytes,
+                maxSubscriptions,
+                maxAckedOffsets,
+                operationTimeoutMicros,
+                leaderlessTimeoutMicros);
     }
 
     public FeedSettings withSizes(long segmentBytes, int blockBytes, int cacheBytes, long maxHoldbackBytes) {
-        return new FeedSettings(retentionMicros, maxStoredBytes, segmentBytes, blockBytes, cacheBytes, maxHoldbackBytes, maxSubscriptions, maxAckedOffsets, operationTimeoutMicros, leaderlessTimeoutMicros);
+        return new FeedSettings(
+                retentionMicros,
+                maxStoredBytes,
+                segmentBytes,
+                blockBytes,
+                cacheBytes,
+                maxHoldbackBytes,
+                maxSubscriptions,
+                maxAckedOffsets,
+                operationTimeoutMicros,
+                leaderlessTimeoutMicros);
     }
 }

@@ -21,7 +21,12 @@ public interface Subscriptions {
      * SUBSCRIPTION_CONFLICT} if the filter differs, and with {@code OVERLOADED} if the application already has {@code
      * quota} subscriptions.
      */
-    void put(SubscriptionKey key, Filter filter, boolean startEarliest, int quota, Consumer<Result<Subscription>> callback);
+    void put(
+            SubscriptionKey key,
+            Filter filter,
+            boolean startEarliest,
+            int quota,
+            Consumer<Result<Subscription>> callback);
 
     void get(SubscriptionKey key, Consumer<Result<Subscription>> callback);
 
@@ -44,7 +49,12 @@ public interface Subscriptions {
      * @param instanceId the SDK's instance id, or an empty string
      * @param isClosed evaluated on the core thread just before the operation is sent; true drops it
      */
-    void connect(SubscriptionKey key, String instanceId, long attempt, BooleanSupplier isClosed, Consumer<Result<Subscription>> callback);
+    void connect(
+            SubscriptionKey key,
+            String instanceId,
+            long attempt,
+            BooleanSupplier isClosed,
+            Consumer<Result<Subscription>> callback);
 
     /**
      * Acknowledges every offset up to {@code throughOffset} and each of {@code offsets}. The cursor never moves back,
@@ -52,11 +62,20 @@ public interface Subscriptions {
      * filtered-out offsets. Fails with {@code CONSUMER_SUPERSEDED} under another epoch, with {@code INVALID_REQUEST}
      * above the end, and with {@code OVERLOADED} past {@link FeedSettings#maxAckedOffsets}.
      */
-    void acknowledge(SubscriptionKey key, long consumerEpoch, long throughOffset, LongList offsets, Consumer<Result<Subscription>> callback);
+    void acknowledge(
+            SubscriptionKey key,
+            long consumerEpoch,
+            long throughOffset,
+            LongList offsets,
+            Consumer<Result<Subscription>> callback);
 
     /**
      * Acknowledges the events of each call in {@code sequences} through its sequence, with no need for a stream on this
      * gateway. It first looks their offsets up in the event store, so later operations may overtake it.
      */
-    void acknowledgeCalls(SubscriptionKey key, long consumerEpoch, Map<String, Long> sequences, Consumer<Result<Subscription>> callback);
+    void acknowledgeCalls(
+            SubscriptionKey key,
+            long consumerEpoch,
+            Map<String, Long> sequences,
+            Consumer<Result<Subscription>> callback);
 }

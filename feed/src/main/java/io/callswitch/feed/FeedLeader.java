@@ -1,0 +1,80 @@
+package io.callswitch.feed;
+
+import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.proto.Retention;
+import io.callswitch.feed.sequencer.EntryProposer;
+import io.callswitch.feed.sequencer.PublicationIntake;
+import io.callswitch.feed.store.EventStore;
+import io.callswitch.protocol.proto.PublicationMessage;
+import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.runtime.Environment;
+
+/** What the feed's leader does in one term. */
+final class FeedLeader {
+    private final String nodeId;
+    private final FeedSettings settings;
+    private final ReplicatedLog log;
+    private final FeedState state;
+    private final EventStore store;
+    private final PublicationIntake intake;
+    private final EntryProposer proposer;
+
+    FeedLeader(Environment environment, FeedSettings settings, ReplicatedLog log, FeedState state, EventStore store) {
+        nodeId = environment.nodeId();
+        this.settings = settings;
+        this.log = log;
+        this.state = state;
+        this.store = store;
+        intake = new PublicationIntake(environment, state.getSequencer(), settings.maxHoldbackBytes());
+        proposer = new EntryProposer(environment.scheduler(), log, settings.maxHoldbackBytes(), store::canAcceptEvents);
+    }
+
+    PublicationIntake getIntake() {
+        return intake;
+    }
+
+    void handlePublications(String senderId, PublicationMessage message) {
+        for (ShardEvents range : message.getPublicationsList()) {
+            if (!proposer.isFull() && intake.acceptRange(senderId, range)) {
+                proposer.addRange(range);
+            }
+        }
+    }
+
+    void handleOperations(OperationBatch batch) {
+        if (!proposer.isFull()) {
+            proposer.addOperations(batch);
+        }
+    }
+
+    void resumeProposals() {
+        proposer.resumeProposals();
+    }
+
+    /** Proposes a higher retention floor if age or size calls for one. */
+    void enforceRetention() {
+        long agedOffset = state.findExpiredOffset(settings.retentionMicros());
+        long forcedOffset = Math.min(store.getSizeFloorOffset(), state.getEndOffset());
+        long floorOffset = state.getFloorOffset();
+        if (forcedOffset > floorOffset
+                || (agedOffset > floorOffset && state.limitToCursors(agedOffset) > floorOffset)) {
+            proposer.setRetention(Retention.newBuilder()
+                    .setAgedOffset(agedOffset)
+                    .setForcedOffset(forcedOffset)
+                    .build());
+        }
+    }
+
+    /** Hands the leadership over while this replica copies events, since it cannot propose until it has them all. */
+    void transferIfIncomplete() {
+        if (!store.isComplete() && log.canPropose()) {
+            log.getMembers().stream()
+                    .filter(member -> member.voter()
+                            && member.caughtUp()
+                            && !member.nodeId().equals(nodeId))
+                    .findFirst()
+                    .ifPresent(member -> log.transferLeadership(member.nodeId()));
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.callswitch.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Passes each notification to several listeners. */
+final class FeedListeners implements FeedListener {
+    private final List<FeedListener> listeners = new ArrayList<>();
+
+    void addListener(FeedListener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        listeners.forEach(listener -> listener.onEvents(batch));
+    }
+
+    @Override
+    public void onAvailabilityChanged(boolean available) {
+        listeners.forEach(listener -> listener.onAvailabilityChanged(available));
+    }
+
+    @Override
+    public void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {
+        listeners.forEach(listener -> listener.onSuperseded(key, consumerEpoch, cause));
+    }
+}

@@ -1,0 +1,188 @@
+package io.callswitch.feed;
+
+import io.callswitch.feed.proto.FeedMessage;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.sequencer.PublicationIntake;
+import io.callswitch.feed.store.EventCopier;
+import io.callswitch.feed.store.EventStore;
+import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Result;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.Replication;
+import io.callswitch.replication.StateMachine;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.Environment;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One node's replica of the feed. It connects the state machine and the event store to the network and the timers. */
+public final class FeedReplica implements Feed {
+    private static final Channel<FeedMessage> CHANNEL = new Channel<>(Channel.Id.FEED, FeedMessage.parser());
+    private static final long STATUS_INTERVAL_MICROS = 100_000;
+    private static final long RETENTION_INTERVAL_MICROS = 1_000_000;
+
+    private final Environment environment;
+    private final Replication replication;
+    private final FeedListeners listeners = new FeedListeners();
+    private final EventStore store;
+    private final EventCopier copier;
+    private final Availability availability;
+    private final FeedStateMachine machine;
+    private final ForwardedSubscriptions subscriptions;
+
+    /** Creates the replica, which is unavailable and leaves the disk alone until {@link #createStateMachine}. */
+    public FeedReplica(Environment environment, Replication replication, FeedSettings settings) {
+        this.environment = environment;
+        this.replication = replication;
+        store = new EventStore(environment, settings, this::updateStatus);
+        copier = new EventCopier(environment, store, this::getPeerIds, replication::isReachable, this::sendMessage);
+        availability = new Availability(environment, settings.leaderlessTimeoutMicros(), listeners);
+        var forwarder = new OperationForwarder(
+                environment, settings.operationTimeoutMicros(), this::getAppliedBatchCount, this::sendToLeader);
+        machine = new FeedStateMachine(environment, settings, store, forwarder, availability, listeners);
+        subscriptions = new ForwardedSubscriptions(settings, machine::getState, forwarder, store, availability);
+        FeedMetrics.register(environment.metrics(), machine, store, availability);
+
+        environment.network().registerReceiver(CHANNEL, this::handleMessage);
+        environment
+                .network()
+                .registerReceiver(
+                        PublicationIntake.CHANNEL,
+                        (senderId, message) -> runIfLeader(leader -> leader.handlePublications(senderId, message)));
+        replication.addLeaderListener(groupId -> {
+            if (groupId == Groups.FEED) {
+                forwarder.sendBatch();
+            }
+        });
+        environment.scheduler().scheduleRepeating(STATUS_INTERVAL_MICROS, () -> {
+            updateStatus();
+            runIfLeader(FeedLeader::transferIfIncomplete);
+        });
+        environment
+                .scheduler()
+                .scheduleRepeating(RETENTION_INTERVAL_MICROS, () -> runIfLeader(FeedLeader::enforceRetention));
+    }
+
+    /** Returns the state machine of the group {@link Groups#FEED}. */
+    public StateMachine createStateMachine(ReplicatedLog log) {
+        machine.attachLog(log);
+        return machine;
+    }
+
+    @Override
+    public void addListener(FeedListener listener) {
+        listeners.addListener(listener);
+    }
+
+    @Override
+    public boolean isAvailable() {
+        return availability.isAvailable();
+    }
+
+    @Override
+    public long getEndOffset() {
+        return machine.getState().getEndOffset();
+    }
+
+    @Override
+    public long getFloorOffset() {
+        return machine.getState().getFloorOffset();
+    }
+
+    @Override
+    public void readEndOffset(Consumer<Result<Long>> callback) {
+        subscriptions.readLinearizably(this::getEndOffset, callback);
+    }
+
+    @Override
+    public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
+        if (availability.admitRequest(callback)) {
+            store.readEvents(afterOffset, maxBytes, callback);
+        }
+    }
+
+    @Override
+    public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback) {
+        if (availability.admitRequest(callback)) {
+            store.readJournal(callId, afterSequence, maxEvents, callback);
+        }
+    }
+
+    @Override
+    public void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback) {
+        if (availability.admitRequest(callback)) {
+            store.readDescendants(filter, afterOffset, callback);
+        }
+    }
+
+    @Override
+    public void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
+        if (availability.admitRequest(callback)) {
+            store.readLiveCalls(filter, callback);
+        }
+    }
+
+    @Override
+    public Subscriptions getSubscriptions() {
+        return subscriptions;
+    }
+
+    private void handleMessage(String senderId, FeedMessage message) {
+        switch (message.getContentCase()) {
+            case OPERATION_BATCH -> runIfLeader(leader -> leader.handleOperations(message.getOperationBatch()));
+            case COPY_REQUEST ->
+                store.readCopy(
+                        message.getCopyRequest(),
+                        reply -> sendMessage(
+                                senderId,
+                                FeedMessage.newBuilder().setCopyReply(reply).build()));
+            case COPY_REPLY -> copier.handleReply(senderId, message.getCopyReply());
+            case CONTENT_NOT_SET -> {}
+        }
+    }
+
+    private void updateStatus() {
+        ReplicatedLog log = machine.getLog();
+        if (log != null) {
+            availability.update(log.isCaughtUp(), store.isComplete());
+            machine.onProposalsResumed();
+            copier.copyMissingEvents();
+        }
+    }
+
+    private void runIfLeader(Consumer<FeedLeader> action) {
+        FeedLeader leader = machine.getLeader();
+        if (leader != null) {
+            action.accept(leader);
+        }
+    }
+
+    private long getAppliedBatchCount() {
+        return machine.getState().getBatchCount(environment.nodeId());
+    }
+
+    private List<String> getPeerIds() {
+        ReplicatedLog log = machine.getLog();
+        return log == null
+                ? List.of()
+                : log.getMembers().stream()
+                        .map(ReplicatedLog.MemberStatus::nodeId)
+                        .filter(nodeId -> !nodeId.equals(environment.nodeId()))
+                        .distinct()
+                        .toList();
+    }
+
+    private void sendToLeader(OperationBatch batch) {
+        String leaderId = replication.getLeaderId(Groups.FEED);
+        if (leaderId != null) {
+            sendMessage(
+                    leaderId, FeedMessage.newBuilder().setOperationBatch(batch).build());
+        }
+    }
+
+    private void sendMessage(String nodeId, FeedMessage message) {
+        environment.network().send(nodeId, CHANNEL, message);
+    }
+}

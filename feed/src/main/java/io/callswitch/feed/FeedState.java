@@ -1,0 +1,138 @@
+package io.callswitch.feed;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.feed.codec.Messages;
+import io.callswitch.feed.proto.FeedSnapshot;
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.proto.SequencerState;
+import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.feed.sequencer.Sequencer;
+import io.callswitch.feed.subscription.SubscriptionTable;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongImmutableList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Everything that a snapshot of the feed holds. The events themselves are in the event store. */
+final class FeedState {
+    private static final int FORMAT_VERSION = 1;
+
+    private final Scheduler scheduler;
+    private final Sequencer sequencer;
+    private final SubscriptionTable subscriptionTable;
+    private final Timeline timeline;
+    private final Map<String, Long> batchCountsByNode = new TreeMap<>();
+    private long endOffset;
+    private long floorOffset;
+
+    FeedState(FeedSnapshot snapshot, Scheduler scheduler, FeedListener listener) {
+        this.scheduler = scheduler;
+        sequencer = new Sequencer(snapshot.getSequencer());
+        subscriptionTable = new SubscriptionTable(snapshot, listener);
+        timeline = new Timeline(snapshot.getTimeSamplesList());
+        snapshot.getBatchCountsList().forEach(count -> batchCountsByNode.put(count.getNodeId(), count.getCount()));
+        endOffset = snapshot.getEndOffset();
+        floorOffset = snapshot.getFloorOffset();
+    }
+
+    static FeedSnapshot parseSnapshot(ByteString content) {
+        FeedSnapshot snapshot = Messages.parse(FeedSnapshot.parser(), content);
+        if (snapshot.getFormatVersion() != FORMAT_VERSION) {
+            throw new IllegalStateException("The feed's snapshot has format version " + snapshot.getFormatVersion()
+                    + ", expected " + FORMAT_VERSION);
+        }
+        return snapshot;
+    }
+
+    Supplier<ByteString> captureSnapshot() {
+        var builder = FeedSnapshot.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setEndOffset(endOffset)
+                .setFloorOffset(floorOffset)
+                .addAllTimeSamples(timeline.getSamples());
+        subscriptionTable.writeState(builder);
+        batchCountsByNode.forEach((nodeId, count) -> builder.addBatchCounts(
+                FeedSnapshot.BatchCount.newBuilder().setNodeId(nodeId).setCount(count)));
+        FeedSnapshot snapshot = builder.build();
+        Supplier<SequencerState> sequencerState = sequencer.captureState();
+        return () ->
+                snapshot.toBuilder().setSequencer(sequencerState.get()).build().toByteString();
+    }
+
+    Sequencer getSequencer() {
+        return sequencer;
+    }
+
+    SubscriptionTable getSubscriptionTable() {
+        return subscriptionTable;
+    }
+
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    long getFloorOffset() {
+        return floorOffset;
+    }
+
+    long getBatchCount(String nodeId) {
+        return batchCountsByNode.getOrDefault(nodeId, 0L);
+    }
+
+    EventBatch assignOffsets(List<ByteString> events, long timeMicros) {
+        var batch = new EventBatch(endOffset + 1, events);
+        timeline.recordTime(batch.firstOffset(), timeMicros);
+        endOffset = batch.getLastOffset();
+        return batch;
+    }
+
+    /** Applies a batch and returns one result for each operation, or none if it is not its node's next batch. */
+    List<Result<SubscriptionState>> applyOperations(OperationBatch batch) {
+        List<Result<SubscriptionState>> results = new ArrayList<>();
+        if (batch.getPreviousBatchCount() == getBatchCount(batch.getNodeId())) {
+            batchCountsByNode.merge(batch.getNodeId(), 1L, Long::sum);
+            for (Operation operation : batch.getOperationsList()) {
+                results.add(subscriptionTable.applyOperation(operation, floorOffset, endOffset));
+            }
+        }
+        return results;
+    }
+
+    void raiseFloor(long offset) {
+        floorOffset = Math.max(floorOffset, offset);
+    }
+
+    /** Returns the last offset that is older than {@code retentionMicros}. */
+    long findExpiredOffset(long retentionMicros) {
+        return timeline.findLastOffsetBefore(scheduler.getWallMicros() - retentionMicros, endOffset);
+    }
+
+    /** Lowers {@code offset} to the lowest cursor that has not expired. */
+    long limitToCursors(long offset) {
+        long lowestOffset = offset;
+        for (SubscriptionState subscription : subscriptionTable.getSubscriptions()) {
+            if (subscription.getAckedOffset() >= floorOffset) {
+                lowestOffset = Math.min(lowestOffset, subscription.getAckedOffset());
+            }
+        }
+        return lowestOffset;
+    }
+
+    Subscription describeSubscription(SubscriptionState state) {
+        long cursor = state.getAckedOffset();
+        return new Subscription(
+                new SubscriptionKey(state.getApplication(), state.getName()),
+                state.getFilter(),
+                state.getConsumerEpoch(),
+                cursor,
+                new LongImmutableList(state.getAckedOffsetsAboveCursorList()),
+                endOffset - cursor,
+                cursor == endOffset ? 0 : timeline.getAgeMicros(cursor + 1, scheduler.getWallMicros()),
+                cursor < floorOffset);
+    }
+}

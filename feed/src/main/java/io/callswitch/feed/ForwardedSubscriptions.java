@@ -1,0 +1,196 @@
+package io.callswitch.feed;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.feed.store.EventStore;
+import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns calls of {@link Subscriptions} into operations in the feed's log. */
+final class ForwardedSubscriptions implements Subscriptions {
+    private static final int MAX_NAME_LENGTH = 256;
+    private static final int MAX_FILTER_BYTES = 64 << 10;
+
+    private final FeedSettings settings;
+    private final Supplier<FeedState> state;
+    private final OperationForwarder forwarder;
+    private final EventStore store;
+    private final Availability availability;
+
+    ForwardedSubscriptions(
+            FeedSettings settings,
+            Supplier<FeedState> state,
+            OperationForwarder forwarder,
+            EventStore store,
+            Availability availability) {
+        this.settings = settings;
+        this.state = state;
+        this.forwarder = forwarder;
+        this.store = store;
+        this.availability = availability;
+    }
+
+    @Override
+    public void put(
+            SubscriptionKey key,
+            Filter filter,
+            boolean startEarliest,
+            int quota,
+            Consumer<Result<Subscription>> callback) {
+        if (key.name().isEmpty() || key.name().length() > MAX_NAME_LENGTH) {
+            callback.accept(Result.ofError(
+                    ErrorCode.INVALID_REQUEST,
+                    "A subscription name has 1 to " + MAX_NAME_LENGTH + " characters, not "
+                            + key.name().length()));
+        } else if (filter.getSerializedSize() > MAX_FILTER_BYTES) {
+            callback.accept(Result.ofError(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "The filter has " + filter.getSerializedSize() + " bytes; the limit is " + MAX_FILTER_BYTES));
+        } else {
+            var put = Operation.Put.newBuilder()
+                    .setFilter(filter)
+                    .setStartEarliest(startEarliest)
+                    .setApplicationQuota(quota)
+                    .setClusterQuota(settings.maxSubscriptions());
+            submit(createOperation(key).setPut(put), callback);
+        }
+    }
+
+    @Override
+    public void get(SubscriptionKey key, Consumer<Result<Subscription>> callback) {
+        submit(createOperation(key), callback);
+    }
+
+    @Override
+    public void list(@Nullable String application, Consumer<Result<List<Subscription>>> callback) {
+        readLinearizably(
+                () -> state.get().getSubscriptionTable().getSubscriptions().stream()
+                        .filter(subscription -> application == null
+                                || subscription.getApplication().equals(application))
+                        .sorted(Comparator.comparing(SubscriptionState::getApplication)
+                                .thenComparing(SubscriptionState::getName))
+                        .map(state.get()::describeSubscription)
+                        .toList(),
+                callback);
+    }
+
+    @Override
+    public void delete(SubscriptionKey key, Consumer<Result<Subscription>> callback) {
+        submit(createOperation(key).setDelete(true), callback);
+    }
+
+    @Override
+    public void seek(SubscriptionKey key, long offset, Consumer<Result<Subscription>> callback) {
+        submit(createOperation(key).setSeekOffset(offset), callback);
+    }
+
+    @Override
+    public void connect(
+            SubscriptionKey key,
+            String instanceId,
+            long attempt,
+            BooleanSupplier isClosed,
+            Consumer<Result<Subscription>> callback) {
+        if (instanceId.length() > MAX_NAME_LENGTH) {
+            callback.accept(Result.ofError(
+                    ErrorCode.INVALID_REQUEST,
+                    "instance_id has " + instanceId.length() + " characters; the limit is " + MAX_NAME_LENGTH));
+            return;
+        }
+        var connect = Operation.Connect.newBuilder()
+                .setExpectedEpoch(state.get().getSubscriptionTable().getConsumerEpoch(key))
+                .setInstanceId(instanceId)
+                .setAttempt(attempt);
+        submitUnlessCancelled(createOperation(key).setConnect(connect), isClosed, callback);
+    }
+
+    @Override
+    public void acknowledge(
+            SubscriptionKey key,
+            long consumerEpoch,
+            long throughOffset,
+            LongList offsets,
+            Consumer<Result<Subscription>> callback) {
+        var acknowledgment = Operation.Acknowledge.newBuilder()
+                .setConsumerEpoch(consumerEpoch)
+                .setThroughOffset(throughOffset)
+                .setMaxAckedOffsets(settings.maxAckedOffsets());
+        long[] sortedOffsets = offsets.toLongArray();
+        Arrays.sort(sortedOffsets);
+        for (long offset : sortedOffsets) {
+            acknowledgment.addOffsets(offset);
+        }
+        submit(createOperation(key).setAcknowledge(acknowledgment), callback);
+    }
+
+    @Override
+    public void acknowledgeCalls(
+            SubscriptionKey key,
+            long consumerEpoch,
+            Map<String, Long> sequences,
+            Consumer<Result<Subscription>> callback) {
+        // The read also brings this replica up to the events that the consumer received from another one.
+        get(
+                key,
+                continueWith(
+                        callback,
+                        (Subscription subscription) -> store.findOffsets(
+                                sequences,
+                                subscription.ackedOffset(),
+                                2 * settings.maxAckedOffsets(),
+                                continueWith(
+                                        callback,
+                                        (LongList offsets) -> acknowledge(key, consumerEpoch, 0, offsets, callback)))));
+    }
+
+    /** Evaluates {@code read} once this replica has applied an entry that was proposed after this call. */
+    <T> void readLinearizably(Supplier<T> read, Consumer<Result<T>> callback) {
+        // No subscription has an empty name, so "not found" is the result of a committed read.
+        submit(
+                Operation.newBuilder(),
+                result -> callback.accept(
+                        result instanceof Result.Failure<Subscription>(var problem)
+                                        && problem.code() != ErrorCode.SUBSCRIPTION_NOT_FOUND
+                                ? new Result.Failure<>(problem)
+                                : Result.of(read.get())));
+    }
+
+    private void submit(Operation.Builder operation, Consumer<Result<Subscription>> callback) {
+        submitUnlessCancelled(operation, () -> false, callback);
+    }
+
+    private void submitUnlessCancelled(
+            Operation.Builder operation, BooleanSupplier isCancelled, Consumer<Result<Subscription>> callback) {
+        if (availability.admitRequest(callback)) {
+            forwarder.submit(
+                    operation.build(),
+                    isCancelled,
+                    result -> callback.accept(result.map(state.get()::describeSubscription)));
+        }
+    }
+
+    private static Operation.Builder createOperation(SubscriptionKey key) {
+        return Operation.newBuilder().setApplication(key.application()).setName(key.name());
+    }
+
+    private static <T> Consumer<Result<T>> continueWith(
+            Consumer<Result<Subscription>> failureCallback, Consumer<T> nextStep) {
+        return result -> {
+            switch (result) {
+                case Result.Success<T>(T value) -> nextStep.accept(value);
+                case Result.Failure<T>(var problem) -> failureCallback.accept(new Result.Failure<>(problem));
+            }
+        };
+    }
+}

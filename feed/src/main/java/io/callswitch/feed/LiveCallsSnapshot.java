@@ -1,0 +1,11 @@
+package io.callswitch.feed;
+
+import io.callswitch.calls.proto.LiveCall;
+import java.util.List;
+
+/**
+ * All live calls after the event at {@code offset}, oldest first.
+ *
+ * @param descendants the calls that the requested filter follows at {@code offset}
+ */
+public record LiveCallsSnapshot(long offset, List<LiveCall> calls, Descendants descendants) {}

@@ -1,0 +1,77 @@
+package io.callswitch.feed;
+
+import io.callswitch.feed.proto.TimeSample;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Maps offsets to the times at which they were assigned, in a few hundred samples that thin out with age. */
+final class Timeline {
+    private static final long SAMPLE_INTERVAL_MICROS = 100_000;
+    private static final int AGE_TO_INTERVAL_RATIO = 32;
+    private static final int MAX_SAMPLES = 2048;
+
+    private final List<TimeSample> samples;
+
+    Timeline(List<TimeSample> samples) {
+        this.samples = new ArrayList<>(samples);
+    }
+
+    List<TimeSample> getSamples() {
+        return Collections.unmodifiableList(samples);
+    }
+
+    /** Records that the events from {@code firstOffset} on were sequenced at {@code timeMicros}. */
+    void recordTime(long firstOffset, long timeMicros) {
+        // Samples from a clock that was far ahead would otherwise suppress new ones until that time arrives.
+        while (!samples.isEmpty() && samples.getLast().getTimeMicros() > timeMicros + SAMPLE_INTERVAL_MICROS) {
+            samples.removeLast();
+        }
+        if (samples.isEmpty() || timeMicros >= samples.getLast().getTimeMicros() + SAMPLE_INTERVAL_MICROS) {
+            samples.add(TimeSample.newBuilder()
+                    .setFirstOffset(firstOffset)
+                    .setTimeMicros(timeMicros)
+                    .build());
+            if (samples.size() > MAX_SAMPLES) {
+                thinSamples(timeMicros);
+            }
+        }
+    }
+
+    /** Returns the age of the event at {@code offset}. It is too high by at most 100 ms plus 1/32 of the age. */
+    long getAgeMicros(long offset, long nowMicros) {
+        if (samples.isEmpty()) {
+            return 0;
+        }
+        var key = TimeSample.newBuilder().setFirstOffset(offset).build();
+        int index = Collections.binarySearch(samples, key, Comparator.comparingLong(TimeSample::getFirstOffset));
+        TimeSample sample = samples.get(index >= 0 ? index : Math.max(0, -index - 2));
+        return Math.max(0, nowMicros - sample.getTimeMicros());
+    }
+
+    /** Returns an offset up to which every event was sequenced no later than {@code timeMicros}. */
+    long findLastOffsetBefore(long timeMicros, long endOffset) {
+        long offset = 0;
+        for (TimeSample sample : samples) {
+            if (sample.getTimeMicros() + SAMPLE_INTERVAL_MICROS > timeMicros) {
+                return offset;
+            }
+            offset = sample.getFirstOffset() - 1;
+        }
+        return endOffset;
+    }
+
+    private void thinSamples(long nowMicros) {
+        int keptCount = 1;
+        for (int index = 1; index < samples.size() - 1; index++) {
+            long nextTimeMicros = samples.get(index + 1).getTimeMicros();
+            long mergedIntervalMicros =
+                    nextTimeMicros - samples.get(keptCount - 1).getTimeMicros();
+            if (mergedIntervalMicros > (nowMicros - nextTimeMicros) / AGE_TO_INTERVAL_RATIO) {
+                samples.set(keptCount++, samples.get(index));
+            }
+        }
+        samples.subList(keptCount, samples.size() - 1).clear();
+    }
+}

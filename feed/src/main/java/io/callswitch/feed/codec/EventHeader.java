@@ -1,0 +1,57 @@
+package io.callswitch.feed.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
+import java.io.IOException;
+import java.util.List;
+
+/** The fields of an event that determine its order. */
+public record EventHeader(
+        String callId, long sequence, int typeNumber, List<RelatedCall> sources, List<RelatedCall> targets) {
+    /** Reads fields up to {@code type}, which is encoded after the id and sequence. Only a join or split is decoded in full. */
+    public static EventHeader parse(ByteString event) {
+        CodedInputStream input = event.newCodedInput();
+        String callId = "";
+        long sequence = 0;
+        int typeNumber = 0;
+        try {
+            while (typeNumber == 0 && !input.isAtEnd()) {
+                int tag = input.readTag();
+                switch (WireFormat.getTagFieldNumber(tag)) {
+                    case Event.CALL_ID_FIELD_NUMBER -> callId = input.readString();
+                    case Event.SEQUENCE_FIELD_NUMBER -> sequence = input.readUInt64();
+                    case Event.TYPE_FIELD_NUMBER -> typeNumber = input.readEnum();
+                    default -> input.skipField(tag);
+                }
+            }
+        } catch (IOException exception) {
+            throw new IllegalStateException("An event of " + event.size() + " bytes is malformed", exception);
+        }
+        if (typeNumber == EventType.CALL_JOINED_VALUE || typeNumber == EventType.CALL_SPLIT_VALUE) {
+            Event decoded = Messages.parse(Event.parser(), event);
+            return new EventHeader(callId, sequence, typeNumber, decoded.getSourcesList(), decoded.getTargetsList());
+        }
+        return new EventHeader(callId, sequence, typeNumber, List.of(), List.of());
+    }
+
+    public boolean hasSource(String sourceCallId) {
+        return !sources.isEmpty()
+                && sources.stream().anyMatch(source -> source.getCallId().equals(sourceCallId));
+    }
+
+    public boolean isJoin() {
+        return typeNumber == EventType.CALL_JOINED_VALUE;
+    }
+
+    public boolean isSplit() {
+        return typeNumber == EventType.CALL_SPLIT_VALUE;
+    }
+
+    public boolean isCallEnd() {
+        return typeNumber == EventType.CALL_ENDED_VALUE;
+    }
+}

@@ -1,0 +1,36 @@
+package io.callswitch.feed.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+
+/** Parses messages that this cluster wrote, for which a malformed one is a broken invariant. */
+public final class Messages {
+    private Messages() {}
+
+    /** Parses {@code content}. The {@code bytes} fields of the result share its memory. */
+    public static <M> M parse(Parser<M> parser, ByteString content) {
+        CodedInputStream input = content.newCodedInput();
+        input.enableAliasing(true);
+        return parseInput(parser, input, content.size());
+    }
+
+    /** Parses {@code content} into a message that does not keep its memory alive. */
+    public static <M> M parseCopy(Parser<M> parser, ByteString content) {
+        return parseInput(parser, content.newCodedInput(), content.size());
+    }
+
+    /** Copies a field of a message from {@link #parse}, so that it does not keep the whole message's memory alive. */
+    public static ByteString detach(ByteString field) {
+        return ByteString.copyFrom(field.asReadOnlyByteBuffer());
+    }
+
+    private static <M> M parseInput(Parser<M> parser, CodedInputStream input, int byteCount) {
+        try {
+            return parser.parseFrom(input);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalStateException("A feed message of " + byteCount + " bytes is malformed", exception);
+        }
+    }
+}

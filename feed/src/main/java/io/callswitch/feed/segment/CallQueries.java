@@ -1,0 +1,138 @@
+package io.callswitch.feed.segment;
+
+import io.callswitch.feed.JournalPage;
+import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.codec.Messages;
+import io.callswitch.feed.proto.EventBlock;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.RelatedCall;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the events of given calls through the segments' indexes. */
+public final class CallQueries {
+    private final List<Segment> segments;
+    private final long afterOffset;
+
+    /** Creates queries that see only the offsets above {@code afterOffset}. */
+    public CallQueries(SegmentLog log, long afterOffset) {
+        segments = log.getSegmentsAfter(afterOffset);
+        this.afterOffset = afterOffset;
+    }
+
+    public JournalPage readJournal(String callId, long afterSequence, int maxEvents) {
+        List<JournalPage.Entry> entries = new ArrayList<>();
+        List<String> successors = List.of();
+        boolean found = false;
+        for (BlockAddress address : findJournalBlocks(callId, afterSequence)) {
+            EventBlock block = address.readBlock();
+            for (int index = getFirstVisibleIndex(block); index < block.getEventsCount(); index++) {
+                EventHeader header = EventHeader.parse(block.getEvents(index));
+                if (header.hasSource(callId)) {
+                    found = true;
+                    successors = header.targets().stream()
+                            .map(RelatedCall::getCallId)
+                            .toList();
+                }
+                if (!header.callId().equals(callId)) {
+                    continue;
+                }
+                found = true;
+                if (header.sequence() > afterSequence) {
+                    if (entries.size() == maxEvents) {
+                        return new JournalPage(List.copyOf(entries), true, List.of());
+                    }
+                    entries.add(new JournalPage.Entry(
+                            block.getFirstOffset() + index, Messages.detach(block.getEvents(index))));
+                }
+            }
+        }
+        if (!found) {
+            throw new ProblemException(ErrorCode.CALL_NOT_FOUND, "The feed retains no event of call '" + callId + "'");
+        }
+        return new JournalPage(List.copyOf(entries), false, successors);
+    }
+
+    /** Returns, ascending, the offsets of each call's events through its sequence in {@code sequences}. */
+    public LongList findOffsets(Map<String, Long> sequences, int maxOffsets) {
+        LongList offsets = new LongArrayList();
+        Map<String, Long> lastSequences = new LinkedHashMap<>();
+        for (Segment segment : segments) {
+            for (int blockNumber : segment.findBlocks(sequences.keySet())) {
+                EventBlock block = segment.readBlock(blockNumber);
+                for (int index = getFirstVisibleIndex(block); index < block.getEventsCount(); index++) {
+                    EventHeader header = EventHeader.parse(block.getEvents(index));
+                    Long throughSequence = sequences.get(header.callId());
+                    if (throughSequence != null) {
+                        lastSequences.put(header.callId(), header.sequence());
+                        if (header.sequence() <= throughSequence) {
+                            offsets.add(block.getFirstOffset() + index);
+                        }
+                    }
+                }
+                if (offsets.size() > maxOffsets) {
+                    throw new ProblemException(
+                            ErrorCode.REQUEST_TOO_LARGE,
+                            "The acknowledgment covers more than " + maxOffsets + " events");
+                }
+            }
+        }
+        sequences.forEach((callId, sequence) -> {
+            if (lastSequences.getOrDefault(callId, sequence) < sequence) {
+                throw new ProblemException(
+                        ErrorCode.INVALID_REQUEST,
+                        "Call '" + callId + "' has reached sequence " + lastSequences.get(callId) + " in the feed, not "
+                                + sequence);
+            }
+        });
+        return offsets;
+    }
+
+    /** Returns the call's blocks, oldest first, from one that begins at or before the first requested sequence. */
+    private List<BlockAddress> findJournalBlocks(String callId, long afterSequence) {
+        List<BlockAddress> blocks = new ArrayList<>();
+        for (Segment segment : segments.reversed()) {
+            List<BlockAddress> segmentBlocks = segment.findBlocks(List.of(callId))
+                    .intStream()
+                    .mapToObj(number -> new BlockAddress(segment, number))
+                    .toList();
+            blocks.addAll(0, segmentBlocks);
+            if (!segmentBlocks.isEmpty() && canStartAt(blocks.getFirst(), callId, afterSequence)) {
+                break;
+            }
+        }
+        int low = 0;
+        int high = blocks.size() - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (canStartAt(blocks.get(middle), callId, afterSequence)) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return blocks.subList(low, blocks.size());
+    }
+
+    /** Returns true only if no earlier block holds an event of the call after {@code afterSequence}. */
+    private static boolean canStartAt(BlockAddress address, String callId, long afterSequence) {
+        return address.readBlock().getEventsList().stream()
+                .map(EventHeader::parse)
+                .anyMatch(header -> header.callId().equals(callId) && header.sequence() - 1 <= afterSequence);
+    }
+
+    private int getFirstVisibleIndex(EventBlock block) {
+        return Math.clamp(afterOffset + 1 - block.getFirstOffset(), 0, block.getEventsCount());
+    }
+
+    private record BlockAddress(Segment segment, int blockNumber) {
+        EventBlock readBlock() {
+            return segment.readBlock(blockNumber);
+        }
+    }
+}

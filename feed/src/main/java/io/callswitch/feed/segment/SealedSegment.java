@@ -1,0 +1,101 @@
+package io.callswitch.feed.segment;
+
+import io.callswitch.feed.proto.EventBlock;
+import io.callswitch.feed.proto.IndexPage;
+import io.callswitch.feed.proto.LineageState;
+import io.callswitch.feed.proto.SegmentRecord;
+import io.callswitch.feed.proto.SegmentSummary;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A complete segment. Only its summary is in memory, and its file is open only during a read. */
+final class SealedSegment implements Segment {
+    private final SegmentDirectory directory;
+    private final long firstOffset;
+    private final long size;
+    private final SegmentSummary summary;
+
+    SealedSegment(SegmentDirectory directory, long firstOffset, long size, SegmentSummary summary) {
+        this.directory = directory;
+        this.firstOffset = firstOffset;
+        this.size = size;
+        this.summary = summary;
+    }
+
+    /** Returns the segment, or null if it has no valid summary. */
+    static @Nullable SealedSegment open(SegmentDirectory directory, long firstOffset) {
+        try (SegmentFile file = directory.openSegment(firstOffset)) {
+            SegmentRecord trailer = file.readTrailer();
+            return trailer.hasSummary()
+                    ? new SealedSegment(directory, firstOffset, file.getSize(), trailer.getSummary())
+                    : null;
+        } catch (CorruptSegmentException _) {
+            return null;
+        }
+    }
+
+    long getSize() {
+        return size;
+    }
+
+    @Override
+    public long getFirstOffset() {
+        return firstOffset;
+    }
+
+    @Override
+    public long getLastOffset() {
+        return summary.getLastOffset();
+    }
+
+    @Override
+    public List<Long> getBlockFirstOffsets() {
+        return summary.getBlockFirstOffsetsList();
+    }
+
+    @Override
+    public EventBlock readBlock(int blockNumber) {
+        return readRecord(summary.getBlockPositions(blockNumber)).getBlock();
+    }
+
+    @Override
+    public IntSortedSet findBlocks(Collection<String> callIds) {
+        IntSortedSet blockNumbers = new IntAVLTreeSet();
+        try (SegmentFile file = directory.openSegment(firstOffset)) {
+            callIds.forEach(callId -> collectBlocks(file, CallIndex.hashCallId(callId), blockNumbers));
+        }
+        return blockNumbers;
+    }
+
+    @Override
+    public List<LineageState.Edge> readLineage() {
+        return readRecord(summary.getLineagePosition()).getLineage().getEdgesList();
+    }
+
+    private void collectBlocks(SegmentFile file, int hash, IntSet blockNumbers) {
+        long lowestEntry = CallIndex.encodeEntry(hash, 0);
+        long highestEntry = CallIndex.encodeEntry(hash, Integer.MAX_VALUE);
+        int lastPageNumber = Segment.findFloorIndex(summary.getPageFirstEntriesList(), highestEntry);
+        for (int pageNumber = Segment.findFloorIndex(summary.getPageFirstEntriesList(), lowestEntry);
+                pageNumber <= lastPageNumber;
+                pageNumber++) {
+            IndexPage page = file.readRecord(summary.getPagePositions(pageNumber))
+                    .content()
+                    .getIndexPage();
+            for (int index = 0; index < page.getEntriesCount(); index++) {
+                long entry = page.getEntries(index);
+                if (entry >= lowestEntry && entry <= highestEntry) {
+                    blockNumbers.add((int) entry);
+                }
+            }
+        }
+    }
+
+    private SegmentRecord readRecord(long position) {
+        return directory.readRecord(firstOffset, position).content();
+    }
+}

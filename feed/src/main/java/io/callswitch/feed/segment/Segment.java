@@ -1,0 +1,32 @@
+package io.callswitch.feed.segment;
+
+import io.callswitch.feed.proto.EventBlock;
+import io.callswitch.feed.proto.LineageState;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+
+/** The events of one segment file. A read throws {@link CorruptSegmentException} if it meets a damaged record. */
+sealed interface Segment permits ActiveSegment, SealedSegment {
+    long getFirstOffset();
+
+    /** Returns the last offset, or {@code getFirstOffset() - 1} if there is no event. */
+    long getLastOffset();
+
+    List<Long> getBlockFirstOffsets();
+
+    EventBlock readBlock(int blockNumber);
+
+    /** Returns the numbers of the blocks that may hold an event of one of the calls, or the join that ends it. */
+    IntSortedSet findBlocks(Collection<String> callIds);
+
+    /** Returns this segment's joins and splits, after the earlier ones that lead to a call that is live at its start. */
+    List<LineageState.Edge> readLineage();
+
+    /** Returns the index of the last element of {@code ascending} that is at most {@code value}, or else 0. */
+    static int findFloorIndex(List<Long> ascending, long value) {
+        int index = Collections.binarySearch(ascending, value);
+        return index >= 0 ? index : Math.max(0, -index - 2);
+    }
+}

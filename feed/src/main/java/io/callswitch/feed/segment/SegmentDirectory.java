@@ -1,0 +1,99 @@
+package io.callswitch.feed.segment;
+
+import io.callswitch.feed.proto.SegmentRecord;
+import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Names the segment files by their first offset, and keeps suspect data in a quarantine directory. */
+final class SegmentDirectory {
+    private static final String PATH = "events";
+    private static final String QUARANTINE_PATH = PATH + "/quarantine";
+    private static final String TEMPORARY_PATH = PATH + "/segment.tmp";
+    private static final int NAME_DIGITS = 18;
+    private static final Pattern NAME = Pattern.compile("[0-9]{" + NAME_DIGITS + "}\\.segment");
+
+    private final Disk disk;
+
+    SegmentDirectory(Disk disk) {
+        this.disk = disk;
+    }
+
+    void create() {
+        disk.createDirectory(PATH);
+        disk.createDirectory(QUARANTINE_PATH);
+        disk.syncDirectory("");
+        sync();
+    }
+
+    /** Returns the first offset of each segment, ascending. */
+    List<Long> listSegments() {
+        return disk.listDirectory(PATH).stream()
+                .filter(NAME.asMatchPredicate())
+                .map(name -> Long.parseLong(name.substring(0, NAME_DIGITS)))
+                .toList();
+    }
+
+    SegmentFile openSegment(long firstOffset) {
+        return new SegmentFile(disk.openFile(getPath(firstOffset)), firstOffset);
+    }
+
+    /** Atomically and durably creates or replaces a segment with its first record, and opens it. */
+    SegmentFile createSegment(long firstOffset, SegmentRecord.Builder checkpoint) {
+        try (var file = new SegmentFile(disk.openFile(TEMPORARY_PATH), firstOffset)) {
+            file.truncate(0);
+            file.appendRecord(checkpoint);
+            file.sync();
+        }
+        disk.rename(TEMPORARY_PATH, getPath(firstOffset));
+        sync();
+        return openSegment(firstOffset);
+    }
+
+    SegmentFile.StoredRecord readRecord(long firstOffset, long position) {
+        try (SegmentFile file = openSegment(firstOffset)) {
+            return file.readRecord(position);
+        }
+    }
+
+    /** Deletes durably, so that a crash cannot bring back a segment whose successor is gone. */
+    void deleteSegment(long firstOffset) {
+        disk.delete(getPath(firstOffset));
+        sync();
+    }
+
+    void quarantineSegment(long firstOffset) {
+        disk.rename(getPath(firstOffset), findQuarantinePath(firstOffset, 0));
+        disk.syncDirectory(QUARANTINE_PATH);
+        sync();
+    }
+
+    /** Saves {@code content}, which the segment held from {@code position} on. */
+    void quarantineBytes(long firstOffset, long position, ByteBuffer content) {
+        try (DiskFile file = disk.openFile(findQuarantinePath(firstOffset, position))) {
+            file.write(0, content);
+            file.sync();
+        }
+        disk.syncDirectory(QUARANTINE_PATH);
+    }
+
+    private void sync() {
+        disk.syncDirectory(PATH);
+    }
+
+    private String findQuarantinePath(long firstOffset, long position) {
+        for (int number = 1; ; number++) {
+            String path = QUARANTINE_PATH + "/" + firstOffset + "-at-" + position + "." + number;
+            if (!disk.exists(path)) {
+                return path;
+            }
+        }
+    }
+
+    private static String getPath(long firstOffset) {
+        return String.format(Locale.ROOT, "%s/%0" + NAME_DIGITS + "d.segment", PATH, firstOffset);
+    }
+}

@@ -1,0 +1,107 @@
+package io.callswitch.feed.segment;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.feed.codec.Messages;
+import io.callswitch.feed.proto.SegmentRecord;
+import io.callswitch.runtime.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import net.jpountz.lz4.LZ4Factory;
+
+/**
+ * The records of one segment file. A record is a CRC32C, the compressed size, the original size and an LZ4 block. The
+ * checksum also covers the segment's first offset and the record's position, so it detects a misdirected write.
+ */
+final class SegmentFile implements AutoCloseable {
+    private static final LZ4Factory LZ4 = LZ4Factory.safeInstance();
+    private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+    private final DiskFile file;
+    private final long firstOffset;
+    private long size;
+
+    SegmentFile(DiskFile file, long firstOffset) {
+        this.file = file;
+        this.firstOffset = firstOffset;
+        size = file.getSize();
+    }
+
+    long getSize() {
+        return size;
+    }
+
+    /** Appends a record and returns its position. */
+    long appendRecord(SegmentRecord.Builder record) {
+        byte[] content = record.build().toByteArray();
+        byte[] encoded = new byte[HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(content.length)];
+        int compressedBytes = LZ4.fastCompressor().compress(content, 0, content.length, encoded, HEADER_BYTES);
+        ByteBuffer buffer = ByteBuffer.wrap(encoded, 0, HEADER_BYTES + compressedBytes);
+        buffer.putInt(Integer.BYTES, compressedBytes).putInt(2 * Integer.BYTES, content.length);
+        buffer.putInt(0, computeChecksum(size, encoded, buffer.limit()));
+        return appendBytes(buffer);
+    }
+
+    /** Appends the last record of the file, followed by its position. */
+    void appendTrailer(SegmentRecord.Builder record) {
+        appendBytes(ByteBuffer.allocate(Long.BYTES).putLong(0, appendRecord(record)));
+    }
+
+    SegmentRecord readTrailer() {
+        return readRecord(readBytes(size - Long.BYTES, Long.BYTES).getLong(0)).content();
+    }
+
+    StoredRecord readRecord(long position) {
+        int compressedBytes = readBytes(position, HEADER_BYTES).getInt(Integer.BYTES);
+        ByteBuffer buffer = readBytes(position, HEADER_BYTES + Integer.toUnsignedLong(compressedBytes));
+        if (compressedBytes == 0 || buffer.getInt(0) != computeChecksum(position, buffer.array(), buffer.capacity())) {
+            throw new CorruptSegmentException(firstOffset, position);
+        }
+        byte[] content = new byte[buffer.getInt(2 * Integer.BYTES)];
+        LZ4.safeDecompressor().decompress(buffer.array(), HEADER_BYTES, compressedBytes, content, 0);
+        return new StoredRecord(
+                Messages.parse(SegmentRecord.parser(), UnsafeByteOperations.unsafeWrap(content)),
+                position + buffer.capacity());
+    }
+
+    void truncate(long newSize) {
+        file.truncate(newSize);
+        size = newSize;
+    }
+
+    void sync() {
+        file.sync();
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private long appendBytes(ByteBuffer buffer) {
+        long position = size;
+        size += buffer.remaining();
+        file.write(position, buffer);
+        return position;
+    }
+
+    ByteBuffer readBytes(long position, long byteCount) {
+        if (position < 0 || byteCount > Math.min(size - position, Integer.MAX_VALUE)) {
+            throw new CorruptSegmentException(firstOffset, position);
+        }
+        ByteBuffer buffer = ByteBuffer.allocate((int) byteCount);
+        file.read(position, buffer);
+        return buffer.clear();
+    }
+
+    private int computeChecksum(long position, byte[] encoded, int byteCount) {
+        var checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(firstOffset)
+                .putLong(position)
+                .flip());
+        checksum.update(encoded, Integer.BYTES, byteCount - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+
+    record StoredRecord(SegmentRecord content, long endPosition) {}
+}

@@ -1,0 +1,104 @@
+package io.callswitch.feed.sequencer;
+
+import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.proto.Retention;
+import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Packs what the leader of one term receives in a cycle into one entry. */
+public final class EntryProposer {
+    private static final int MAX_ENTRY_BYTES = 512 << 10;
+    private static final int MAX_QUEUED_BYTES = 32 << 20;
+
+    private final Scheduler scheduler;
+    private final ReplicatedLog log;
+    private final long term;
+    private final long maxHoldbackBytes;
+    private final BooleanSupplier canStoreEvents;
+    private final CycleEndTask proposal;
+    private final ArrayDeque<ShardEvents> ranges = new ArrayDeque<>();
+    private final ArrayDeque<OperationBatch> operationBatches = new ArrayDeque<>();
+    private final Map<String, BatchIdentity> lastBatchesByNode = new HashMap<>();
+    private @Nullable Retention retention;
+    private long queuedBytes;
+
+    public EntryProposer(
+            Scheduler scheduler, ReplicatedLog log, long maxHoldbackBytes, BooleanSupplier canStoreEvents) {
+        this.scheduler = scheduler;
+        this.log = log;
+        this.maxHoldbackBytes = maxHoldbackBytes;
+        this.canStoreEvents = canStoreEvents;
+        term = log.getTerm();
+        proposal = new CycleEndTask(scheduler, this::proposeEntries);
+    }
+
+    /** Returns whether the caller must drop its input, which the sender then resends. */
+    public boolean isFull() {
+        return queuedBytes >= MAX_QUEUED_BYTES;
+    }
+
+    public void addRange(ShardEvents range) {
+        ranges.add(range);
+        queuedBytes += range.getSerializedSize();
+        proposal.requestRun();
+    }
+
+    /** Queues {@code batch}, unless it repeats the last one of its node. */
+    public void addOperations(OperationBatch batch) {
+        var identity = new BatchIdentity(batch.getBatchId(), batch.getPreviousBatchCount());
+        if (!identity.equals(lastBatchesByNode.put(batch.getNodeId(), identity))) {
+            operationBatches.add(batch);
+            queuedBytes += batch.getSerializedSize();
+            proposal.requestRun();
+        }
+    }
+
+    public void setRetention(Retention nextRetention) {
+        retention = nextRetention;
+        proposal.requestRun();
+    }
+
+    /** Proposes the input that waited for room in the log or the event store. */
+    public void resumeProposals() {
+        if (hasInput()) {
+            proposal.requestRun();
+        }
+    }
+
+    private boolean hasInput() {
+        return queuedBytes > 0 || retention != null;
+    }
+
+    private void proposeEntries() {
+        while (hasInput() && log.getTerm() == term && log.canPropose() && canStoreEvents.getAsBoolean()) {
+            var entry = FeedEntry.newBuilder()
+                    .setTimeMicros(scheduler.getWallMicros())
+                    .setMaxHoldbackBytes(maxHoldbackBytes);
+            long entryBytes = 0;
+            while (entryBytes < MAX_ENTRY_BYTES && !operationBatches.isEmpty()) {
+                entryBytes += operationBatches.element().getSerializedSize();
+                entry.addOperationBatches(operationBatches.remove());
+            }
+            while (entryBytes < MAX_ENTRY_BYTES && !ranges.isEmpty()) {
+                entryBytes += ranges.element().getSerializedSize();
+                entry.addPublications(ranges.remove());
+            }
+            queuedBytes -= entryBytes;
+            if (retention != null) {
+                entry.setRetention(retention);
+                retention = null;
+            }
+            log.propose(entry.build().toByteString());
+        }
+    }
+
+    private record BatchIdentity(long batchId, long previousBatchCount) {}
+}

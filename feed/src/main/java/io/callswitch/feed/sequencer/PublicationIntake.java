@@ -1,0 +1,147 @@
+package io.callswitch.feed.sequencer;
+
+import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.protocol.proto.PublicationMessage;
+import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.protocol.proto.ShardProgress;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Environment;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's side of the publication protocol, for one term: selects the ranges to propose and reports progress. */
+public final class PublicationIntake {
+    public static final Channel<PublicationMessage> CHANNEL =
+            new Channel<>(Channel.Id.PUBLICATION, PublicationMessage.parser());
+
+    /** No event waits for a progress report, so reports are paced to save a socket write per owner and commit. */
+    private static final long PROGRESS_INTERVAL_MICROS = 20_000;
+
+    private final Environment environment;
+    private final Sequencer sequencer;
+    private final long maxHoldbackBytes;
+    private final Int2ObjectMap<ShardIntake> shards = new Int2ObjectOpenHashMap<>();
+    private final List<ShardIntake> pausedShards = new ArrayList<>();
+    private final List<ShardIntake> shardsToReport = new ArrayList<>();
+    private final CycleEndTask immediateReport;
+    private boolean reportScheduled;
+
+    /** Creates the intake. {@code sequencer} has applied every entry of earlier terms. */
+    public PublicationIntake(Environment environment, Sequencer sequencer, long maxHoldbackBytes) {
+        this.environment = environment;
+        this.sequencer = sequencer;
+        this.maxHoldbackBytes = maxHoldbackBytes;
+        immediateReport = new CycleEndTask(environment.scheduler(), this::sendProgress);
+    }
+
+    /** Returns whether the caller must propose {@code range}. If not, its sender is told where to continue. */
+    public boolean acceptRange(String senderId, ShardEvents range) {
+        ShardIntake shard = shards.get(range.getShard());
+        if (shard == null) {
+            shard = new ShardIntake(range.getShard(), sequencer.getLastIndex(range.getShard()));
+            shards.put(range.getShard(), shard);
+        }
+        shard.ownerId = senderId;
+        boolean paused = shard.refusedEvent != null;
+        boolean contiguous = range.getPreviousIndex() == shard.proposedIndex;
+        if (!paused && contiguous && range.getEventsCount() > 0) {
+            shard.proposedIndex = range.getLastIndex();
+            shard.unappliedRangeCount++;
+            return true;
+        }
+        shard.resendRequired |= !paused && !contiguous;
+        addToReport(shard);
+        immediateReport.requestRun();
+        return false;
+    }
+
+    /** Records the result of {@link Sequencer#takeRange} for a range that this intake accepted. */
+    public void onRangeApplied(int shardNumber, @Nullable EventHeader refusedEvent) {
+        ShardIntake shard = shards.get(shardNumber);
+        shard.unappliedRangeCount--;
+        if (refusedEvent != null) {
+            shard.refusedEvent = refusedEvent;
+            pausedShards.add(shard);
+        }
+        addToReport(shard);
+        if (!reportScheduled) {
+            reportScheduled = true;
+            environment.scheduler().schedule(PROGRESS_INTERVAL_MICROS, () -> {
+                reportScheduled = false;
+                sendProgress();
+            });
+        }
+    }
+
+    /** Asks for the events of each paused shard whose next event can now be taken. */
+    public void resumeShards() {
+        pausedShards.removeIf(this::tryResume);
+    }
+
+    public int getPausedShardCount() {
+        return pausedShards.size();
+    }
+
+    private boolean tryResume(ShardIntake shard) {
+        // Waiting for half of the queue keeps every paused shard from resending its backlog for each freed byte.
+        if (shard.unappliedRangeCount > 0
+                || (shard.refusedEvent != null && !sequencer.canTake(shard.refusedEvent, maxHoldbackBytes / 2))) {
+            return false;
+        }
+        shard.refusedEvent = null;
+        shard.proposedIndex = sequencer.getLastIndex(shard.number);
+        shard.resendRequired = true;
+        addToReport(shard);
+        immediateReport.requestRun();
+        return true;
+    }
+
+    private void addToReport(ShardIntake shard) {
+        if (!shard.awaitsReport) {
+            shard.awaitsReport = true;
+            shardsToReport.add(shard);
+        }
+    }
+
+    private void sendProgress() {
+        Map<String, PublicationMessage.Builder> messages = new LinkedHashMap<>();
+        for (ShardIntake shard : shardsToReport) {
+            var progress = ShardProgress.newBuilder()
+                    .setShard(shard.number)
+                    .setCommittedIndex(sequencer.getLastIndex(shard.number));
+            if (shard.resendRequired) {
+                progress.setResendAfterIndex(shard.proposedIndex);
+            }
+            shard.resendRequired = false;
+            shard.awaitsReport = false;
+            messages.computeIfAbsent(shard.ownerId, _ -> PublicationMessage.newBuilder())
+                    .addProgress(progress);
+        }
+        shardsToReport.clear();
+        messages.forEach((ownerId, message) -> environment.network().send(ownerId, CHANNEL, message.build()));
+    }
+
+    private static final class ShardIntake {
+        final int number;
+        String ownerId = "";
+        long proposedIndex;
+        int unappliedRangeCount;
+        boolean resendRequired;
+        boolean awaitsReport;
+
+        /** Set while the shard is paused. */
+        @Nullable
+        EventHeader refusedEvent;
+
+        ShardIntake(int number, long proposedIndex) {
+            this.number = number;
+            this.proposedIndex = proposedIndex;
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.callswitch.feed.store;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.proto.CopyReply;
+import io.callswitch.feed.proto.CopyRequest;
+import io.callswitch.feed.segment.SegmentLog;
+
+/** Reads what another replica asks to copy. Runs on the store's worker. */
+final class CopySource {
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    /** The encoded checkpoint of the segment that begins at {@code checkpointOffset}, while it is being sent. */
+    private ByteString checkpoint = ByteString.EMPTY;
+
+    private long checkpointOffset;
+
+    CopyReply createReply(SegmentLog log, CopyRequest request) {
+        var reply = CopyReply.newBuilder().setRequestId(request.getRequestId());
+        if (request.getAfterOffset() + 1 < log.getFirstOffset()) {
+            reply.setCheckpointChunk(readCheckpointChunk(log, request.getCheckpointPosition()));
+        } else if (request.getAfterOffset() < log.getLastOffset()) {
+            EventBatch batch = log.readEvents(request.getAfterOffset(), log.getLastOffset(), CHUNK_BYTES);
+            reply.setEvents(CopyReply.Events.newBuilder().addAllEvents(batch.events()));
+        }
+        return reply.build();
+    }
+
+    private CopyReply.CheckpointChunk readCheckpointChunk(SegmentLog log, int position) {
+        if (checkpoint.isEmpty() || checkpointOffset != log.getFirstOffset()) {
+            checkpoint = log.readFirstCheckpoint().toByteString();
+            checkpointOffset = log.getFirstOffset();
+        }
+        int start = Math.min(position, checkpoint.size());
+        int end = Math.min(start + CHUNK_BYTES, checkpoint.size());
+        var chunk = CopyReply.CheckpointChunk.newBuilder()
+                .setFirstOffset(checkpointOffset)
+                .setContent(checkpoint.substring(start, end))
+                .setLast(end == checkpoint.size())
+                .build();
+        if (chunk.getLast()) {
+            checkpoint = ByteString.EMPTY;
+        }
+        return chunk;
+    }
+}

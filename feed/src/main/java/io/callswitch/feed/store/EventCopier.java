@@ -1,0 +1,169 @@
+package io.callswitch.feed.store;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.codec.Messages;
+import io.callswitch.feed.proto.Checkpoint;
+import io.callswitch.feed.proto.CopyReply;
+import io.callswitch.feed.proto.CopyRequest;
+import io.callswitch.feed.proto.FeedMessage;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Scheduler;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills the first gap of the local store from another replica, one chunk at a time. A gap follows an installed snapshot
+ * or a damaged segment.
+ */
+public final class EventCopier {
+    private static final long REPLY_TIMEOUT_MICROS = 1_000_000;
+    private static final long RETRY_DELAY_MICROS = 20_000;
+
+    private final Scheduler scheduler;
+    private final EventStore store;
+    private final Supplier<List<String>> peerIds;
+    private final Predicate<String> isReachable;
+    private final BiConsumer<String, FeedMessage> sendMessage;
+
+    /** The peers whose latest reply says that they miss the event after {@code gapOffset} too. */
+    private final Set<String> peersWithSameGap = new HashSet<>();
+
+    private long gapOffset = -1;
+    private boolean busy;
+    private @Nullable CopyRequest request;
+    private int sourceNumber;
+    private ByteString checkpoint = ByteString.EMPTY;
+    private long checkpointOffset;
+    private long copiedEventCount;
+    private long copiedCheckpointCount;
+    private long abandonedGapCount;
+
+    /** Creates the copier. {@code peerIds} returns the other members of the feed. */
+    public EventCopier(
+            Environment environment,
+            EventStore store,
+            Supplier<List<String>> peerIds,
+            Predicate<String> isReachable,
+            BiConsumer<String, FeedMessage> sendMessage) {
+        scheduler = environment.scheduler();
+        this.store = store;
+        this.peerIds = peerIds;
+        this.isReachable = isReachable;
+        this.sendMessage = sendMessage;
+        sourceNumber = scheduler.getRandom().nextInt();
+        var metrics = environment.metrics();
+        metrics.registerCounter(
+                "feed_copied_events", "Events copied from another replica's store.", () -> copiedEventCount);
+        metrics.registerCounter(
+                "feed_copied_checkpoints",
+                "Checkpoints copied from another replica's store.",
+                () -> copiedCheckpointCount);
+        metrics.registerCounter(
+                "feed_abandoned_gaps", "Ranges of events that were lost on every replica.", () -> abandonedGapCount);
+    }
+
+    /** Requests the next chunk, unless the store has no gap or a chunk is in progress. */
+    public void copyMissingEvents() {
+        if (busy || !store.hasGap()) {
+            return;
+        }
+        if (gapOffset != store.getContiguousOffset()) {
+            gapOffset = store.getContiguousOffset();
+            peersWithSameGap.clear();
+        }
+        List<String> peers = peerIds.get();
+        List<String> reachablePeers = peers.stream().filter(isReachable).toList();
+        if (peersWithSameGap.containsAll(peers)) {
+            busy = true;
+            abandonedGapCount++;
+            store.abandonGap(this::finishChunk);
+        } else if (!reachablePeers.isEmpty()) {
+            sendRequest(reachablePeers.get(Math.floorMod(sourceNumber, reachablePeers.size())));
+        }
+    }
+
+    public void handleReply(String senderId, CopyReply reply) {
+        if (!closeRequest(reply.getRequestId())) {
+            return;
+        }
+        peersWithSameGap.remove(senderId);
+        switch (reply.getContentCase()) {
+            case EVENTS -> {
+                var batch = new EventBatch(gapOffset + 1, reply.getEvents().getEventsList());
+                copiedEventCount += batch.events().size();
+                checkpoint = ByteString.EMPTY;
+                store.update(log -> log.appendEvents(List.of(batch)), this::finishChunk);
+            }
+            case CHECKPOINT_CHUNK -> handleCheckpointChunk(senderId, reply.getCheckpointChunk());
+            case MISSING -> {
+                peersWithSameGap.add(senderId);
+                changeSource();
+            }
+            case CONTENT_NOT_SET -> changeSource();
+        }
+    }
+
+    private void handleCheckpointChunk(String senderId, CopyReply.CheckpointChunk chunk) {
+        if (!checkpoint.isEmpty() && chunk.getFirstOffset() != checkpointOffset) {
+            changeSource();
+            return;
+        }
+        checkpointOffset = chunk.getFirstOffset();
+        ByteString received = checkpoint.concat(chunk.getContent());
+        if (chunk.getLast()) {
+            checkpoint = ByteString.EMPTY;
+            copiedCheckpointCount++;
+            store.update(
+                    log -> log.installCheckpoint(Messages.parse(Checkpoint.parser(), received)), this::finishChunk);
+        } else {
+            checkpoint = received;
+            sendRequest(senderId);
+        }
+    }
+
+    private void sendRequest(String sourceId) {
+        long requestId = scheduler.getRandom().nextLong();
+        busy = true;
+        request = CopyRequest.newBuilder()
+                .setRequestId(requestId)
+                .setAfterOffset(gapOffset)
+                .setCheckpointPosition(checkpoint.size())
+                .build();
+        sendMessage.accept(
+                sourceId, FeedMessage.newBuilder().setCopyRequest(request).build());
+        scheduler.schedule(REPLY_TIMEOUT_MICROS, () -> {
+            if (closeRequest(requestId)) {
+                changeSource();
+            }
+        });
+    }
+
+    /** Returns whether {@code requestId} was the outstanding request. */
+    private boolean closeRequest(long requestId) {
+        if (request == null || request.getRequestId() != requestId) {
+            return false;
+        }
+        request = null;
+        return true;
+    }
+
+    private void changeSource() {
+        sourceNumber++;
+        checkpoint = ByteString.EMPTY;
+        scheduler.schedule(RETRY_DELAY_MICROS, () -> {
+            busy = false;
+            copyMissingEvents();
+        });
+    }
+
+    private void finishChunk() {
+        busy = false;
+        peersWithSameGap.clear();
+    }
+}

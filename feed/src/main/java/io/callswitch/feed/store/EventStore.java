@@ -1,0 +1,299 @@
+package io.callswitch.feed.store;
+
+import io.callswitch.feed.Descendants;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.FeedSettings;
+import io.callswitch.feed.JournalPage;
+import io.callswitch.feed.LiveCallsSnapshot;
+import io.callswitch.feed.proto.CopyReply;
+import io.callswitch.feed.proto.CopyRequest;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.segment.CallQueries;
+import io.callswitch.feed.segment.CorruptSegmentException;
+import io.callswitch.feed.segment.SegmentLog;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Worker;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The retained events of one replica. One worker owns the segments. Each of its tasks first writes the events applied
+ * before the task was submitted, so a read sees them all. Nothing waits for a write, because the feed's log keeps each
+ * event until it is synced here.
+ */
+public final class EventStore {
+    private static final int MAX_QUEUED_TASKS = 1024;
+
+    /** Waking the worker costs more than writing a block, so each write takes several. */
+    private static final int BLOCKS_PER_WRITE = 8;
+
+    private final FeedSettings settings;
+    private final Worker worker;
+    private final Runnable statusListener;
+    private final EventCache cache = new EventCache();
+
+    // Only tasks on the worker use these two.
+    private final SegmentLog segments;
+    private final CopySource copySource = new CopySource();
+
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0);
+    private boolean opened;
+    private long endOffset;
+    private long floorOffset;
+
+    /** The last offset up to which every event is in a segment or in the cache. */
+    private long contiguousOffset;
+
+    /** The end offset of the last restored snapshot. The log does not hold the events up to it. */
+    private long snapshotOffset;
+
+    private long syncTargetOffset;
+    private long unsubmittedBytes;
+    private int queuedTaskCount;
+
+    /** Creates the store. {@code statusListener} runs after each task of the worker. */
+    public EventStore(Environment environment, FeedSettings settings, Runnable statusListener) {
+        this.settings = settings;
+        this.statusListener = statusListener;
+        worker = environment.scheduler().createWorker("event-store");
+        segments = new SegmentLog(environment.disk(), settings);
+        var metrics = environment.metrics();
+        metrics.registerGauge("feed_stored_bytes", "The size of the segments.", () -> status.storedBytes());
+        metrics.registerGauge("feed_max_stored_bytes", "The size cap on the segments.", settings::maxStoredBytes);
+        metrics.registerGauge(
+                "feed_missing_events",
+                "Applied offsets after the first event that this replica has to copy.",
+                () -> Math.max(0, endOffset - contiguousOffset));
+        metrics.registerCounter(
+                "feed_damaged_segments",
+                "Segments that were cut at a torn or corrupt record.",
+                () -> status.damageCount());
+    }
+
+    /** Recovers the segments on the worker. */
+    public void open() {
+        writeEvents();
+    }
+
+    /** Returns whether the store holds every applied event, and has synced those that the log does not hold. */
+    public boolean isComplete() {
+        return opened && contiguousOffset >= endOffset && isSyncedThrough(snapshotOffset);
+    }
+
+    /** Returns whether the store is complete and its unwritten events are within their bound. */
+    public boolean canAcceptEvents() {
+        return isComplete() && cache.getByteCount() <= 2L * settings.cacheBytes() + getWriteBytes();
+    }
+
+    public boolean isSyncedThrough(long offset) {
+        return status.syncedOffset() >= offset;
+    }
+
+    /** Returns the lowest retention floor at which the segments fit the size cap and hold every retained event. */
+    public long getSizeFloorOffset() {
+        return status.sizeFloorOffset();
+    }
+
+    /** Returns the part of the size cap that {@code eventCount} events of the average stored size use. */
+    public double estimateCapacityRatio(long eventCount) {
+        return status.eventCount() == 0
+                ? 0
+                : (double) eventCount / status.eventCount() * status.storedBytes() / settings.maxStoredBytes();
+    }
+
+    /** Adds the next applied events. */
+    public void appendEvents(EventBatch batch) {
+        long batchBytes = batch.countBytes();
+        cache.addBatch(batch, batchBytes);
+        endOffset = batch.getLastOffset();
+        if (contiguousOffset >= batch.firstOffset() - 1) {
+            contiguousOffset = Math.max(contiguousOffset, endOffset);
+        }
+        unsubmittedBytes += batchBytes;
+        writeIfDue();
+    }
+
+    /** Sets the applied end to that of a restored snapshot. The events up to it that are not stored must be copied. */
+    public void requireThrough(long offset) {
+        cache.removeAfter(offset);
+        endOffset = offset;
+        snapshotOffset = offset;
+        updateContiguousOffset();
+        syncThrough(offset);
+    }
+
+    /** Starts to make the events through {@code offset} durable. */
+    public void syncThrough(long offset) {
+        syncTargetOffset = offset;
+        writeIfDue();
+    }
+
+    /** Sets the committed retention floor, and deletes the segments below it. */
+    public void removeThrough(long offset) {
+        if (offset > floorOffset) {
+            floorOffset = offset;
+            if (queuedTaskCount < MAX_QUEUED_TASKS) {
+                update(log -> log.removeThrough(offset), () -> {});
+            }
+        }
+    }
+
+    public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
+        if (afterOffset < floorOffset) {
+            callback.accept(new Result.Failure<>(SegmentLog.describeExpiry(afterOffset, floorOffset)));
+            return;
+        }
+        EventBatch cached = cache.readEvents(afterOffset, maxBytes);
+        if (afterOffset >= endOffset || !cached.events().isEmpty()) {
+            callback.accept(Result.of(cached));
+            return;
+        }
+        // After a restart the segments can be ahead of the applied log.
+        long lastOffset = endOffset;
+        read(log -> log.readEvents(afterOffset, lastOffset, maxBytes), callback);
+    }
+
+    public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback) {
+        long afterOffset = floorOffset;
+        read(log -> new CallQueries(log, afterOffset).readJournal(callId, afterSequence, maxEvents), callback);
+    }
+
+    /** Finds the offsets above {@code afterOffset} of each call's events through its sequence in {@code sequences}. */
+    public void findOffsets(
+            Map<String, Long> sequences, long afterOffset, int maxOffsets, Consumer<Result<LongList>> callback) {
+        var copiedSequences = new TreeMap<>(sequences);
+        read(log -> new CallQueries(log, afterOffset).findOffsets(copiedSequences, maxOffsets), callback);
+    }
+
+    public void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback) {
+        read(log -> log.findDescendants(filter, afterOffset), callback);
+    }
+
+    public void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
+        read(log -> log.copyLiveCalls(filter), callback);
+    }
+
+    /** Answers another replica's request. An incomplete store serves the events before its first gap. */
+    public void readCopy(CopyRequest request, Consumer<CopyReply> callback) {
+        CopyReply emptyReply =
+                CopyReply.newBuilder().setRequestId(request.getRequestId()).build();
+        if (!opened || queuedTaskCount >= MAX_QUEUED_TASKS) {
+            callback.accept(emptyReply);
+        } else if (hasGap() && contiguousOffset == request.getAfterOffset()) {
+            callback.accept(emptyReply.toBuilder().setMissing(true).build());
+        } else {
+            submitTask(
+                    log -> copySource.createReply(log, request),
+                    result -> callback.accept(
+                            result instanceof Result.Success<CopyReply>(var reply) ? reply : emptyReply));
+        }
+    }
+
+    boolean hasGap() {
+        return opened && contiguousOffset < endOffset;
+    }
+
+    long getContiguousOffset() {
+        return contiguousOffset;
+    }
+
+    /** Gives up the events of the first gap, and with them all earlier ones. */
+    void abandonGap(Runnable callback) {
+        long lastLostOffset = cache.findGapEnd(contiguousOffset, endOffset);
+        update(log -> log.abandonThrough(lastLostOffset), callback);
+    }
+
+    void update(Consumer<SegmentLog> change, Runnable callback) {
+        submitTask(
+                log -> {
+                    change.accept(log);
+                    return true;
+                },
+                _ -> callback.run());
+    }
+
+    private <T> void read(Function<SegmentLog, T> query, Consumer<Result<T>> callback) {
+        if (queuedTaskCount >= MAX_QUEUED_TASKS) {
+            callback.accept(
+                    Result.ofError(ErrorCode.OVERLOADED, queuedTaskCount + " reads are waiting for the event store"));
+            return;
+        }
+        long requiredOffset = endOffset;
+        submitTask(
+                log -> {
+                    if (log.getLastOffset() < requiredOffset) {
+                        throw new ProblemException(
+                                ErrorCode.UNAVAILABLE,
+                                "The event store is copying the events after offset " + log.getLastOffset());
+                    }
+                    return query.apply(log);
+                },
+                callback);
+    }
+
+    private long getWriteBytes() {
+        return (long) BLOCKS_PER_WRITE * settings.blockBytes();
+    }
+
+    private void writeIfDue() {
+        boolean syncDue = !isSyncedThrough(syncTargetOffset) && contiguousOffset >= syncTargetOffset;
+        boolean writeDue =
+                unsubmittedBytes >= getWriteBytes() || (contiguousOffset > status.lastOffset() && !canAcceptEvents());
+        if (opened && queuedTaskCount == 0 && (syncDue || writeDue)) {
+            writeEvents();
+        }
+    }
+
+    private void writeEvents() {
+        update(_ -> {}, () -> {});
+    }
+
+    private <T> void submitTask(Function<SegmentLog, T> task, Consumer<Result<T>> callback) {
+        List<EventBatch> batches = cache.getBatchesAfter(status.lastOffset());
+        long syncOffset = syncTargetOffset;
+        unsubmittedBytes = 0;
+        queuedTaskCount++;
+        worker.submit(() -> runTask(batches, syncOffset, task), outcome -> {
+            queuedTaskCount--;
+            opened = true;
+            status = outcome.status();
+            cache.evictBatches(status.lastOffset(), settings.cacheBytes());
+            updateContiguousOffset();
+            callback.accept(outcome.result());
+            writeIfDue();
+            statusListener.run();
+        });
+    }
+
+    /** Runs on the worker. */
+    private <T> Outcome<T> runTask(List<EventBatch> batches, long syncOffset, Function<SegmentLog, T> task) {
+        segments.appendEvents(batches);
+        segments.syncIfReached(syncOffset);
+        Result<T> result;
+        try {
+            result = Result.of(task.apply(segments));
+        } catch (ProblemException exception) {
+            result = new Result.Failure<>(exception.getProblem());
+        } catch (CorruptSegmentException exception) {
+            segments.cutAtDamage(exception);
+            result = Result.ofError(
+                    ErrorCode.UNAVAILABLE, "The event store found a corrupt segment and is copying it again");
+        }
+        return new Outcome<>(result, segments.getStatus());
+    }
+
+    private void updateContiguousOffset() {
+        List<EventBatch> batches = cache.getBatchesAfter(status.lastOffset());
+        contiguousOffset =
+                batches.isEmpty() ? status.lastOffset() : batches.getLast().getLastOffset();
+    }
+
+    private record Outcome<T>(Result<T> result, SegmentLog.Status status) {}
+}

@@ -1,0 +1,73 @@
+package io.callswitch.feed.subscription;
+
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+
+/** The changes of one subscription's cursor. A refused change throws a {@link ProblemException}. */
+final class Cursors {
+    private Cursors() {}
+
+    static SubscriptionState.Builder seek(SubscriptionState current, long offset, long floorOffset, long endOffset) {
+        requireReached(offset, endOffset);
+        if (offset < floorOffset) {
+            throw new ProblemException(
+                    ErrorCode.CURSOR_EXPIRED, "Offset " + offset + " is below the retention floor " + floorOffset);
+        }
+        return current.toBuilder().setAckedOffset(offset).clearAckedOffsetsAboveCursor();
+    }
+
+    static SubscriptionState.Builder acknowledge(
+            SubscriptionState current, Operation.Acknowledge acknowledgment, long endOffset) {
+        requireEpoch(current, acknowledgment.getConsumerEpoch());
+        requireReached(acknowledgment.getThroughOffset(), endOffset);
+        int storedCount = current.getAckedOffsetsAboveCursorCount();
+        int addedCount = acknowledgment.getOffsetsCount();
+        var changed = current.toBuilder().clearAckedOffsetsAboveCursor();
+        long cursor = Math.max(current.getAckedOffset(), acknowledgment.getThroughOffset());
+        long highestOffset = cursor;
+        int storedIndex = 0;
+        int addedIndex = 0;
+        while (storedIndex < storedCount || addedIndex < addedCount) {
+            boolean storedIsNext = addedIndex == addedCount
+                    || (storedIndex < storedCount
+                            && current.getAckedOffsetsAboveCursor(storedIndex) < acknowledgment.getOffsets(addedIndex));
+            long offset = storedIsNext
+                    ? current.getAckedOffsetsAboveCursor(storedIndex++)
+                    : acknowledgment.getOffsets(addedIndex++);
+            requireReached(offset, endOffset);
+            if (offset == cursor + 1) {
+                cursor = offset;
+            } else if (offset > highestOffset) {
+                changed.addAckedOffsetsAboveCursor(offset);
+            }
+            highestOffset = Math.max(highestOffset, offset);
+        }
+        if (changed.getAckedOffsetsAboveCursorCount() > Math.max(storedCount, acknowledgment.getMaxAckedOffsets())) {
+            throw new ProblemException(
+                    ErrorCode.OVERLOADED,
+                    "More than " + acknowledgment.getMaxAckedOffsets()
+                            + " events above the cursor would be acknowledged; first acknowledge the event after offset "
+                            + cursor);
+        }
+        return changed.setAckedOffset(cursor);
+    }
+
+    private static void requireEpoch(SubscriptionState current, long consumerEpoch) {
+        if (consumerEpoch == 0 || consumerEpoch != current.getConsumerEpoch()) {
+            throw new ProblemException(
+                    ErrorCode.CONSUMER_SUPERSEDED,
+                    "consumer_epoch " + consumerEpoch + " does not hold subscription '" + current.getName()
+                            + "', which is at consumer_epoch " + current.getConsumerEpoch());
+        }
+    }
+
+    private static void requireReached(long offset, long endOffset) {
+        if (offset < 0 || offset > endOffset) {
+            throw new ProblemException(
+                    ErrorCode.INVALID_REQUEST,
+                    "Offset " + offset + " is not between 0 and the feed's end offset " + endOffset);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.callswitch.feed.subscription;
+
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends this node's operations to the leader, one batch at a time, until the local replica applies the batch. The log
+ * is the only reply, so a result is never ahead of the local state.
+ */
+public final class OperationForwarder {
+    private static final long RESEND_INTERVAL_MICROS = 50_000;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
+    private static final int MAX_QUEUED_BYTES = 16 << 20;
+    private static final int MAX_QUEUED_OPERATIONS = 65_536;
+
+    private final String nodeId;
+    private final Scheduler scheduler;
+    private final long timeoutMicros;
+    private final LongSupplier appliedBatchCount;
+    private final Consumer<OperationBatch> sendToLeader;
+    private final CycleEndTask batchStart;
+    private final ArrayDeque<Request> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private @Nullable SentBatch sentBatch;
+    private long timeoutCount;
+
+    /** Creates the forwarder. {@code appliedBatchCount} is the replicated count of this node's applied batches. */
+    public OperationForwarder(
+            Environment environment,
+            long timeoutMicros,
+            LongSupplier appliedBatchCount,
+            Consumer<OperationBatch> sendToLeader) {
+        nodeId = environment.nodeId();
+        scheduler = environment.scheduler();
+        this.timeoutMicros = timeoutMicros;
+        this.appliedBatchCount = appliedBatchCount;
+        this.sendToLeader = sendToLeader;
+        batchStart = new CycleEndTask(scheduler, this::startBatch);
+        environment
+                .metrics()
+                .registerCounter(
+                        "feed_operation_timeouts",
+                        "Batches of subscription operations that timed out.",
+                        () -> timeoutCount);
+    }
+
+    /** Queues an operation, which is dropped if {@code isCancelled} is true when its batch is formed. */
+    public void submit(Operation operation, BooleanSupplier isCancelled, Consumer<Result<SubscriptionState>> callback) {
+        if (queue.size() >= MAX_QUEUED_OPERATIONS || queuedBytes >= MAX_QUEUED_BYTES) {
+            callback.accept(Result.ofError(
+                    ErrorCode.OVERLOADED, queue.size() + " subscription operations are waiting on node " + nodeId));
+            return;
+        }
+        queue.add(new Request(operation, isCancelled, callback));
+        queuedBytes += operation.getSerializedSize();
+        batchStart.requestRun();
+    }
+
+    /** Handles an applied batch of this node, which may be one that timed out or that an earlier process sent. */
+    public void onBatchApplied(long batchId, List<Result<SubscriptionState>> results) {
+        SentBatch batch = sentBatch;
+        if (batch == null || batch.batchId() != batchId) {
+            sendBatch();
+            return;
+        }
+        sentBatch = null;
+        batchStart.requestRun();
+        for (int index = 0; index < results.size(); index++) {
+            batch.requests().get(index).callback().accept(results.get(index));
+        }
+    }
+
+    /** Sends the outstanding batch, if there is one, to the current leader. */
+    public void sendBatch() {
+        if (sentBatch != null) {
+            var batch = OperationBatch.newBuilder()
+                    .setNodeId(nodeId)
+                    .setBatchId(sentBatch.batchId())
+                    .setPreviousBatchCount(appliedBatchCount.getAsLong());
+            sentBatch.requests().forEach(request -> batch.addOperations(request.operation()));
+            sendToLeader.accept(batch.build());
+        }
+    }
+
+    /** Fails every operation. Required when the replica skips entries, since one of them may hold the sent batch. */
+    public void failOperations(String reason) {
+        List<Request> sentRequests = sentBatch == null ? List.of() : sentBatch.requests();
+        List<Request> queuedRequests = List.copyOf(queue);
+        sentBatch = null;
+        queue.clear();
+        queuedBytes = 0;
+        for (Request request : sentRequests) {
+            boolean isRead = request.operation().getActionCase() == Operation.ActionCase.ACTION_NOT_SET;
+            request.callback()
+                    .accept(Result.ofError(isRead ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN, reason));
+        }
+        queuedRequests.forEach(request -> request.callback().accept(Result.ofError(ErrorCode.UNAVAILABLE, reason)));
+    }
+
+    private void startBatch() {
+        if (sentBatch != null) {
+            return;
+        }
+        List<Request> requests = new ArrayList<>();
+        int batchBytes = 0;
+        while (batchBytes < MAX_BATCH_BYTES && !queue.isEmpty()) {
+            Request request = queue.remove();
+            queuedBytes -= request.operation().getSerializedSize();
+            if (request.isCancelled().getAsBoolean()) {
+                request.callback()
+                        .accept(Result.ofError(
+                                ErrorCode.UNAVAILABLE, "The connection closed before the operation was sent"));
+            } else {
+                requests.add(request);
+                batchBytes += request.operation().getSerializedSize();
+            }
+        }
+        if (!requests.isEmpty()) {
+            long batchId = scheduler.getRandom().nextLong();
+            sentBatch = new SentBatch(batchId, requests);
+            sendUntilApplied(batchId, scheduler.getMonotonicMicros() + timeoutMicros);
+        }
+    }
+
+    private void sendUntilApplied(long batchId, long deadlineMicros) {
+        if (sentBatch == null || sentBatch.batchId() != batchId) {
+            return;
+        }
+        if (scheduler.getMonotonicMicros() >= deadlineMicros) {
+            timeoutCount++;
+            failOperations(
+                    "The feed committed no operation of node " + nodeId + " within " + timeoutMicros / 1000 + " ms");
+            return;
+        }
+        sendBatch();
+        scheduler.schedule(RESEND_INTERVAL_MICROS, () -> sendUntilApplied(batchId, deadlineMicros));
+    }
+
+    private record Request(
+            Operation operation, BooleanSupplier isCancelled, Consumer<Result<SubscriptionState>> callback) {}
+
+    private record SentBatch(long batchId, List<Request> requests) {}
+}

@@ -1,0 +1,167 @@
+package io.callswitch.feed.subscription;
+
+import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.FeedListener.Cause;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.proto.FeedSnapshot;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Result;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The replicated subscriptions. */
+public final class SubscriptionTable {
+    private final Map<SubscriptionKey, SubscriptionState> subscriptions = new LinkedHashMap<>();
+    private final Map<String, Integer> countsByApplication = new HashMap<>();
+    private final FeedListener listener;
+
+    /** One counter for all subscriptions, so that a name that is deleted and created again never reuses an epoch. */
+    private long lastConsumerEpoch;
+
+    public SubscriptionTable(FeedSnapshot snapshot, FeedListener listener) {
+        this.listener = listener;
+        lastConsumerEpoch = snapshot.getLastConsumerEpoch();
+        snapshot.getSubscriptionsList().forEach(this::addSubscription);
+    }
+
+    public void writeState(FeedSnapshot.Builder snapshot) {
+        snapshot.setLastConsumerEpoch(lastConsumerEpoch).addAllSubscriptions(subscriptions.values());
+    }
+
+    public Collection<SubscriptionState> getSubscriptions() {
+        return Collections.unmodifiableCollection(subscriptions.values());
+    }
+
+    /** Applies a committed operation to a feed that retains the offsets in ({@code floorOffset}, {@code endOffset}]. */
+    public Result<SubscriptionState> applyOperation(Operation operation, long floorOffset, long endOffset) {
+        var key = new SubscriptionKey(operation.getApplication(), operation.getName());
+        SubscriptionState current = subscriptions.get(key);
+        try {
+            if (current == null) {
+                return operation.hasPut()
+                        ? Result.of(create(
+                                key,
+                                operation.getPut(),
+                                operation.getPut().getStartEarliest() ? floorOffset : endOffset))
+                        : Result.ofError(
+                                ErrorCode.SUBSCRIPTION_NOT_FOUND, "Subscription '" + key.name() + "' does not exist");
+            }
+            return Result.of(
+                    switch (operation.getActionCase()) {
+                        case ACTION_NOT_SET -> current;
+                        case PUT ->
+                            requireSameFilter(current, operation.getPut().getFilter());
+                        case DELETE -> delete(key, current);
+                        case SEEK_OFFSET ->
+                            raiseEpoch(
+                                    key,
+                                    Cursors.seek(current, operation.getSeekOffset(), floorOffset, endOffset),
+                                    Cause.SEEK);
+                        case CONNECT -> raiseEpoch(key, connect(current, operation.getConnect()), Cause.CONNECT);
+                        case ACKNOWLEDGE ->
+                            replace(key, Cursors.acknowledge(current, operation.getAcknowledge(), endOffset));
+                    });
+        } catch (ProblemException exception) {
+            return new Result.Failure<>(exception.getProblem());
+        }
+    }
+
+    private SubscriptionState create(SubscriptionKey key, Operation.Put put, long cursor) {
+        if (countsByApplication.getOrDefault(key.application(), 0) >= put.getApplicationQuota()) {
+            throw new ProblemException(
+                    ErrorCode.OVERLOADED,
+                    "Application '" + key.application() + "' has reached its limit of " + put.getApplicationQuota()
+                            + " subscriptions");
+        }
+        if (subscriptions.size() >= put.getClusterQuota()) {
+            throw new ProblemException(
+                    ErrorCode.OVERLOADED,
+                    "The cluster has reached its limit of " + put.getClusterQuota() + " subscriptions");
+        }
+        var created = SubscriptionState.newBuilder()
+                .setApplication(key.application())
+                .setName(key.name())
+                .setFilter(put.getFilter())
+                .setAckedOffset(cursor)
+                .build();
+        addSubscription(created);
+        return created;
+    }
+
+    private void addSubscription(SubscriptionState subscription) {
+        subscriptions.put(new SubscriptionKey(subscription.getApplication(), subscription.getName()), subscription);
+        countsByApplication.merge(subscription.getApplication(), 1, Integer::sum);
+    }
+
+    private SubscriptionState delete(SubscriptionKey key, SubscriptionState current) {
+        subscriptions.remove(key);
+        countsByApplication.computeIfPresent(key.application(), (_, count) -> count == 1 ? null : count - 1);
+        listener.onSuperseded(key, ++lastConsumerEpoch, Cause.DELETE);
+        return current;
+    }
+
+    private SubscriptionState raiseEpoch(SubscriptionKey key, SubscriptionState.Builder changed, Cause cause) {
+        SubscriptionState subscription = replace(key, changed.setConsumerEpoch(++lastConsumerEpoch));
+        listener.onSuperseded(key, lastConsumerEpoch, cause);
+        return subscription;
+    }
+
+    private SubscriptionState replace(SubscriptionKey key, SubscriptionState.Builder changed) {
+        SubscriptionState subscription = changed.build();
+        subscriptions.put(key, subscription);
+        return subscription;
+    }
+
+    /** Attempt numbers order the connections of one instance exactly. Otherwise the gateway's epoch must be current. */
+    private static SubscriptionState.Builder connect(SubscriptionState current, Operation.Connect connect) {
+        boolean sameInstance =
+                !connect.getInstanceId().isEmpty() && connect.getInstanceId().equals(current.getInstanceId());
+        boolean stale = sameInstance && connect.getAttempt() != current.getAttempt()
+                ? connect.getAttempt() < current.getAttempt()
+                : connect.getExpectedEpoch() < current.getConsumerEpoch();
+        if (stale) {
+            throw new ProblemException(
+                    ErrorCode.UNAVAILABLE,
+                    "Subscription '" + current.getName() + "' moved to consumer_epoch " + current.getConsumerEpoch()
+                            + " while this connection was opening");
+        }
+        return current.toBuilder().setInstanceId(connect.getInstanceId()).setAttempt(connect.getAttempt());
+    }
+
+    private static SubscriptionState requireSameFilter(SubscriptionState current, Filter filter) {
+        if (!toValueSets(current.getFilter()).equals(toValueSets(filter))) {
+            throw new ProblemException(
+                    ErrorCode.SUBSCRIPTION_CONFLICT,
+                    "Subscription '" + current.getName() + "' exists with another filter");
+        }
+        return current;
+    }
+
+    private static List<Set<String>> toValueSets(Filter filter) {
+        return Stream.of(
+                        filter.getTypesList(),
+                        filter.getAgentIdsList(),
+                        filter.getQueuesList(),
+                        filter.getCallIdsList(),
+                        filter.getInteractionIdsList())
+                .map(Set::<String>copyOf)
+                .toList();
+    }
+
+    /** Returns the epoch of a subscription, or 0 if it does not exist. */
+    public long getConsumerEpoch(SubscriptionKey key) {
+        return subscriptions
+                .getOrDefault(key, SubscriptionState.getDefaultInstance())
+                .getConsumerEpoch();
+    }
+}
