@@ -1,0 +1,133 @@
+package io.callswitch.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.controller.ClusterStatus.State;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ControllerTest {
+    private ControllerCluster cluster;
+
+    @Test
+    void keepsDrainMarkAcrossRestartAndRebalancesAfterUndrain() {
+        cluster = new ControllerCluster(3);
+        assertSuccess(callback -> cluster.getAdmin(2).drainNode("switch-1", callback));
+        ClusterStatus drained = cluster.waitForResult(cluster.getAdmin(2)::readStatus);
+        assertThat(drained.nodes().getFirst().state()).isEqualTo(State.DRAINED);
+        assertThat(drained.nodes())
+                .extracting(ClusterStatus.NodeStatus::ownedShardCount)
+                .containsExactly(0, 6, 6);
+
+        cluster.getMachine(1).losePower();
+        cluster.startNode(1);
+        cluster.simulation.runFor(10_000_000);
+        assertThat(cluster.controllers.get(1).isDraining()).isTrue();
+
+        assertSuccess(callback -> cluster.getAdmin(3).undrainNode("switch-1", callback));
+        cluster.waitForStatus(1, ControllerCluster::isBalanced);
+    }
+
+    @Test
+    void delaysDrainWhileAnotherVoterIsDown() {
+        cluster = new ControllerCluster(3);
+        cluster.getMachine(3).crash();
+        cluster.simulation.runFor(2_000_000);
+        var results = new ArrayList<Result<Long>>();
+        cluster.getAdmin(2).drainNode("switch-1", results::add);
+        cluster.simulation.runFor(10_000_000);
+        assertThat(results).isEmpty();
+
+        cluster.startNode(3);
+        cluster.simulation.runFor(10_000_000);
+        assertThat(results).singleElement().isInstanceOf(Result.Success.class);
+    }
+
+    @Test
+    void addsNodeAndRemovesTheControllersLeader() {
+        cluster = new ControllerCluster(3);
+        assertSuccess(callback -> cluster.getAdmin(1).putNode(PlacementPlannerTest.createNode(4, 4), callback));
+        cluster.startNode(4);
+        cluster.waitForStatus(4, ControllerCluster::isBalanced);
+
+        assertSuccess(callback -> cluster.getAdmin(2).removeNode("switch-1", callback));
+        cluster.getMachine(1).crash();
+        assertThat(cluster.waitForStatus(4, ControllerCluster::isBalanced).nodes())
+                .hasSize(3);
+    }
+
+    @Test
+    void replacesReplicasOfLostNodeAndReturnsThem() {
+        cluster = new ControllerCluster(4);
+        cluster.getMachine(1).crash();
+        var status = cluster.waitForStatus(
+                2, current -> current.nodes().stream().skip(1).allMatch(node -> node.replicaCount() == 12));
+        assertThat(status.nodes().getFirst().state()).isEqualTo(State.LOST);
+
+        cluster.startNode(1);
+        cluster.waitForStatus(2, ControllerCluster::isBalanced);
+    }
+
+    @Test
+    void rebuildsNodeWithEmptyDisk() {
+        cluster = new ControllerCluster(3);
+        cluster.getMachine(1).crash();
+        cluster.getMachine(1).getDisk().wipe();
+        cluster.startNode(1);
+        assertThat(cluster.controllers.get(1).getTokens().isLoaded()).isFalse();
+
+        cluster.waitForStatus(1, ControllerCluster::isBalanced);
+        assertThat(cluster.controllers.get(1).getTokens().authenticate("secret"))
+                .isEqualTo(ControllerCluster.ADMIN_TOKEN);
+    }
+
+    @Test
+    void commitsConcurrentTokenChangesFromEveryNode() {
+        cluster = new ControllerCluster(4);
+        var results = new ArrayList<Result<Long>>();
+        for (int index = 0; index < 40; index++) {
+            cluster.getAdmin(index % 4 + 1)
+                    .addToken(TokenRegistry.createRecord("s" + index, "crm", List.of(Scope.EVENTS), 1), results::add);
+        }
+        cluster.simulation.runFor(5_000_000);
+        assertThat(results).hasSize(40).hasOnlyElementsOfType(Result.Success.class);
+
+        var tokens = cluster.controllers.get(4).getTokens();
+        var revokedIds = new ArrayList<String>();
+        tokens.addRevocationListener(revokedIds::add);
+        var tokenId = tokens.authenticate("s7").getTokenId();
+        assertSuccess(callback -> cluster.getAdmin(1).revokeToken(tokenId, callback));
+        assertThat(tokens.authenticate("s7")).isNull();
+        assertThat(revokedIds).containsExactly(tokenId);
+        assertError(
+                ErrorCode.INVALID_STATE,
+                callback -> cluster.getAdmin(1).revokeToken(ControllerCluster.ADMIN_TOKEN.getTokenId(), callback));
+    }
+
+    @Test
+    void marksIsolatedNodeOfflineAndConfirmsNoChangeThere() {
+        cluster = new ControllerCluster(3);
+        cluster.simulation.getNetwork().isolate("switch-1");
+        cluster.simulation.runFor(1_500_000);
+
+        assertThat(cluster.controllers.get(1).isOnline()).isFalse();
+        assertThat(cluster.controllers.get(2).isOnline()).isTrue();
+        assertError(ErrorCode.OUTCOME_UNKNOWN, callback -> cluster.getAdmin(1).undrainNode("switch-2", callback));
+    }
+
+    private void assertSuccess(Consumer<Consumer<Result<Long>>> operation) {
+        assertThat(cluster.waitForResult(operation)).isInstanceOf(Result.Success.class);
+    }
+
+    private void assertError(ErrorCode expected, Consumer<Consumer<Result<Long>>> operation) {
+        assertThat(((Result.Failure<Long>) cluster.waitForResult(operation))
+                        .problem()
+                        .code())
+                .isEqualTo(expected);
+    }
+}
