@@ -1,0 +1,11 @@
+package io.callswitch.checker;
+
+/** A playback, gather, recording or queue stay. */
+record Activity(String kind, String id) {
+    static final String PLAYBACK = "playback";
+
+    @Override
+    public String toString() {
+        return kind + " " + id;
+    }
+}

@@ -1,0 +1,178 @@
+package io.callswitch.checker;
+
+import io.callswitch.checker.Event.RelatedCall;
+import io.callswitch.checker.EventSummary.Subject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks sequences, ownership and the causality of joins and splits, over the events in offset order. */
+final class CallLedger {
+    private static final int ENDED = 1;
+    private static final int SUPERSEDED = 2;
+    private static final Set<String> SPLIT_REASONS = Set.of("blind_transfer", "leave_conference");
+
+    private final Findings findings;
+    private final EventWindow window;
+    private final CallContentRules contentRules;
+    private final Map<String, CallModel> liveCalls = new HashMap<>();
+    private final FinishedIds closedCalls;
+
+    CallLedger(Findings findings, CheckerSettings settings, EventWindow window, LegLedger legs) {
+        this.findings = findings;
+        this.window = window;
+        contentRules = new CallContentRules(findings, legs);
+        closedCalls = new FinishedIds(settings.finishedIdWindow());
+    }
+
+    EventSummary applyEvent(Event event) {
+        List<Subject> subjects = new ArrayList<>(1);
+        CallModel call = liveCalls.get(event.callId());
+        if (call == null && reportIfClosed(event.callId(), event)) {
+            subjects.add(new Subject(createLineage(event, List.of()), event.agentIds(), event.queue()));
+        } else {
+            if (call == null) {
+                call = event.type().equals("call.joined") ? joinCalls(event, subjects) : createCall(event);
+                liveCalls.put(event.callId(), call);
+            }
+            subjects.addFirst(new Subject(call.lineage, event.agentIds(), event.queue()));
+            advanceCall(call, event);
+            contentRules.applyEvent(call, event);
+            if (event.type().equals("call.split")) {
+                splitCall(call, event, subjects);
+            } else if (event.type().equals("call.ended")) {
+                closeCall(event.callId(), ENDED);
+            }
+        }
+        return new EventSummary(event.offset(), event.callId(), event.sequence(), event.type(), subjects);
+    }
+
+    private CallModel createCall(Event event) {
+        boolean isCreation = event.type().equals("call.created");
+        boolean isSplitTarget = isCreation && SPLIT_REASONS.contains(event.data().reason());
+        var call = new CallModel(createLineage(event, List.of()), isCreation && !isSplitTarget);
+        if (!window.isComplete()) {
+            call.sequence = isCreation ? 0 : event.sequence() - 1;
+        } else if (isSplitTarget) {
+            findings.report(Rule.TARGET_BEFORE_SPLIT, event + " follows no split that names it");
+        }
+        return call;
+    }
+
+    private void advanceCall(CallModel call, Event event) {
+        boolean startsCall = event.type().equals("call.created") || event.type().equals("call.joined");
+        if (event.sequence() != call.sequence + 1 || startsCall != (event.sequence() == 1)) {
+            findings.report(Rule.SEQUENCE_MISMATCH, event + " follows sequence " + call.sequence);
+        }
+        if (event.epoch() < call.epoch) {
+            findings.report(Rule.EPOCH_REGRESSION, event + " has epoch " + event.epoch() + " after " + call.epoch);
+        } else if (event.epoch() == call.epoch && !call.owner.isEmpty() && !call.owner.equals(event.owner())) {
+            findings.report(
+                    Rule.OWNER_CONFLICT,
+                    event + " has owner " + event.owner() + ", but " + call.owner + " owns epoch " + call.epoch);
+        } else if (event.epoch() > call.epoch || call.owner.isEmpty()) {
+            call.epoch = event.epoch();
+            call.owner = event.owner();
+        }
+        call.sequence = event.sequence();
+    }
+
+    private CallModel joinCalls(Event event, List<Subject> subjects) {
+        List<CallModel> sources = new ArrayList<>();
+        for (RelatedCall related : event.data().sources()) {
+            CallModel source = supersedeSource(related, event);
+            sources.add(source);
+            subjects.add(new Subject(source.lineage, related.agentIds(), related.queue()));
+        }
+        var target = new CallModel(
+                createLineage(event, sources.stream().map(source -> source.lineage).toList()),
+                sources.stream().allMatch(source -> source.complete));
+        for (CallModel source : sources) {
+            target.legIds.addAll(source.legIds);
+            target.activities.putAll(source.activities);
+        }
+        List<RelatedCall> targets = event.data().targets();
+        if (sources.size() < 2 || targets.size() != 1 || !targets.getFirst().callId().equals(event.callId())) {
+            throw new IllegalArgumentException("a join needs two sources, and its own call as the one target");
+        }
+        checkLegsPreserved(target, event);
+        target.legIds.addAll(targets.getFirst().legIds());
+        subjects.add(new Subject(target.lineage, targets.getFirst().agentIds(), targets.getFirst().queue()));
+        return target;
+    }
+
+    private void splitCall(CallModel source, Event event, List<Subject> subjects) {
+        List<RelatedCall> sources = event.data().sources();
+        if (sources.size() != 1 || !sources.getFirst().callId().equals(event.callId())) {
+            throw new IllegalArgumentException("a split needs its own call as the one source");
+        }
+        supersedeSource(sources.getFirst(), event);
+        subjects.add(new Subject(source.lineage, sources.getFirst().agentIds(), sources.getFirst().queue()));
+        checkLegsPreserved(source, event);
+        var split = new CallModel.Split(source.activities, new HashSet<>());
+        for (RelatedCall related : event.data().targets()) {
+            var lineage = new Lineage(related.callId(), related.interactionId(), List.of(source.lineage));
+            subjects.add(new Subject(lineage, related.agentIds(), related.queue()));
+            var target = new CallModel(lineage, source.complete);
+            target.legIds.addAll(related.legIds());
+            target.pendingSplit = split;
+            split.pendingTargetIds().add(related.callId());
+            if (reportIfClosed(related.callId(), event) || liveCalls.putIfAbsent(related.callId(), target) != null) {
+                findings.report(Rule.TARGET_BEFORE_SPLIT, event + " follows events of its target " + related.callId());
+            }
+        }
+    }
+
+    private CallModel supersedeSource(RelatedCall related, Event event) {
+        CallModel source = liveCalls.get(related.callId());
+        if (source == null) {
+            source = new CallModel(new Lineage(related.callId(), related.interactionId(), List.of()), false);
+            if (reportIfClosed(related.callId(), event) || !window.isComplete()) {
+                source.sequence = related.lastSequence();
+            }
+        }
+        if (source.sequence != related.lastSequence()) {
+            findings.report(
+                    source.sequence < related.lastSequence() ? Rule.JOIN_BEFORE_SOURCE : Rule.EVENT_AFTER_JOIN,
+                    "%s names %s#%d, which is at sequence %d"
+                            .formatted(event, related.callId(), related.lastSequence(), source.sequence));
+        }
+        closeCall(related.callId(), SUPERSEDED);
+        return source;
+    }
+
+    /** Checks that each leg of {@code call} is in one target. Only a blind transfer adds a leg. */
+    private void checkLegsPreserved(CallModel call, Event event) {
+        List<String> targetLegIds = new ArrayList<>();
+        event.data().targets().forEach(target -> targetLegIds.addAll(target.legIds()));
+        Set<String> distinctLegIds = new HashSet<>(targetLegIds);
+        int maxLegCount = call.legIds.size() + (event.data().reason().equals("blind_transfer") ? 1 : 0);
+        if (!distinctLegIds.containsAll(call.legIds)
+                || distinctLegIds.size() < targetLegIds.size()
+                || (call.complete && targetLegIds.size() > maxLegCount)) {
+            findings.report(Rule.LEG_SET_MISMATCH, event + " turns the legs " + call.legIds + " into " + targetLegIds);
+        }
+    }
+
+    private boolean reportIfClosed(String callId, Event event) {
+        int status = closedCalls.getValue(callId);
+        if (status == SUPERSEDED) {
+            findings.report(Rule.EVENT_AFTER_JOIN, event + " follows the join or split of " + callId);
+        } else if (status == ENDED) {
+            findings.report(Rule.EVENT_AFTER_END, event + " follows the end of " + callId);
+        }
+        return status != FinishedIds.ABSENT;
+    }
+
+    private void closeCall(String callId, int status) {
+        liveCalls.remove(callId);
+        closedCalls.putValue(callId, status);
+    }
+
+    private static Lineage createLineage(Event event, List<Lineage> parents) {
+        return new Lineage(event.callId(), event.interactionId(), parents);
+    }
+}

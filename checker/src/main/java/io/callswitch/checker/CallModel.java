@@ -1,0 +1,33 @@
+package io.callswitch.checker;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the events so far say about one live call. */
+final class CallModel {
+    final Lineage lineage;
+    final Set<String> legIds = new LinkedHashSet<>();
+    /** The leg of each open activity, or an empty string for one of the whole call. */
+    final Map<Activity, String> activities = new LinkedHashMap<>();
+    /** False if the call or an ancestor is older than the history, so that it may have unknown legs and activities. */
+    final boolean complete;
+
+    long sequence;
+    long epoch;
+    String owner = "";
+
+    /** Set from a split until this target's first event. */
+    @Nullable
+    Split pendingSplit;
+
+    CallModel(Lineage lineage, boolean complete) {
+        this.lineage = lineage;
+        this.complete = complete;
+    }
+
+    /** The activities of a split's source that no target has claimed yet, and the targets that have yet to start. */
+    record Split(Map<Activity, String> unclaimedActivities, Set<String> pendingTargetIds) {}
+}

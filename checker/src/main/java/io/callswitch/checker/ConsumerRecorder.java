@@ -1,0 +1,190 @@
+package io.callswitch.checker;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Takes what one consumer receives and acknowledges, across all its connections. Any thread may call it, in the order in
+ * which the consumer saw things.
+ */
+public final class ConsumerRecorder {
+    private final Checker checker;
+    private final Findings findings;
+    private final HistorySink history;
+    private final int id;
+    private final String name;
+    private final EventFilter filter;
+    private final boolean unfiltered;
+    private final LongArrayList unwrittenOffsets = new LongArrayList();
+    private final IntArrayList unwrittenHashes = new IntArrayList();
+    private Acknowledgments acknowledgments = new Acknowledgments();
+    private StreamVerifier stream;
+    private long position;
+    private long highestPosition;
+    private long confirmedCursor;
+    private long cursorAtConnection;
+    private long consumerEpoch;
+    private long connectionNumber;
+    private long deliveryCount;
+    private long highestDeliveredOffset;
+
+    ConsumerRecorder(Checker checker, Findings findings, HistorySink history, int id, Observation.Consumer start) {
+        this.checker = checker;
+        this.findings = findings;
+        this.history = history;
+        this.id = id;
+        name = start.name();
+        filter = start.filter();
+        unfiltered = filter.equals(EventFilter.ALL);
+        position = start.afterOffset();
+        highestPosition = position;
+        stream = checker.openStream(name, filter, position, acknowledgments);
+    }
+
+    /**
+     * Records a {@code ready} message. It is optional for a consumer that always resumes after its last event.
+     *
+     * @param newConsumerEpoch the epoch, or 0 for a stream with no subscription
+     */
+    public synchronized void recordConnection(long newConsumerEpoch, long afterOffset) {
+        writeObservation(new Observation.Connection(id, newConsumerEpoch, afterOffset));
+        if (newConsumerEpoch != 0 && newConsumerEpoch <= consumerEpoch) {
+            report(Rule.CONSUMER_EPOCH_REUSED, "got consumer_epoch " + newConsumerEpoch + " after " + consumerEpoch);
+        }
+        consumerEpoch = Math.max(consumerEpoch, newConsumerEpoch);
+        cursorAtConnection = confirmedCursor;
+        connectionNumber = acknowledgments.startConnection();
+        long resumeOffset = Math.min(afterOffset, highestPosition);
+        if (resumeOffset != position) {
+            restartStream(resumeOffset);
+        }
+        advancePosition(afterOffset);
+    }
+
+    public void recordEvent(byte[] json) {
+        recordEvent(json, 0, json.length);
+    }
+
+    /** Records an event's JSON exactly as received, without its framing. The bytes are not retained. */
+    public void recordEvent(byte[] json, int start, int length) {
+        long offset = PublicJson.parseOffset(json, start, length);
+        int contentHash = PublicJson.hashContent(json, start, length);
+        if (unfiltered) {
+            checker.offerEvent(offset, contentHash, json, start, length);
+        }
+        recordDelivery(offset, contentHash);
+    }
+
+    /** Records a heartbeat's {@code scanned_offset}. */
+    public synchronized void recordProgress(long scannedOffset) {
+        writeObservation(new Observation.Progress(id, scannedOffset));
+        if (scannedOffset < position) {
+            report(Rule.OFFSET_NOT_ASCENDING, "got a heartbeat for offset " + scannedOffset + " after " + position);
+        }
+        advancePosition(scannedOffset);
+    }
+
+    /** Records that the server confirmed an acknowledgment through {@code offset}. Confirmations may be unordered. */
+    public synchronized void recordConfirmedAck(long offset) {
+        writeObservation(new Observation.ConfirmedAck(id, offset));
+        confirmedCursor = Math.max(confirmedCursor, offset);
+    }
+
+    /** Records an acknowledgment of one call: before sending it, and again once it is {@code confirmed}. */
+    public synchronized void recordCallAck(String callId, long sequence, boolean confirmed) {
+        writeObservation(new Observation.CallAck(id, callId, sequence, confirmed));
+        acknowledgments.addCallAck(callId, sequence, confirmed);
+    }
+
+    /** Records a subscription's {@code acked_offset} from a read that began after every recorded confirmation. */
+    public synchronized void recordStoredCursor(long ackedOffset) {
+        writeObservation(new Observation.StoredCursor(id, ackedOffset));
+        if (ackedOffset < confirmedCursor) {
+            report(Rule.CURSOR_REGRESSION, "has acked_offset " + ackedOffset + " after confirmed " + confirmedCursor);
+        }
+        confirmedCursor = Math.max(confirmedCursor, ackedOffset);
+    }
+
+    /** Records a deliberate move, as by {@code seek} or after {@code cursor_expired}, which voids acknowledgments. */
+    public synchronized void recordSeek(long afterOffset) {
+        writeObservation(new Observation.Seek(id, afterOffset));
+        acknowledgments = new Acknowledgments();
+        connectionNumber = 0;
+        confirmedCursor = 0;
+        cursorAtConnection = 0;
+        highestPosition = afterOffset;
+        restartStream(afterOffset);
+    }
+
+    /** Records that the consumer left before the end of the run, so that it need not get the remaining events. */
+    public synchronized void recordDeparture() {
+        writeObservation(new Observation.Departure(id));
+        stream.close();
+    }
+
+    synchronized void recordDelivery(long offset, int contentHash) {
+        deliveryCount++;
+        if (history.isEnabled()) {
+            unwrittenOffsets.add(offset);
+            unwrittenHashes.add(contentHash);
+            if (unwrittenOffsets.size() == Observation.Deliveries.MAX_COUNT) {
+                flushDeliveries();
+            }
+        }
+        if (offset <= 0) {
+            report(Rule.MALFORMED_MESSAGE, "got an event that does not start with an offset, after " + position);
+        } else if (offset <= position) {
+            report(Rule.OFFSET_NOT_ASCENDING, "got offset " + offset + " after " + position);
+        } else {
+            if (offset <= cursorAtConnection) {
+                report(Rule.ACKNOWLEDGED_REDELIVERY, "got offset " + offset + " with cursor " + cursorAtConnection);
+            }
+            setPosition(offset);
+            highestDeliveredOffset = Math.max(highestDeliveredOffset, offset);
+            stream.addDelivery(offset, contentHash, connectionNumber);
+        }
+    }
+
+    synchronized long getDeliveryCount() {
+        return deliveryCount;
+    }
+
+    synchronized long getHighestDeliveredOffset() {
+        return highestDeliveredOffset;
+    }
+
+    synchronized void flushDeliveries() {
+        if (!unwrittenOffsets.isEmpty()) {
+            history.write(new Observation.Deliveries(id, unwrittenOffsets, unwrittenHashes));
+            unwrittenOffsets.clear();
+            unwrittenHashes.clear();
+        }
+    }
+
+    private void advancePosition(long offset) {
+        if (offset > position) {
+            setPosition(offset);
+            stream.addProgress(offset);
+        }
+    }
+
+    private void setPosition(long offset) {
+        position = offset;
+        highestPosition = Math.max(highestPosition, offset);
+    }
+
+    private void restartStream(long afterOffset) {
+        stream.close();
+        stream = checker.openStream(name, filter, afterOffset, acknowledgments);
+        position = afterOffset;
+    }
+
+    private void writeObservation(Observation observation) {
+        flushDeliveries();
+        history.write(observation);
+    }
+
+    private void report(Rule rule, String detail) {
+        findings.report(rule, "consumer " + name + " " + detail);
+    }
+}

@@ -1,0 +1,135 @@
+package io.callswitch.checker;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The fields of an event's public JSON that the rules read. An absent string or list is empty. */
+record Event(
+        long offset,
+        String callId,
+        long sequence,
+        long epoch,
+        String owner,
+        String type,
+        String time,
+        String interactionId,
+        String legId,
+        List<String> agentIds,
+        String queue,
+        String requestId,
+        long signalSequence,
+        Data data) {
+    Event {
+        if (callId == null || owner == null || type == null || time == null || data == null) {
+            throw new IllegalArgumentException("call_id, owner, type, time and data are required");
+        }
+        interactionId = requireNonNullElse(interactionId, "");
+        legId = requireNonNullElse(legId, "");
+        agentIds = copyList(agentIds);
+        queue = requireNonNullElse(queue, "");
+        requestId = requireNonNullElse(requestId, "");
+    }
+
+    /** Converts an RFC 3339 time, or returns 0 for an empty one. */
+    static long parseMicros(String text) {
+        return text.isEmpty() ? 0 : ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(text));
+    }
+
+    /** Returns the time that billing uses. */
+    long getEffectiveMicros() {
+        return parseMicros(data.occurredAt.isEmpty() ? time : data.occurredAt);
+    }
+
+    @Override
+    public String toString() {
+        return type + " " + callId + "#" + sequence + " at offset " + offset;
+    }
+
+    private static <T> List<T> copyList(@Nullable List<T> list) {
+        return list == null ? List.of() : List.copyOf(list);
+    }
+
+    /** An event's {@code data}, or an object nested in a call's context, which has a subset of the same fields. */
+    record Data(
+            String reason,
+            String occurredAt,
+            String answeredAt,
+            String endedAt,
+            long talkMs,
+            List<RelatedCall> sources,
+            List<RelatedCall> targets,
+            List<Data> legs,
+            List<Data> playbacks,
+            @Nullable Data gather,
+            @Nullable Data recording,
+            @Nullable Data queueStay,
+            @Nullable String playbackId,
+            @Nullable String gatherId,
+            @Nullable String recordingId,
+            @Nullable String stayId) {
+        Data {
+            reason = requireNonNullElse(reason, "");
+            occurredAt = requireNonNullElse(occurredAt, "");
+            answeredAt = requireNonNullElse(answeredAt, "");
+            endedAt = requireNonNullElse(endedAt, "");
+            sources = copyList(sources);
+            targets = copyList(targets);
+            legs = copyList(legs);
+            playbacks = copyList(playbacks);
+        }
+
+        /** Returns the activity whose id this object has. */
+        Activity getActivity() {
+            if (playbackId != null) {
+                return new Activity(Activity.PLAYBACK, playbackId);
+            }
+            if (gatherId != null) {
+                return new Activity("gather", gatherId);
+            }
+            if (recordingId != null) {
+                return new Activity("recording", recordingId);
+            }
+            if (stayId != null) {
+                return new Activity("queue stay", stayId);
+            }
+            throw new IllegalArgumentException("expected playback_id, gather_id, recording_id or stay_id");
+        }
+
+        /** Returns the activities that a call's context lists as open. */
+        List<Activity> listOpenActivities() {
+            List<@Nullable Data> objects = new ArrayList<>(playbacks);
+            objects.add(recording);
+            objects.add(queueStay);
+            legs.forEach(leg -> objects.add(leg.gather));
+            List<Activity> activities = new ArrayList<>();
+            for (Data object : objects) {
+                if (object != null) {
+                    activities.add(object.getActivity());
+                }
+            }
+            return activities;
+        }
+    }
+
+    /** A source or target of a join or split. */
+    record RelatedCall(
+            String callId,
+            long lastSequence,
+            List<String> legIds,
+            String interactionId,
+            List<String> agentIds,
+            String queue) {
+        RelatedCall {
+            callId = requireNonNullElse(callId, "");
+            legIds = copyList(legIds);
+            interactionId = requireNonNullElse(interactionId, "");
+            agentIds = copyList(agentIds);
+            queue = requireNonNullElse(queue, "");
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.callswitch.checker;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content hashes and summaries of the latest events, in two rings. One thread at a time adds events, and any thread
+ * reads those up to the head with no lock.
+ */
+final class EventWindow {
+    private static final int CHUNK_SIZE = 1 << 13;
+
+    private final int hashWindow;
+    private final int[] @Nullable [] hashChunks;
+    private final @Nullable EventSummary[] summaries;
+    private volatile long startOffset;
+    private volatile long headOffset;
+
+    EventWindow(CheckerSettings settings) {
+        hashWindow = settings.hashWindow();
+        hashChunks = new int[hashWindow / CHUNK_SIZE + 2][];
+        summaries = new EventSummary[settings.replayWindow()];
+    }
+
+    /** Declares that the recorded events start after {@code offset}. */
+    void setStartOffset(long offset) {
+        startOffset = offset;
+        headOffset = offset;
+    }
+
+    /** Returns whether the recorded events start at the feed's first, so that no call or leg is older. */
+    boolean isComplete() {
+        return startOffset == 0;
+    }
+
+    long getStartOffset() {
+        return startOffset;
+    }
+
+    long getHeadOffset() {
+        return headOffset;
+    }
+
+    /** Returns the offset after which hashes are available. */
+    long getHashFloor() {
+        return Math.max(startOffset, headOffset - hashWindow);
+    }
+
+    /** Returns the offset after which summaries are available. */
+    long getSummaryFloor() {
+        return Math.max(startOffset, headOffset - summaries.length);
+    }
+
+    /** Adds the event after the head. A malformed event has no summary. */
+    void addEvent(int contentHash, @Nullable EventSummary summary) {
+        long offset = headOffset + 1;
+        int[] chunk = hashChunks[getChunkIndex(offset)];
+        if (chunk == null) {
+            chunk = new int[CHUNK_SIZE];
+            hashChunks[getChunkIndex(offset)] = chunk;
+        }
+        chunk[(int) (offset % CHUNK_SIZE)] = contentHash;
+        summaries[(int) (offset % summaries.length)] = summary;
+        headOffset = offset;
+    }
+
+    /** The result is valid if {@code offset} is above {@link #getHashFloor} afterwards. */
+    int getContentHash(long offset) {
+        int[] chunk = hashChunks[getChunkIndex(offset)];
+        return chunk == null ? 0 : chunk[(int) (offset % CHUNK_SIZE)];
+    }
+
+    @Nullable
+    EventSummary findSummary(long offset) {
+        EventSummary summary = summaries[(int) (offset % summaries.length)];
+        return summary != null && summary.offset() == offset ? summary : null;
+    }
+
+    List<EventSummary> listSummariesAfter(long afterOffset) {
+        List<EventSummary> result = new ArrayList<>();
+        for (long offset = Math.max(afterOffset, getSummaryFloor()) + 1; offset <= headOffset; offset++) {
+            EventSummary summary = findSummary(offset);
+            if (summary != null) {
+                result.add(summary);
+            }
+        }
+        return result;
+    }
+
+    private int getChunkIndex(long offset) {
+        return (int) (offset / CHUNK_SIZE % hashChunks.length);
+    }
+}

@@ -1,0 +1,81 @@
+package io.callswitch.checker;
+
+import io.callswitch.checker.EventSummary.Subject;
+import io.callswitch.checker.FilterKey.Field;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Tells each filtered stream which offsets to expect. It shares no code with the server's filters. */
+final class FilterIndex {
+    private final Map<FilterKey, List<Registration>> registrationsByKey = new HashMap<>();
+    private final Set<FilterKey> watchedLineageKeys = new HashSet<>();
+
+    /** Registers {@code stream} until it is finished, and passes it the matches among {@code earlierEvents}. */
+    void addStream(EventFilter filter, StreamVerifier stream, List<EventSummary> earlierEvents) {
+        Set<FilterKey> callKeys = createKeys(Field.CALL_ID, filter.callIds());
+        Set<FilterKey> interactionKeys = createKeys(Field.INTERACTION_ID, filter.interactionIds());
+        watchedLineageKeys.addAll(callKeys);
+        watchedLineageKeys.addAll(interactionKeys);
+        List<Set<FilterKey>> fields = Stream.of(
+                        callKeys,
+                        interactionKeys,
+                        createKeys(Field.AGENT_ID, filter.agentIds()),
+                        createKeys(Field.QUEUE, filter.queues()),
+                        createKeys(Field.TYPE, filter.types()))
+                .filter(keys -> !keys.isEmpty())
+                .toList();
+        var registration = new Registration(fields, stream);
+        for (FilterKey key : fields.getFirst()) {
+            List<Registration> registrations = registrationsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+            registrations.removeIf(other -> other.stream.isFinished());
+            registrations.add(registration);
+        }
+        for (EventSummary event : earlierEvents) {
+            event.subjects().forEach(subject -> registration.offerEvent(event, listKeys(event, subject)));
+        }
+    }
+
+    void dispatchEvent(EventSummary event) {
+        for (Subject subject : event.subjects()) {
+            List<FilterKey> keys = listKeys(event, subject);
+            for (FilterKey key : keys) {
+                for (Registration registration : registrationsByKey.getOrDefault(key, List.of())) {
+                    registration.offerEvent(event, keys);
+                }
+            }
+        }
+    }
+
+    private List<FilterKey> listKeys(EventSummary event, Subject subject) {
+        List<FilterKey> keys = new ArrayList<>();
+        keys.add(new FilterKey(Field.TYPE, event.type()));
+        keys.add(new FilterKey(Field.QUEUE, subject.queue()));
+        for (String agentId : subject.agentIds()) {
+            keys.add(new FilterKey(Field.AGENT_ID, agentId));
+        }
+        keys.addAll(subject.lineage().findKeys(watchedLineageKeys));
+        return keys;
+    }
+
+    private static Set<FilterKey> createKeys(Field field, List<String> values) {
+        return values.stream().map(value -> new FilterKey(field, value)).collect(Collectors.toSet());
+    }
+
+    private record Registration(List<Set<FilterKey>> fields, StreamVerifier stream) {
+        void offerEvent(EventSummary event, List<FilterKey> keys) {
+            for (Set<FilterKey> field : fields) {
+                if (Collections.disjoint(field, keys)) {
+                    return;
+                }
+            }
+            stream.expectOffset(event.offset());
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.callswitch.checker;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/** Brings together each leg's events, signals and phone record, which arrive in any order. */
+final class LegLedger {
+    private static final int ENDED = 1;
+
+    private final Findings findings;
+    private final EventWindow window;
+    private final CommandLedger commands;
+    private final int phoneWindow;
+    private final Map<String, LegModel> liveLegs = new LinkedHashMap<>();
+    private final SequencedMap<String, LegModel> legsAwaitingPhone = new LinkedHashMap<>();
+    private final Map<String, PhoneRecord> phonesAwaitingHangup = new LinkedHashMap<>();
+    private final FinishedIds endedLegs;
+    private long signalCount;
+    private long phoneCount;
+
+    LegLedger(Findings findings, CheckerSettings settings, EventWindow window, CommandLedger commands) {
+        this.findings = findings;
+        this.window = window;
+        this.commands = commands;
+        phoneWindow = settings.phoneWindow();
+        endedLegs = new FinishedIds(settings.finishedIdWindow());
+    }
+
+    long getSignalCount() {
+        return signalCount;
+    }
+
+    long getPhoneCount() {
+        return phoneCount;
+    }
+
+    boolean hasEnded(String legId) {
+        return !liveLegs.containsKey(legId) && endedLegs.getValue(legId) == ENDED;
+    }
+
+    boolean hasMissingEvents() {
+        return !phonesAwaitingHangup.isEmpty()
+                || liveLegs.values().stream().anyMatch(leg -> lacksCreation(leg) || leg.getSignals().hasMissingEvents());
+    }
+
+    void createLeg(Event event) {
+        if (hasEnded(event.legId()) || getLeg(event.legId()).isCreated()) {
+            findings.report(Rule.LEG_REUSED, event + " creates leg " + event.legId() + " again");
+        }
+        getLeg(event.legId()).markCreated();
+    }
+
+    void addAudiblePlayback(String legId, String playbackId) {
+        getLeg(legId).addAudiblePlayback(playbackId);
+    }
+
+    void permitUnknownPlaybacks(String legId) {
+        getLeg(legId).permitUnknownPlaybacks();
+    }
+
+    void applyEvent(Event event) {
+        LegModel leg = getLeg(event.legId());
+        leg.applyEvent(event);
+        if (event.type().equals("leg.hangup")) {
+            leg.getSignals().checkConfirmedBefore(commands.getCommandNumber(event.requestId()));
+            endLeg(event.legId(), leg);
+        }
+    }
+
+    void addSignal(Observation.Signal signal) {
+        signalCount++;
+        if (!hasEnded(signal.legId())) {
+            getLeg(signal.legId()).getSignals().addSignal(signal);
+        }
+    }
+
+    void confirmSignals(String legId, long signalSequence) {
+        LegModel leg = liveLegs.get(legId);
+        if (leg != null) {
+            leg.getSignals().confirmThrough(signalSequence, commands.getCommandCount());
+        }
+    }
+
+    void addPhone(PhoneRecord phone) {
+        phoneCount++;
+        LegModel leg = legsAwaitingPhone.remove(phone.legId());
+        if (leg != null) {
+            leg.checkPhone(phone);
+        } else if (hasEnded(phone.legId())) {
+            findings.countUnverified();
+        } else {
+            phonesAwaitingHangup.put(phone.legId(), phone);
+        }
+    }
+
+    void finish() {
+        liveLegs.forEach((legId, leg) -> {
+            if (lacksCreation(leg)) {
+                findings.report(Rule.SIGNAL_LOST, "leg " + legId + " has confirmed signals, but no event creates it");
+            }
+            leg.getSignals().checkConfirmedBefore(Long.MAX_VALUE);
+        });
+        for (String legId : phonesAwaitingHangup.keySet()) {
+            if (window.isComplete() || liveLegs.containsKey(legId)) {
+                findings.report(Rule.PHONE_WITHOUT_HANGUP, "the phone of leg " + legId + " ended with no leg.hangup");
+            } else {
+                findings.countUnverified();
+            }
+        }
+    }
+
+    private boolean lacksCreation(LegModel leg) {
+        return window.isComplete() && !leg.isCreated() && leg.getSignals().hasConfirmedSignals();
+    }
+
+    private void endLeg(String legId, LegModel leg) {
+        liveLegs.remove(legId);
+        endedLegs.putValue(legId, ENDED);
+        PhoneRecord phone = phonesAwaitingHangup.remove(legId);
+        if (phone != null) {
+            leg.checkPhone(phone);
+            return;
+        }
+        legsAwaitingPhone.put(legId, leg);
+        if (legsAwaitingPhone.size() > phoneWindow) {
+            legsAwaitingPhone.pollFirstEntry();
+        }
+    }
+
+    private LegModel getLeg(String legId) {
+        return liveLegs.computeIfAbsent(legId, _ -> new LegModel(findings));
+    }
+}

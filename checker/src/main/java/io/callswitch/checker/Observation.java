@@ -1,0 +1,66 @@
+package io.callswitch.checker;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** One line of a history file. {@code consumer} counts the {@link Consumer} lines from 0. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Observation.Header.class, name = "history"),
+    @JsonSubTypes.Type(value = Observation.Command.class, name = "command"),
+    @JsonSubTypes.Type(value = Observation.Response.class, name = "response"),
+    @JsonSubTypes.Type(value = Observation.Signal.class, name = "signal"),
+    @JsonSubTypes.Type(value = Observation.SignalConfirmation.class, name = "signal_confirmation"),
+    @JsonSubTypes.Type(value = Observation.Phone.class, name = "phone"),
+    @JsonSubTypes.Type(value = Observation.EventContent.class, name = "event"),
+    @JsonSubTypes.Type(value = Observation.Consumer.class, name = "consumer"),
+    @JsonSubTypes.Type(value = Observation.Connection.class, name = "connection"),
+    @JsonSubTypes.Type(value = Observation.Deliveries.class, name = "deliveries"),
+    @JsonSubTypes.Type(value = Observation.Progress.class, name = "progress"),
+    @JsonSubTypes.Type(value = Observation.ConfirmedAck.class, name = "confirmed_ack"),
+    @JsonSubTypes.Type(value = Observation.CallAck.class, name = "call_ack"),
+    @JsonSubTypes.Type(value = Observation.StoredCursor.class, name = "stored_cursor"),
+    @JsonSubTypes.Type(value = Observation.Seek.class, name = "seek"),
+    @JsonSubTypes.Type(value = Observation.Departure.class, name = "departure"),
+    @JsonSubTypes.Type(value = Observation.End.class, name = "end")
+})
+sealed interface Observation {
+    record Header(int version) implements Observation {
+        static final Header CURRENT = new Header(1);
+    }
+
+    record Command(String requestId, String type) implements Observation {}
+
+    record Response(String requestId, int status, String body) implements Observation {}
+
+    record Signal(String legId, long signalSequence, String type, long occurredAtMicros) implements Observation {}
+
+    record SignalConfirmation(String legId, long signalSequence) implements Observation {}
+
+    record Phone(PhoneRecord phone) implements Observation {}
+
+    record EventContent(String json) implements Observation {}
+
+    record Consumer(String name, EventFilter filter, long afterOffset) implements Observation {}
+
+    record Connection(int consumer, long consumerEpoch, long afterOffset) implements Observation {}
+
+    record Deliveries(int consumer, List<Long> offsets, List<Integer> hashes) implements Observation {
+        static final int MAX_COUNT = 256;
+    }
+
+    record Progress(int consumer, long scannedOffset) implements Observation {}
+
+    record ConfirmedAck(int consumer, long offset) implements Observation {}
+
+    record CallAck(int consumer, String callId, long sequence, boolean confirmed) implements Observation {}
+
+    record StoredCursor(int consumer, long ackedOffset) implements Observation {}
+
+    record Seek(int consumer, long afterOffset) implements Observation {}
+
+    record Departure(int consumer) implements Observation {}
+
+    record End(long requiredOffset) implements Observation {}
+}

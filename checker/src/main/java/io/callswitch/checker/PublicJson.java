@@ -1,0 +1,59 @@
+package io.callswitch.checker;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
+
+/** Parses the API's events and responses. */
+final class PublicJson {
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .build();
+    private static final ObjectReader EVENT_READER = MAPPER.readerFor(Event.class);
+    private static final byte[] OFFSET_PREFIX = "{\"offset\":".getBytes(US_ASCII);
+    private static final int MAX_OFFSET_DIGITS = 18;
+
+    private PublicJson() {}
+
+    static Event parseEvent(byte[] json, int start, int length) {
+        return EVENT_READER.readValue(json, start, length);
+    }
+
+    /** Returns a missing node if {@code json} is malformed. */
+    static JsonNode parseResponse(byte[] json) {
+        try {
+            return MAPPER.readTree(json);
+        } catch (JacksonException _) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    /** Returns the offset with which an event starts, or 0 if it starts otherwise. */
+    static long parseOffset(byte[] json, int start, int length) {
+        int index = start + OFFSET_PREFIX.length;
+        if (length < OFFSET_PREFIX.length || !Arrays.equals(json, start, index, OFFSET_PREFIX, 0, OFFSET_PREFIX.length)) {
+            return 0;
+        }
+        int end = Math.min(start + length, index + MAX_OFFSET_DIGITS);
+        long offset = 0;
+        for (; index < end && json[index] >= '0' && json[index] <= '9'; index++) {
+            offset = offset * 10 + json[index] - '0';
+        }
+        return offset;
+    }
+
+    static int hashContent(byte[] json, int start, int length) {
+        var checksum = new CRC32C();
+        checksum.update(json, start, length);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,197 @@
+package io.callswitch.checker;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+
+/**
+ * Compares one ascending run of a consumer's deliveries with the recorded events. A step beyond the head of the window
+ * waits for its event. Thread-safe.
+ */
+final class StreamVerifier {
+    private static final int MAX_WAITING_STEP_COUNT = 1 << 20;
+
+    private final String consumerName;
+    private final boolean filtered;
+    private final EventWindow window;
+    private final Acknowledgments acknowledgments;
+    private final Findings findings;
+    private final LongArrayFIFOQueue expectedOffsets = new LongArrayFIFOQueue();
+    private final ArrayDeque<Step> waitingSteps = new ArrayDeque<>();
+    /** The offset through which this filtered stream's matches are unknown. */
+    private long matchFloor;
+
+    private long verifiedOffset;
+    private boolean closed;
+
+    StreamVerifier(
+            String consumerName,
+            boolean filtered,
+            long afterOffset,
+            EventWindow window,
+            Acknowledgments acknowledgments,
+            Findings findings) {
+        this.consumerName = consumerName;
+        this.filtered = filtered;
+        this.window = window;
+        this.acknowledgments = acknowledgments;
+        this.findings = findings;
+        verifiedOffset = afterOffset;
+        matchFloor = window.getSummaryFloor();
+    }
+
+    /** Adds a match of the filter, before the window's head reaches it. Offsets never descend. */
+    synchronized void expectOffset(long offset) {
+        if (isFinished() || offset <= (expectedOffsets.isEmpty() ? verifiedOffset : expectedOffsets.lastLong())) {
+            return;
+        }
+        expectedOffsets.enqueue(offset);
+        if (expectedOffsets.firstLong() <= window.getHashFloor()) {
+            verifyWaitingSteps();
+        }
+        if (!expectedOffsets.isEmpty() && expectedOffsets.firstLong() <= window.getHashFloor()) {
+            matchFloor = expectedOffsets.dequeueLong();
+            findings.countUnverified();
+        }
+    }
+
+    synchronized void addDelivery(long offset, int contentHash, long connectionNumber) {
+        addStep(new Step(offset, true, contentHash, connectionNumber));
+    }
+
+    /** Adds the server's claim that it has sent every match through {@code offset}. */
+    synchronized void addProgress(long offset) {
+        addStep(new Step(offset, false, 0, 0));
+    }
+
+    synchronized void close() {
+        closed = true;
+    }
+
+    synchronized boolean isFinished() {
+        if (closed) {
+            verifyWaitingSteps();
+        }
+        return closed && waitingSteps.isEmpty();
+    }
+
+    /** Returns the first offset through {@code requiredOffset} that this stream has yet to deliver, or 0. */
+    synchronized long findUndeliveredOffset(long requiredOffset) {
+        verifyWaitingSteps();
+        if (closed || !waitingSteps.isEmpty()) {
+            return 0;
+        }
+        return findRequiredOffset(requiredOffset);
+    }
+
+    synchronized void finish(long requiredOffset) {
+        long offset = findUndeliveredOffset(requiredOffset);
+        if (offset != 0) {
+            report(Rule.TRUNCATED_TAIL, "never got offset " + offset + " of " + requiredOffset);
+        }
+        waitingSteps.stream().filter(Step::delivered).forEach(_ -> findings.countUnverified());
+    }
+
+    private void addStep(Step step) {
+        waitingSteps.add(step);
+        verifyWaitingSteps();
+        if (waitingSteps.size() > MAX_WAITING_STEP_COUNT) {
+            skipThrough(waitingSteps.remove().offset);
+            findings.countUnverified();
+        }
+    }
+
+    private void verifyWaitingSteps() {
+        long headOffset = window.getHeadOffset();
+        while (!waitingSteps.isEmpty() && waitingSteps.getFirst().offset <= headOffset) {
+            Step step = waitingSteps.remove();
+            long skippedThrough = step.delivered ? step.offset - 1 : step.offset;
+            long missingOffset = findRequiredOffset(skippedThrough);
+            if (missingOffset != 0) {
+                report(
+                        filtered ? Rule.MATCH_OMITTED : Rule.OFFSET_GAP,
+                        "reached offset " + step.offset + " without " + describeEvent(missingOffset));
+            }
+            skipThrough(skippedThrough);
+            if (step.delivered) {
+                verifyDelivery(step);
+                skipThrough(step.offset);
+            }
+        }
+    }
+
+    private void verifyDelivery(Step step) {
+        int expectedHash = window.getContentHash(step.offset);
+        if (step.offset <= window.getHashFloor()) {
+            findings.countUnverified();
+            return;
+        }
+        if (step.contentHash != expectedHash) {
+            report(Rule.CONTENT_MISMATCH, "got other content for " + describeEvent(step.offset));
+        }
+        if (acknowledgments.hasCallAcks()
+                && acknowledgments.forbidsDelivery(window.findSummary(step.offset), step.connectionNumber)) {
+            report(Rule.ACKNOWLEDGED_REDELIVERY, "had acknowledged " + describeEvent(step.offset));
+        }
+        if (filtered && step.offset <= matchFloor) {
+            findings.countUnverified();
+        } else if (filtered && (expectedOffsets.isEmpty() || expectedOffsets.firstLong() != step.offset)) {
+            report(Rule.NON_MATCH_DELIVERED, "got " + describeEvent(step.offset) + ", which its filter excludes");
+        }
+    }
+
+    /** Returns the first unverified offset through {@code lastOffset} that the stream must not omit, or 0. */
+    private long findRequiredOffset(long lastOffset) {
+        if (!filtered) {
+            for (long offset = Math.max(verifiedOffset, window.getStartOffset()) + 1; offset <= lastOffset; offset++) {
+                if (isRequired(offset)) {
+                    return offset;
+                }
+            }
+            return 0;
+        }
+        if (expectedOffsets.isEmpty() || expectedOffsets.firstLong() > lastOffset) {
+            return 0;
+        }
+        // The queue has no iterator, so one full rotation visits its elements.
+        long requiredOffset = 0;
+        for (int count = expectedOffsets.size(); count > 0; count--) {
+            long offset = expectedOffsets.dequeueLong();
+            expectedOffsets.enqueue(offset);
+            if (requiredOffset == 0 && offset <= lastOffset && isRequired(offset)) {
+                requiredOffset = offset;
+            }
+        }
+        return requiredOffset;
+    }
+
+    private boolean isRequired(long offset) {
+        if (!acknowledgments.hasCallAcks() || offset > window.getHeadOffset()) {
+            return true;
+        }
+        EventSummary event = window.findSummary(offset);
+        if (event == null) {
+            findings.countUnverified();
+            return false;
+        }
+        return !acknowledgments.permitsOmission(event);
+    }
+
+    private void skipThrough(long offset) {
+        verifiedOffset = offset;
+        while (!expectedOffsets.isEmpty() && expectedOffsets.firstLong() <= offset) {
+            expectedOffsets.dequeueLong();
+        }
+    }
+
+    private String describeEvent(long offset) {
+        EventSummary event = window.findSummary(offset);
+        return "offset " + offset
+                + (event == null ? "" : " (" + event.type() + " " + event.callId() + "#" + event.sequence() + ")");
+    }
+
+    private void report(Rule rule, String detail) {
+        findings.report(rule, "consumer " + consumerName + " " + detail);
+    }
+
+    private record Step(long offset, boolean delivered, int contentHash, long connectionNumber) {}
+}

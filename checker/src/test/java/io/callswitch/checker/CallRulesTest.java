@@ -1,0 +1,94 @@
+package io.callswitch.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CallRulesTest extends CheckerFixture {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SEQUENCE_MISMATCH      | F 3 leg.muted {'leg_id':'f','data':{}}
+            SEQUENCE_MISMATCH      | F 1 leg.muted {'leg_id':'f','data':{}}
+            SEQUENCE_MISMATCH      | G 2 call.attributes_changed {'data':{}}
+            EVENT_AFTER_JOIN       | B 3 leg.muted {'leg_id':'b','data':{}}
+            EVENT_AFTER_JOIN       | C 6 leg.muted {'leg_id':'b','data':{}}
+            EVENT_AFTER_END        | E 4 call.ended {'data':{}}
+            EPOCH_REGRESSION       | F 2 leg.muted {'leg_id':'f','epoch':1,'data':{}}
+            OWNER_CONFLICT         | F 2 leg.muted {'leg_id':'f','owner':'switch-2','data':{}}
+            HANGUP_MISSING         | F 2 call.ended {'data':{}}
+            LEG_REUSED             | F 2 leg.created {'leg_id':'a','data':{}}
+            INVALID_LEG_TRANSITION | F 2 leg.unheld {'leg_id':'f','data':{}}
+            ACTIVITY_REPEATED      | F 2 playback.finished {'data':{'playback_id':'p'}}
+            ACTIVITY_REPEATED      | F 2 gather.finished {'data':{'gather_id':'g'}}
+            ACTIVITY_REPEATED      | F 2 recording.stopped {'data':{'recording_id':'rec'}}
+            ACTIVITY_REPEATED      | F 2 call.dequeued {'data':{'stay_id':'s'}}
+            MALFORMED_MESSAGE      | F 2 leg.muted {'leg_id':'f'}
+            MALFORMED_MESSAGE      | F 2 leg.answered {'leg_id':'f','time':'noon','data':{}}
+            """)
+    void detectsInvalidNextEvent(Rule expectedRule, String row) {
+        history.addEvent(row);
+        assertViolatedRules(expectedRule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"playback.started,playback_id", "gather.started,gather_id", "recording.started,recording_id", "call.enqueued,stay_id"})
+    void detectsActivityThatOutlivesItsCall(String type, String idField) {
+        history.addEvent("F 2 " + type + " {'data':{'" + idField + "':'x'}}");
+        history.addEvent("F 3 leg.hangup {'leg_id':'f','data':{'ended_at':'START'}}");
+        history.addEvent("F 4 call.ended {'data':{}}");
+        assertViolatedRules(Rule.ACTIVITY_NOT_CLOSED);
+    }
+
+    @Test
+    void acceptsNewOwnerInHigherEpoch() {
+        history.addEvent("F 2 leg.muted {'leg_id':'f','epoch':3,'owner':'switch-2','data':{}}");
+        assertViolatedRules();
+    }
+
+    @Test
+    void detectsSecondHangup() {
+        history.addEvent("F 2 leg.hangup {'leg_id':'f','data':{'ended_at':'START'}}");
+        history.addEvent("F 3 leg.hangup {'leg_id':'f','data':{'ended_at':'START'}}");
+        assertViolatedRules(Rule.LEG_NOT_IN_CALL);
+    }
+
+    @Test
+    void detectsJoinReleasedBeforeItsSource() {
+        Collections.swap(history.events, 4, 5);
+        assertThat(finishHistory().examples().getFirst().rule()).isEqualTo(Rule.JOIN_BEFORE_SOURCE);
+    }
+
+    @Test
+    void detectsJoinThatNamesEarlierSequence() {
+        history.getObject(6, "/data/sources/1").put("last_sequence", 1);
+        assertViolatedRules(Rule.EVENT_AFTER_JOIN);
+    }
+
+    @Test
+    void detectsTargetBeforeItsSplit() {
+        Collections.swap(history.events, 9, 10);
+        assertViolatedRules(Rule.TARGET_BEFORE_SPLIT);
+    }
+
+    @Test
+    void detectsLegLostInJoin() {
+        history.getObject(6, "/data/targets/0").putArray("leg_ids").add("a");
+        assertViolatedRules(Rule.LEG_SET_MISMATCH);
+    }
+
+    @Test
+    void detectsActivityInheritedByBothTargets() {
+        history.getObject(12, "/data").putObject("recording").put("recording_id", "rec");
+        assertViolatedRules(Rule.ACTIVITY_REPEATED);
+    }
+
+    @Test
+    void detectsActivityDroppedBySplit() {
+        history.getObject(11, "/data").remove("recording");
+        history.replaceEvent(16, "D 3 call.attributes_changed {'data':{}}");
+        assertViolatedRules(Rule.ACTIVITY_NOT_CLOSED);
+    }
+}
