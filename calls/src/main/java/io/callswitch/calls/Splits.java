@@ -117,7 +117,7 @@ final class Splits {
     }
 
     private void startMovedCall(CallEditor editor, String newLegId) {
-        editor.emitEvent(createLegEvent(EventType.CALL_CREATED, newLegId).setReason(reason));
+        editor.emitEvent(createFirstEvent().setLegId(newLegId));
         continueRecording(editor);
         if (!command.getQueue().isEmpty()) {
             editor.emitEvent(RoutingCommands.prepareEnqueue(editor, command.getQueue()));
@@ -125,12 +125,16 @@ final class Splits {
     }
 
     private void startRemainingCall(CallEditor editor) {
-        editor.emitEvent(createEvent(EventType.CALL_CREATED).setReason(reason));
+        editor.emitEvent(createFirstEvent());
         if (source.getConferenceId().isEmpty() && editor.getCall().getLegsCount() == 1) {
             Hangups.releaseLegs(editor, _ -> true, HangupCause.NORMAL_CLEARING, reason);
         } else {
             continueRecording(editor);
         }
+    }
+
+    private Event.Builder createFirstEvent() {
+        return createEvent(EventType.CALL_CREATED).setReason(reason).setSourceCallId(source.getCallId());
     }
 
     /** Starts a separate recording in the target that did not inherit the source's. */

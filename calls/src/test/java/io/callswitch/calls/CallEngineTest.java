@@ -55,6 +55,7 @@ class CallEngineTest {
         assertContext(node.findEvents("leg.created").getFirst(), "a1");
         assertContext(node.findEvents("call.joined").getFirst(), "a2");
         assertContext(node.findEvents("call.created").get(2), "a3");
+        assertThat(node.findValues("call.created", "/data/source_call_id")).containsExactly("", "", joined, joined);
     }
 
     @Test

@@ -41,6 +41,7 @@ public final class EventJson {
         if (event.getReason() != Event.Reason.REASON_UNSPECIFIED) {
             output.writeString("reason", EnumNames.REASONS.getName(event.getReason()));
         }
+        output.writeOptionalString("source_call_id", event.getSourceCallId());
         if (event.getSourcesCount() > 0) {
             output.writeObjects("sources", event.getSourcesList(), EventJson::writeRelatedCall);
             output.writeObjects("targets", event.getTargetsList(), EventJson::writeRelatedCall);
