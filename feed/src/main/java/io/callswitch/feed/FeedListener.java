@@ -20,6 +20,9 @@ public interface FeedListener {
      */
     default void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {}
 
+    /** Reports an applied acknowledgment, whichever replica received it. */
+    default void onAcknowledged(SubscriptionKey key) {}
+
     /** The operation that ended a consumer epoch. */
     enum Cause {
         CONNECT,

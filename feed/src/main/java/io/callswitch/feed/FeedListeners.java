@@ -22,6 +22,11 @@ final class FeedListeners implements FeedListener {
     }
 
     @Override
+    public void onAcknowledged(SubscriptionKey key) {
+        listeners.forEach(listener -> listener.onAcknowledged(key));
+    }
+
+    @Override
     public void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {
         listeners.forEach(listener -> listener.onSuperseded(key, consumerEpoch, cause));
     }

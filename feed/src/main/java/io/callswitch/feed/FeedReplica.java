@@ -30,6 +30,7 @@ public final class FeedReplica implements Feed {
     private final EventCopier copier;
     private final Availability availability;
     private final FeedStateMachine machine;
+    private final FeedHealth health;
     private final ForwardedSubscriptions subscriptions;
 
     /** Creates the replica, which is unavailable and leaves the disk alone until {@link #createStateMachine}. */
@@ -43,7 +44,8 @@ public final class FeedReplica implements Feed {
                 environment, settings.operationTimeoutMicros(), this::getAppliedBatchCount, this::sendToLeader);
         machine = new FeedStateMachine(environment, settings, store, forwarder, availability, listeners);
         subscriptions = new ForwardedSubscriptions(settings, machine::getState, forwarder, store, availability);
-        FeedMetrics.register(environment.metrics(), machine, store, availability);
+        health = new FeedHealth(machine, store, availability);
+        health.registerMetrics(environment.metrics());
 
         environment.network().registerReceiver(CHANNEL, this::handleMessage);
         environment
@@ -69,6 +71,11 @@ public final class FeedReplica implements Feed {
     public StateMachine createStateMachine(ReplicatedLog log) {
         machine.attachLog(log);
         return machine;
+    }
+
+    /** Returns the conditions that an operator should act on, one line each. */
+    public List<String> getWarnings() {
+        return health.getWarnings();
     }
 
     @Override
@@ -146,7 +153,7 @@ public final class FeedReplica implements Feed {
     private void updateStatus() {
         ReplicatedLog log = machine.getLog();
         if (log != null) {
-            availability.update(log.isCaughtUp(), store.isComplete());
+            availability.update(log.isCaughtUp() && store.canAcceptEvents(), store.isComplete());
             machine.onProposalsResumed();
             copier.copyMissingEvents();
         }

@@ -73,6 +73,12 @@ final class ForwardedSubscriptions implements Subscriptions {
     }
 
     @Override
+    public @Nullable Subscription findLocal(SubscriptionKey key) {
+        SubscriptionState subscription = state.get().getSubscriptionTable().findSubscription(key);
+        return subscription == null ? null : state.get().describeSubscription(subscription);
+    }
+
+    @Override
     public void list(@Nullable String application, Consumer<Result<List<Subscription>>> callback) {
         readLinearizably(
                 () -> state.get().getSubscriptionTable().getSubscriptions().stream()

@@ -30,6 +30,10 @@ public interface Subscriptions {
 
     void get(SubscriptionKey key, Consumer<Result<Subscription>> callback);
 
+    /** Returns the subscription as this replica has applied it, which may be out of date, or null if there is none. */
+    @Nullable
+    Subscription findLocal(SubscriptionKey key);
+
     /** Lists the subscriptions of {@code application}, or of all applications if it is null, ordered by key. */
     void list(@Nullable String application, Consumer<Result<List<Subscription>>> callback);
 

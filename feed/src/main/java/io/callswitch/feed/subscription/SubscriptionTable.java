@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated subscriptions. */
 public final class SubscriptionTable {
@@ -40,6 +41,10 @@ public final class SubscriptionTable {
 
     public Collection<SubscriptionState> getSubscriptions() {
         return Collections.unmodifiableCollection(subscriptions.values());
+    }
+
+    public @Nullable SubscriptionState findSubscription(SubscriptionKey key) {
+        return subscriptions.get(key);
     }
 
     /** Applies a committed operation to a feed that retains the offsets in ({@code floorOffset}, {@code endOffset}]. */
@@ -69,7 +74,7 @@ public final class SubscriptionTable {
                                     Cause.SEEK);
                         case CONNECT -> raiseEpoch(key, connect(current, operation.getConnect()), Cause.CONNECT);
                         case ACKNOWLEDGE ->
-                            replace(key, Cursors.acknowledge(current, operation.getAcknowledge(), endOffset));
+                            acknowledge(key, Cursors.acknowledge(current, operation.getAcknowledge(), endOffset));
                     });
         } catch (ProblemException exception) {
             return new Result.Failure<>(exception.getProblem());
@@ -113,6 +118,12 @@ public final class SubscriptionTable {
     private SubscriptionState raiseEpoch(SubscriptionKey key, SubscriptionState.Builder changed, Cause cause) {
         SubscriptionState subscription = replace(key, changed.setConsumerEpoch(++lastConsumerEpoch));
         listener.onSuperseded(key, lastConsumerEpoch, cause);
+        return subscription;
+    }
+
+    private SubscriptionState acknowledge(SubscriptionKey key, SubscriptionState.Builder changed) {
+        SubscriptionState subscription = replace(key, changed);
+        listener.onAcknowledged(key);
         return subscription;
     }
 

@@ -1,0 +1,117 @@
+package io.callswitch.feed;
+
+import io.callswitch.feed.store.EventStore;
+import io.callswitch.runtime.Metrics;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** Reports the feed's state to operators, as metrics and warnings. */
+final class FeedHealth {
+    private static final double RETENTION_WARNING_RATIO = 0.5;
+    private static final int MAX_SUBSCRIPTION_WARNINGS = 16;
+
+    private final FeedStateMachine machine;
+    private final EventStore store;
+    private final Availability availability;
+
+    FeedHealth(FeedStateMachine machine, EventStore store, Availability availability) {
+        this.machine = machine;
+        this.store = store;
+        this.availability = availability;
+    }
+
+    void registerMetrics(Metrics metrics) {
+        metrics.registerGauge(
+                "feed_available", "1 if this replica serves consumers.", () -> availability.isAvailable() ? 1 : 0);
+        metrics.registerGauge(
+                "feed_end_offset",
+                "The last applied offset.",
+                () -> machine.getState().getEndOffset());
+        metrics.registerGauge(
+                "feed_floor_offset",
+                "The last offset that retention has removed.",
+                () -> machine.getState().getFloorOffset());
+        metrics.registerGauge(
+                "feed_holdback_events",
+                "Events that wait for a join's source.",
+                () -> machine.getState().getSequencer().getHeldEventCount());
+        metrics.registerGauge(
+                "feed_holdback_bytes",
+                "The size of the events that wait for a join's source.",
+                () -> machine.getState().getSequencer().getHeldBytes());
+        metrics.registerGauge(
+                "feed_paused_shards",
+                "Shards that a full holdback queue pauses; 0 except on the leader.",
+                this::getPausedShardCount);
+        registerPerSubscription(
+                metrics, "subscription_lag_events", "Offsets after the cursor.", Subscription::lagEvents);
+        registerPerSubscription(
+                metrics,
+                "subscription_lag_seconds",
+                "The age of the first event after the cursor.",
+                subscription -> subscription.lagMicros() / 1e6);
+        registerPerSubscription(
+                metrics,
+                "subscription_retention_used_ratio",
+                "The part of the size cap that the events after the cursor use. The cursor expires near 1.",
+                this::getRetentionRatio);
+    }
+
+    List<String> getWarnings() {
+        List<String> warnings = new ArrayList<>();
+        if (getPausedShardCount() > 0) {
+            warnings.add("The holdback queue is full and pauses " + getPausedShardCount()
+                    + " shards; restore the shard that has no owner");
+        }
+        List<Subscription> lagging = streamSubscriptions()
+                .filter(subscription -> getRetentionRatio(subscription) >= RETENTION_WARNING_RATIO)
+                .sorted(Comparator.comparing(Subscription::expired).thenComparingLong(Subscription::ackedOffset))
+                .toList();
+        lagging.stream().limit(MAX_SUBSCRIPTION_WARNINGS).map(this::describeLag).forEach(warnings::add);
+        if (lagging.size() > MAX_SUBSCRIPTION_WARNINGS) {
+            warnings.add((lagging.size() - MAX_SUBSCRIPTION_WARNINGS)
+                    + " more subscriptions are near or past the retention floor");
+        }
+        return warnings;
+    }
+
+    private String describeLag(Subscription subscription) {
+        String subject = "Subscription '" + subscription.key().name() + "' of application '"
+                + subscription.key().application() + "'";
+        return subscription.expired()
+                ? subject + " has an expired cursor; seek or delete it"
+                : subject + " is " + subscription.lagEvents() + " events behind, "
+                        + Math.round(100 * getRetentionRatio(subscription)) + "% of the retention size cap";
+    }
+
+    private double getRetentionRatio(Subscription subscription) {
+        return subscription.expired() ? 1 : store.estimateCapacityRatio(subscription.lagEvents());
+    }
+
+    private int getPausedShardCount() {
+        FeedLeader leader = machine.getLeader();
+        return leader == null ? 0 : leader.getIntake().getPausedShardCount();
+    }
+
+    private Stream<Subscription> streamSubscriptions() {
+        FeedState state = machine.getState();
+        return state.getSubscriptionTable().getSubscriptions().stream().map(state::describeSubscription);
+    }
+
+    private void registerPerSubscription(
+            Metrics metrics, String name, String help, ToDoubleFunction<Subscription> value) {
+        metrics.register(
+                Metrics.Type.GAUGE,
+                name,
+                help,
+                List.of("application", "subscription"),
+                samples -> streamSubscriptions()
+                        .forEach(subscription -> samples.add(
+                                value.applyAsDouble(subscription),
+                                subscription.key().application(),
+                                subscription.key().name())));
+    }
+}
