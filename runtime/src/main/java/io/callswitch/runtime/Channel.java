@@ -13,7 +13,8 @@ public record Channel<M extends MessageLite>(Id id, Parser<M> parser) {
         PUBLICATION(4),
         FEED(5),
         CONTROLLER(6),
-        TRUNK(7);
+        TRUNK(7),
+        PUBLICATION_PROGRESS(8);
 
         private final int number;
 

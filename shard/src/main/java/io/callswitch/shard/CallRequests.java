@@ -47,7 +47,8 @@ public final class CallRequests {
     /** Runs an {@code originate} or {@code incoming} command. */
     public void createCall(String application, Command command, Consumer<Result<CommandResult>> callback) {
         if (!Commands.isCreation(command)) {
-            callback.accept(Result.ofError(ErrorCode.INVALID_REQUEST, "A call is created by the type originate or incoming."));
+            callback.accept(
+                    Result.ofError(ErrorCode.INVALID_REQUEST, "A call is created by the type originate or incoming."));
             return;
         }
         ByteBuffer digest = hashRequestId(application, command);
@@ -56,9 +57,11 @@ public final class CallRequests {
     }
 
     /** Runs a command on the call or conference {@code targetId}. */
-    public void sendCommand(String application, String targetId, Command command, Consumer<Result<CommandResult>> callback) {
+    public void sendCommand(
+            String application, String targetId, Command command, Consumer<Result<CommandResult>> callback) {
         if (Commands.isCreation(command)) {
-            callback.accept(Result.ofError(ErrorCode.INVALID_REQUEST, "The types originate and incoming do not apply to an existing call."));
+            callback.accept(Result.ofError(
+                    ErrorCode.INVALID_REQUEST, "The types originate and incoming do not apply to an existing call."));
             return;
         }
         Request.Builder request = createCommandRequest(command, hashRequestId(application, command));
@@ -69,16 +72,21 @@ public final class CallRequests {
     public void sendSignal(Signal signal, Consumer<Result<SignalAck>> callback) {
         submitRequest(
                 addressRequest(Request.newBuilder().setSignal(signal), signal.getCallId()),
-                _ -> SignalAck.newBuilder().setLegId(signal.getLegId()).setSignalSequence(signal.getSignalSequence()).build(),
+                _ -> SignalAck.newBuilder()
+                        .setLegId(signal.getLegId())
+                        .setSignalSequence(signal.getSignalSequence())
+                        .build(),
                 callback);
     }
 
     /** Reads the call or conference {@code targetId}. The read is linearizable unless its result is offline. */
     public void readCall(String targetId, Consumer<Result<CallView>> callback) {
-        submitRequest(addressRequest(Request.newBuilder(), targetId), reply -> toView(reply.getCallRead(), false), result -> {
-            boolean offline = result instanceof Result.Failure<CallView>(Problem problem) && problem.code() == ErrorCode.CALL_OFFLINE;
-            callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
-        });
+        submitRequest(
+                addressRequest(Request.newBuilder(), targetId), reply -> toView(reply.getCallRead(), false), result -> {
+                    boolean offline = result instanceof Result.Failure<CallView>(Problem problem)
+                            && problem.code() == ErrorCode.CALL_OFFLINE;
+                    callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
+                });
     }
 
     void setLocalShards(LocalShards shards) {
@@ -86,8 +94,12 @@ public final class CallRequests {
     }
 
     private <T> void submitRequest(Request.Builder request, Function<Reply, T> toValue, Consumer<Result<T>> callback) {
-        router.submitRequest(request, reply -> callback.accept(
-                reply.hasFailure() ? new Result.Failure<>(Failures.toProblem(reply.getFailure())) : Result.of(toValue.apply(reply))));
+        router.submitRequest(
+                request,
+                reply -> callback.accept(
+                        reply.hasFailure()
+                                ? new Result.Failure<>(Failures.toProblem(reply.getFailure()))
+                                : Result.of(toValue.apply(reply))));
     }
 
     private static Request.Builder addressRequest(Request.Builder request, String targetId) {
@@ -96,7 +108,10 @@ public final class CallRequests {
     }
 
     private static Request.Builder createCommandRequest(Command command, ByteBuffer digest) {
-        return Request.newBuilder().setCommand(command).setKey(digest.getLong(0)).setFingerprint((int) Commands.computeFingerprint(command));
+        return Request.newBuilder()
+                .setCommand(command)
+                .setKey(digest.getLong(0))
+                .setFingerprint((int) Commands.computeFingerprint(command));
     }
 
     private static CallView toView(CallRead read, boolean offline) {

@@ -36,11 +36,29 @@ public record ShardSettings(
     }
 
     public ShardSettings withRetention(Retention newRetention) {
-        return new ShardSettings(tickMicros, resendMicros, offlineTimeoutMicros, unknownTimeoutMicros, lockTimeoutMicros, trunkTimeoutMicros, maintenanceMicros, newRetention, limits);
+        return new ShardSettings(
+                tickMicros,
+                resendMicros,
+                offlineTimeoutMicros,
+                unknownTimeoutMicros,
+                lockTimeoutMicros,
+                trunkTimeoutMicros,
+                maintenanceMicros,
+                newRetention,
+                limits);
     }
 
     public ShardSettings withLimits(Limits newLimits) {
-        return new ShardSettings(tickMicros, resendMicros, offlineTimeoutMicros, unknownTimeoutMicros, lockTimeoutMicros, trunkTimeoutMicros, maintenanceMicros, retention, newLimits);
+        return new ShardSettings(
+                tickMicros,
+                resendMicros,
+                offlineTimeoutMicros,
+                unknownTimeoutMicros,
+                lockTimeoutMicros,
+                trunkTimeoutMicros,
+                maintenanceMicros,
+                retention,
+                newLimits);
     }
 
     /**

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class PublicationIntake {
     public static final Channel<PublicationMessage> CHANNEL =
             new Channel<>(Channel.Id.PUBLICATION, PublicationMessage.parser());
+    public static final Channel<PublicationMessage> PROGRESS_CHANNEL =
+            new Channel<>(Channel.Id.PUBLICATION_PROGRESS, PublicationMessage.parser());
 
     /** No event waits for a progress report, so reports are paced to save a socket write per owner and commit. */
     private static final long PROGRESS_INTERVAL_MICROS = 20_000;
@@ -124,7 +126,7 @@ public final class PublicationIntake {
                     .addProgress(progress);
         }
         shardsToReport.clear();
-        messages.forEach((ownerId, message) -> environment.network().send(ownerId, CHANNEL, message.build()));
+        messages.forEach((ownerId, message) -> environment.network().send(ownerId, PROGRESS_CHANNEL, message.build()));
     }
 
     private static final class ShardIntake {

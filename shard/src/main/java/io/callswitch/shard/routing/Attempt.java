@@ -23,10 +23,15 @@ public final class Attempt {
 
     public void sendReply(Reply.Builder reply) {
         if (answered) {
-            throw new IllegalStateException("Request " + request.getNumber() + " of " + originId + " got a second reply, " + reply.getBodyCase());
+            throw new IllegalStateException("Request " + request.getNumber() + " of " + originId
+                    + " got a second reply, " + reply.getBodyCase());
         }
         answered = true;
-        channel.sendReply(originId, reply.setNumber(request.getNumber()).setShard(request.getShard()).build());
+        channel.sendReply(
+                originId,
+                reply.setNumber(request.getNumber())
+                        .setShard(request.getShard())
+                        .build());
     }
 
     public void sendFailure(Failure failure) {

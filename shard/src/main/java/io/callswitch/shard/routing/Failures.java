@@ -30,7 +30,8 @@ public final class Failures {
     }
 
     public static Problem toProblem(Failure failure) {
-        return new Problem(ErrorCode.valueOf(failure.getCode()), failure.getDetail(), List.copyOf(failure.getSuccessorsList()));
+        return new Problem(
+                ErrorCode.valueOf(failure.getCode()), failure.getDetail(), List.copyOf(failure.getSuccessorsList()));
     }
 
     /** Returns whether {@code failure} concerns one attempt only, so that a retry may succeed. */

@@ -48,7 +48,11 @@ public final class RequestChannel {
     /** Returns what this node knows of a call without asking its owner, which is at least the id. */
     public CallRead readLocalReplica(String targetId) {
         CallRead read = localShards == null ? null : localShards.readReplica(targetId);
-        return read != null ? read : CallRead.newBuilder().setCall(CallState.newBuilder().setCallId(targetId)).build();
+        return read != null
+                ? read
+                : CallRead.newBuilder()
+                        .setCall(CallState.newBuilder().setCallId(targetId))
+                        .build();
     }
 
     void setReplyHandler(BiConsumer<String, Reply> replyHandler) {
@@ -60,12 +64,12 @@ public final class RequestChannel {
         if (nodeId.equals(environment.nodeId())) {
             runAttempt(new Attempt(this, nodeId, request));
         } else {
-            outbox.getBuilder(nodeId).addRequests(request);
+            outbox.getBuilder(nodeId, request.getSerializedSize()).addRequests(request);
         }
     }
 
     void sendReply(String nodeId, Reply reply) {
-        outbox.getBuilder(nodeId).addReplies(reply);
+        outbox.getBuilder(nodeId, reply.getSerializedSize()).addReplies(reply);
     }
 
     String getLeaderHint(int shard) {
@@ -105,7 +109,7 @@ public final class RequestChannel {
 
     /** Sends an empty batch, so that the peer knows this process before it has a request for it. */
     void announceInstance(String nodeId) {
-        outbox.getBuilder(nodeId);
+        outbox.getBuilder(nodeId, 0);
     }
 
     private void runAttempt(Attempt attempt) {

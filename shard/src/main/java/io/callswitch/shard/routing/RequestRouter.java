@@ -40,7 +40,12 @@ public final class RequestRouter {
     private long offlineCount;
     private long unknownCount;
 
-    public RequestRouter(Environment environment, Replication replication, ClusterView cluster, RequestChannel channel, ShardSettings settings) {
+    public RequestRouter(
+            Environment environment,
+            Replication replication,
+            ClusterView cluster,
+            RequestChannel channel,
+            ShardSettings settings) {
         this.localNodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
         this.replication = replication;
@@ -58,11 +63,17 @@ public final class RequestRouter {
             }
         });
         Metrics metrics = environment.metrics();
-        metrics.registerCounter("call_requests", "Commands, signals and reads that entered at this node.", () -> requestCount);
-        metrics.registerCounter("call_request_redirects", "Attempts that reached a node that does not serve their shard.", () -> redirectCount);
-        metrics.registerCounter("call_request_resends", "Attempts that were repeated for lack of a reply.", () -> resendCount);
+        metrics.registerCounter(
+                "call_requests", "Commands, signals and reads that entered at this node.", () -> requestCount);
+        metrics.registerCounter(
+                "call_request_redirects",
+                "Attempts that reached a node that does not serve their shard.",
+                () -> redirectCount);
+        metrics.registerCounter(
+                "call_request_resends", "Attempts that were repeated for lack of a reply.", () -> resendCount);
         metrics.registerCounter("call_requests_offline", "Requests that found no owner.", () -> offlineCount);
-        metrics.registerCounter("call_requests_unknown", "Requests that ended with an unknown outcome.", () -> unknownCount);
+        metrics.registerCounter(
+                "call_requests_unknown", "Requests that ended with an unknown outcome.", () -> unknownCount);
         metrics.registerGauge("call_request_pending_bytes", "The memory of unanswered requests.", () -> pendingBytes);
     }
 
@@ -82,13 +93,16 @@ public final class RequestRouter {
 
     private @Nullable Failure checkAdmission(Request request) {
         if (cluster.getShardCount() == 0) {
-            return Failures.createFailure(ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " has not joined the cluster yet.");
+            return Failures.createFailure(
+                    ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " has not joined the cluster yet.");
         }
         if (request.getShard() < 0 || request.getShard() >= cluster.getShardCount()) {
             return Failures.createNotFound(request.getTargetId());
         }
         if (pendingBytes >= settings.limits().pendingRequestBytes()) {
-            return Failures.createFailure(ErrorCode.OVERLOADED, "Node " + localNodeId + " has " + pendingBytes + " bytes of unanswered requests.");
+            return Failures.createFailure(
+                    ErrorCode.OVERLOADED,
+                    "Node " + localNodeId + " has " + pendingBytes + " bytes of unanswered requests.");
         }
         return null;
     }
@@ -119,7 +133,8 @@ public final class RequestRouter {
     private void sendAttempt(PendingRequest pending, String ownerId) {
         pending.nodeId = ownerId;
         pending.uncertainAttemptCount++;
-        pending.resendAtMicros = scheduler.getMonotonicMicros() + settings.resendMicros() * pending.uncertainAttemptCount;
+        pending.resendAtMicros =
+                scheduler.getMonotonicMicros() + settings.resendMicros() * pending.uncertainAttemptCount;
         channel.sendRequest(ownerId, pending.request);
     }
 
@@ -170,7 +185,10 @@ public final class RequestRouter {
         route.requests.remove(pending.request.getNumber());
         pending.uncertainAttemptCount--;
         pending.nodeId = null;
-        pending.request = pending.request.toBuilder().setTargetId(callId).setShard(CallIds.parseShard(callId)).build();
+        pending.request = pending.request.toBuilder()
+                .setTargetId(callId)
+                .setShard(CallIds.parseShard(callId))
+                .build();
         routeRequest(pending);
     }
 
@@ -239,9 +257,15 @@ public final class RequestRouter {
         String ownerId = findOwner(route);
         boolean isolated = !cluster.isOnline() && (ownerId == null || ownerId.equals(localNodeId));
         for (PendingRequest pending : List.copyOf(route.requests.values())) {
-            long timeoutMicros = pending.mayHaveEffect() ? settings.unknownTimeoutMicros() : settings.offlineTimeoutMicros();
+            long timeoutMicros =
+                    pending.mayHaveEffect() ? settings.unknownTimeoutMicros() : settings.offlineTimeoutMicros();
             if ((isolated && !localNodeId.equals(pending.nodeId)) || nowMicros - pending.startMicros >= timeoutMicros) {
-                completeRequest(route, pending, Reply.newBuilder().setFailure(createTimeoutFailure(pending)).build());
+                completeRequest(
+                        route,
+                        pending,
+                        Reply.newBuilder()
+                                .setFailure(createTimeoutFailure(pending))
+                                .build());
             } else if (pending.nodeId != null && nowMicros >= pending.resendAtMicros) {
                 resendCount++;
                 pending.nodeId = null;
@@ -254,10 +278,15 @@ public final class RequestRouter {
         int shard = pending.request.getShard();
         if (pending.mayHaveEffect()) {
             unknownCount++;
-            return Failures.createFailure(ErrorCode.OUTCOME_UNKNOWN, "The owner of shard " + shard + " did not confirm the request, which may have taken effect. Retry it unchanged.");
+            return Failures.createFailure(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The owner of shard " + shard
+                            + " did not confirm the request, which may have taken effect. Retry it unchanged.");
         }
         offlineCount++;
-        return Failures.createFailure(ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " reaches no owner of shard " + shard + ". Retry the request unchanged.");
+        return Failures.createFailure(
+                ErrorCode.CALL_OFFLINE,
+                "Node " + localNodeId + " reaches no owner of shard " + shard + ". Retry the request unchanged.");
     }
 
     /** The unanswered requests of one shard, oldest first. */

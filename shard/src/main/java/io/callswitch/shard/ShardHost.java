@@ -1,0 +1,219 @@
+package io.callswitch.shard;
+
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.ShardOwnership;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.Replication;
+import io.callswitch.replication.StateMachine;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Metrics;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.owner.JoinChannel;
+import io.callswitch.shard.owner.NodeContext;
+import io.callswitch.shard.owner.OwnerCounters;
+import io.callswitch.shard.owner.ShardOwner;
+import io.callswitch.shard.owner.ShardReplica;
+import io.callswitch.shard.proto.CallRead;
+import io.callswitch.shard.publication.FeedChannel;
+import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.routing.LocalShards;
+import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.trunk.TrunkEndpoint;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The switch role of one node: creates its shards' state machines, and dispatches messages and ticks to their owners. */
+public final class ShardHost implements StateMachine.Factory {
+    private final NodeContext node;
+    private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
+    private boolean serving;
+
+    public ShardHost(
+            Environment environment,
+            Replication replication,
+            ClusterView cluster,
+            CallRequests requests,
+            ShardSettings settings) {
+        Scheduler scheduler = environment.scheduler();
+        node = new NodeContext(
+                environment.nodeId(),
+                scheduler,
+                scheduler.getWallMicros() - scheduler.getMonotonicMicros(),
+                cluster,
+                settings,
+                new OwnerCounters(environment.metrics()),
+                new JoinChannel(
+                        environment,
+                        replication,
+                        (senderId, message) ->
+                                runOnOwner(message.getShard(), owner -> owner.handleJoinMessage(senderId, message))),
+                new TrunkEndpoint(environment, cluster, requests, settings, new TrunkDispatcher()),
+                new FeedChannel(
+                        environment,
+                        replication,
+                        progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress))));
+        requests.setLocalShards(new RequestDispatcher());
+        cluster.addChangeListener(this::updateServing);
+        replication.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));
+        scheduler.scheduleRepeating(settings.tickMicros(), this::checkTimeouts);
+        registerGauges(environment.metrics());
+    }
+
+    @Override
+    public StateMachine createStateMachine(ReplicatedLog log) {
+        var replica = new ShardReplica(node, log, new ReplicaListener());
+        replicas.put(log.getGroupId(), replica);
+        return replica;
+    }
+
+    /** Returns the number of active calls in the shards that this node leads. */
+    public int getOwnedCallCount() {
+        return owners.values().stream().mapToInt(ShardOwner::getCallCount).sum();
+    }
+
+    public int getOwnedShardCount() {
+        return owners.size();
+    }
+
+    /** Returns the number of active calls in the local replica of {@code shard}, or 0 if there is none. */
+    public int getCallCount(int shard) {
+        ShardReplica replica = replicas.get(shard);
+        return replica == null
+                ? 0
+                : replica.getState().getCalls().getActiveCalls().size();
+    }
+
+    private void registerGauges(Metrics metrics) {
+        metrics.registerGauge(
+                "owned_calls", "Active calls in the shards that this node leads.", this::getOwnedCallCount);
+        metrics.registerGauge("owned_shards", "Shards that this node leads.", this::getOwnedShardCount);
+        metrics.registerGauge(
+                "offline_calls",
+                "Active calls in this node's replicas while it is cut off from the majority.",
+                () -> node.cluster().isOnline()
+                        ? 0
+                        : sumReplicas(state -> state.getCalls().getActiveCalls().size()));
+        metrics.registerGauge(
+                "shard_backlog_bytes",
+                "Events in this node's replicas that the feed is not known to have.",
+                () -> sumReplicas(state -> state.getBacklog().getSizeBytes()));
+        metrics.registerGauge(
+                "shard_outcome_bytes",
+                "Stored command outcomes in this node's replicas.",
+                () -> sumReplicas(state -> state.getCalls().getOutcomeBytes()));
+        metrics.registerGauge(
+                "shard_creation_ids",
+                "Stored creation ids in this node's replicas.",
+                () -> sumReplicas(state -> state.getCreations().getEntryCount()));
+        metrics.registerGauge(
+                "shard_locked_calls",
+                "Calls in this node's replicas that wait for a join's decision.",
+                () -> sumReplicas(state -> state.getLocks().size()));
+    }
+
+    private double sumReplicas(ToLongFunction<ShardState> getValue) {
+        return (double) replicas.values().stream()
+                .map(ShardReplica::getState)
+                .mapToLong(getValue)
+                .sum();
+    }
+
+    private void runOnOwner(int shard, Consumer<ShardOwner> action) {
+        ShardOwner owner = owners.get(shard);
+        if (owner != null) {
+            action.accept(owner);
+        }
+    }
+
+    private void updateServing() {
+        if (serving == node.isServing()) {
+            return;
+        }
+        serving = node.isServing();
+        if (serving) {
+            node.trunks().announceOwnership();
+        } else {
+            owners.values().forEach(ShardOwner::redirectWaitingRequests);
+        }
+    }
+
+    private void checkTimeouts() {
+        updateServing();
+        long nowMicros = node.scheduler().getMonotonicMicros();
+        owners.values().forEach(owner -> owner.checkTimeouts(nowMicros));
+        node.trunks().checkTimeouts();
+    }
+
+    private final class ReplicaListener implements ShardReplica.Listener {
+        @Override
+        public void onOwnerChanged(int shard, @Nullable ShardOwner owner) {
+            if (owner == null) {
+                owners.remove(shard);
+            } else {
+                owners.put(shard, owner);
+                node.trunks().announceOwnership();
+            }
+        }
+
+        @Override
+        public void onReplicaRemoved(int shard) {
+            replicas.remove(shard);
+        }
+    }
+
+    private final class RequestDispatcher implements LocalShards {
+        @Override
+        public void handleAttempt(Attempt attempt) {
+            ShardOwner owner = owners.get(attempt.getRequest().getShard());
+            if (owner != null && node.isServing()) {
+                owner.handleAttempt(attempt);
+            } else {
+                attempt.sendRedirect();
+            }
+        }
+
+        @Override
+        public @Nullable CallRead readReplica(String targetId) {
+            ShardReplica replica = replicas.get(CallIds.parseShard(targetId));
+            return replica == null ? null : replica.readCall(targetId);
+        }
+    }
+
+    private final class TrunkDispatcher implements TrunkEndpoint.Owners {
+        @Override
+        public ShardOwnership getOwnership() {
+            var ownership = ShardOwnership.newBuilder();
+            if (node.isServing()) {
+                owners.forEach((shard, owner) -> ownership.addShards(shard).addEpochs(owner.getEpoch()));
+            }
+            return ownership.build();
+        }
+
+        @Override
+        public void handleAck(String trunk, DirectiveAck ack) {
+            runOnOwner(
+                    CallIds.parseShard(ack.getCallId()),
+                    owner -> owner.getTrunkLegs().handleAck(trunk, ack));
+        }
+
+        @Override
+        public void reconcileLegs(String trunk) {
+            owners.values().forEach(owner -> owner.getTrunkLegs().reconcileLegs(trunk::equals));
+        }
+
+        @Override
+        public boolean endLegs(String trunk) {
+            boolean complete = true;
+            for (ShardOwner owner : owners.values()) {
+                complete &= owner.getTrunkLegs().endLegsOfTrunk(trunk);
+            }
+            return complete;
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Lock;
+import io.callswitch.shard.proto.TransactionId;
+import io.callswitch.shard.routing.Failures;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The proposed locks of a shard's calls, each with a bounded queue of the tasks that wait for it. */
+final class CallLocks {
+    private final NodeContext node;
+    private final TaskQueue tasks;
+    private final Long2ObjectMap<LockedCall> locksByCall = new Long2ObjectOpenHashMap<>();
+    private final Map<TransactionId, LockedCall> locksByTransaction = new LinkedHashMap<>();
+
+    CallLocks(NodeContext node, TaskQueue tasks, Collection<Lock> appliedLocks) {
+        this.node = node;
+        this.tasks = tasks;
+        appliedLocks.forEach(this::addLock);
+    }
+
+    @Nullable
+    Lock findLock(CallState call) {
+        LockedCall locked = findLockedCall(call);
+        return locked == null ? null : locked.lock();
+    }
+
+    @Nullable
+    Lock findLock(TransactionId transaction) {
+        LockedCall locked = locksByTransaction.get(transaction);
+        return locked == null ? null : locked.lock();
+    }
+
+    /** Passes each lock that this owner has known for {@code minAgeMicros} to {@code consumer}. */
+    void forEachLock(long minAgeMicros, Consumer<Lock> consumer) {
+        for (LockedCall locked : locksByTransaction.values()) {
+            if (node.getMonotonicMicros() - locked.lockedAtMicros() >= minAgeMicros) {
+                consumer.accept(locked.lock());
+            }
+        }
+    }
+
+    /** Returns false if {@code call} is unlocked. Otherwise {@code task} is queued or refused. */
+    boolean waitIfLocked(CallState call, Task task) {
+        LockedCall locked = findLockedCall(call);
+        if (locked == null) {
+            return false;
+        }
+        if (locked.waiters().size() >= node.settings().limits().queuedTaskCount()) {
+            node.incrementCounter(Name.QUEUE_OVERFLOWS);
+            task.onRefused(Failures.createFailure(
+                    ErrorCode.OVERLOADED,
+                    "Call " + call.getCallId() + " has " + locked.waiters().size() + " waiting requests."));
+        } else {
+            node.incrementCounter(Name.LOCK_WAITS);
+            locked.waiters()
+                    .add(new Waiter(
+                            task, node.getMonotonicMicros() + node.settings().lockTimeoutMicros()));
+        }
+        return true;
+    }
+
+    void addLock(Lock lock) {
+        var locked = new LockedCall(lock, node.getMonotonicMicros(), new ArrayDeque<>(1));
+        locksByCall.put(lock.getCallNumber(), locked);
+        locksByTransaction.put(lock.getTransaction(), locked);
+    }
+
+    void removeLock(Lock lock) {
+        locksByTransaction.remove(lock.getTransaction());
+        resumeWaiters(locksByCall.remove(lock.getCallNumber()));
+    }
+
+    /** Refuses the tasks that have waited too long. The locks stay. */
+    void checkTimeouts(long nowMicros) {
+        for (LockedCall locked : locksByTransaction.values()) {
+            while (!locked.waiters().isEmpty() && locked.waiters().getFirst().deadlineMicros() <= nowMicros) {
+                node.incrementCounter(Name.LOCK_TIMEOUTS);
+                String detail = "The call is locked by a join that shard "
+                        + locked.lock().getTransaction().getShard() + " has not decided.";
+                locked.waiters().remove().task().onRefused(Failures.createFailure(ErrorCode.CALL_OFFLINE, detail));
+            }
+        }
+    }
+
+    /** Returns every waiter to the task queue, which redirects them once the node stops serving. */
+    void resumeAllWaiters() {
+        locksByTransaction.values().forEach(this::resumeWaiters);
+    }
+
+    private void resumeWaiters(LockedCall locked) {
+        tasks.resumeTasksFirst(locked.waiters().stream().map(Waiter::task).toList());
+        locked.waiters().clear();
+    }
+
+    private @Nullable LockedCall findLockedCall(CallState call) {
+        return locksByCall.isEmpty() ? null : locksByCall.get(CallIds.parseCallNumber(call.getCallId()));
+    }
+
+    private record LockedCall(Lock lock, long lockedAtMicros, ArrayDeque<Waiter> waiters) {}
+
+    private record Waiter(Task task, long deadlineMicros) {}
+}

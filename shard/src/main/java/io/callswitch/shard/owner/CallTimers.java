@@ -1,0 +1,93 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.Calls;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.owner.OwnerCounters.Name;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Fires the deadlines in the applied state of a shard's calls. A new owner rebuilds it, so a move delays none. */
+final class CallTimers {
+    private static final Comparator<Deadline> DEADLINE_ORDER =
+            Comparator.comparingLong(Deadline::wallMicros).thenComparingLong(Deadline::callNumber);
+
+    private final NodeContext node;
+    private final Proposer proposer;
+    private final TaskQueue tasks;
+    private final CallLocks locks;
+    private final NavigableSet<Deadline> deadlines = new TreeSet<>(DEADLINE_ORDER);
+    private final Long2ObjectMap<Deadline> deadlinesByCall = new Long2ObjectOpenHashMap<>();
+    private Scheduler.@Nullable Timer timer;
+    private long timerWallMicros;
+
+    CallTimers(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks) {
+        this.node = node;
+        this.proposer = proposer;
+        this.tasks = tasks;
+        this.locks = locks;
+    }
+
+    void updateDeadline(CallState call) {
+        long wallMicros = Calls.getNextDeadlineMicros(call);
+        long callNumber = CallIds.parseCallNumber(call.getCallId());
+        Deadline previous = deadlinesByCall.get(callNumber);
+        if (wallMicros == (previous == null ? Calls.NO_DEADLINE : previous.wallMicros())) {
+            return;
+        }
+        if (previous != null) {
+            deadlines.remove(deadlinesByCall.remove(callNumber));
+        }
+        if (wallMicros != Calls.NO_DEADLINE) {
+            var deadline = new Deadline(wallMicros, callNumber);
+            deadlines.add(deadline);
+            deadlinesByCall.put(callNumber, deadline);
+            scheduleIfImminent(wallMicros, node.scheduler().getWallMicros());
+        }
+    }
+
+    /** Proposes the due timers. One that is locked or cannot be proposed stays due until the next tick. */
+    void fireDueTimers() {
+        if (deadlines.isEmpty()) {
+            return;
+        }
+        long nowMicros = node.scheduler().getWallMicros();
+        for (Deadline deadline : deadlines) {
+            if (deadline.wallMicros() > nowMicros) {
+                scheduleIfImminent(deadline.wallMicros(), nowMicros);
+                return;
+            }
+            if (!tasks.prepareProposal()) {
+                return;
+            }
+            CallState call = Objects.requireNonNull(proposer.findCall(deadline.callNumber()));
+            if (locks.findLock(call) == null && proposer.proposeTransition(CallEngine.expireTimers(call, proposer))) {
+                node.incrementCounter(Name.TIMER_EXPIRIES);
+            }
+        }
+    }
+
+    /** Later deadlines are left to the tick, which also notices a jump of the wall clock. */
+    private void scheduleIfImminent(long wallMicros, long nowMicros) {
+        if (wallMicros - nowMicros > node.settings().tickMicros() || (timer != null && timerWallMicros <= wallMicros)) {
+            return;
+        }
+        if (timer != null) {
+            timer.cancel();
+        }
+        timerWallMicros = wallMicros;
+        timer = node.scheduler().schedule(Math.max(0, wallMicros - nowMicros), () -> {
+            timer = null;
+            fireDueTimers();
+        });
+    }
+
+    private record Deadline(long wallMicros, long callNumber) {}
+}

@@ -1,0 +1,112 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.Calls;
+import io.callswitch.calls.Commands;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.routing.Failures;
+
+/** Validates each new command against the proposed state, and turns it into one entry. */
+final class CommandHandler {
+    private final NodeContext node;
+    private final Proposer proposer;
+    private final Outcomes outcomes;
+    private final CallLocks locks;
+    private final Quotas quotas;
+    private final JoinCoordinator coordinator;
+
+    CommandHandler(
+            NodeContext node,
+            Proposer proposer,
+            Outcomes outcomes,
+            CallLocks locks,
+            Quotas quotas,
+            JoinCoordinator coordinator) {
+        this.node = node;
+        this.proposer = proposer;
+        this.outcomes = outcomes;
+        this.locks = locks;
+        this.quotas = quotas;
+        this.coordinator = coordinator;
+    }
+
+    void handleCreation(RequestTask task) {
+        if (outcomes.handleKnownCreation(task)) {
+            return;
+        }
+        Failure refusal = quotas.checkCreation();
+        if (refusal != null) {
+            task.onRefused(refusal);
+            return;
+        }
+        try {
+            outcomes.proposeCreation(
+                    task, CallEngine.createCall(task.getRequest().getCommand(), proposer));
+        } catch (ProblemException exception) {
+            // The rejection depends on the command alone, so a retry gets it again.
+            task.getAttempt().sendFailure(Failures.toFailure(exception.getProblem()));
+        }
+    }
+
+    void handleCommand(RequestTask task) {
+        CallState call = proposer.resolveCall(task.getRequest().getTargetId());
+        if (call == null) {
+            proposer.reportMissingCall(task.getAttempt());
+            return;
+        }
+        if (outcomes.handleKnownCommand(task, call)
+                || coordinator.waitIfRunning(task)
+                || locks.waitIfLocked(call, task)) {
+            return;
+        }
+        Command command = task.getRequest().getCommand();
+        Failure refusal = quotas.checkCommand();
+        if (refusal != null && command.getType() != Command.Type.HANGUP) {
+            task.onRefused(refusal);
+            return;
+        }
+        try {
+            if (Commands.isJoin(command)) {
+                startJoin(task, call, command);
+            } else {
+                outcomes.proposeSuccess(
+                        task, call, ShardEntry.newBuilder(), CallEngine.executeCommand(call, command, proposer));
+            }
+        } catch (ProblemException exception) {
+            if (refusal != null) {
+                task.onRefused(refusal);
+            } else {
+                outcomes.proposeRejection(task, call, Failures.toFailure(exception.getProblem()));
+            }
+        }
+    }
+
+    private void startJoin(RequestTask task, CallState addressed, Command command) {
+        Calls.requireActive(addressed);
+        String otherId = command.getOtherCallId();
+        boolean wellFormed = CallIds.isCallId(otherId) || CallIds.isConferenceId(otherId);
+        if (!wellFormed || CallIds.parseShard(otherId) >= node.cluster().getShardCount()) {
+            outcomes.proposeRejection(task, addressed, Failures.createNotFound(otherId));
+            return;
+        }
+        if (!proposer.getAppliedState().isLocal(otherId)) {
+            coordinator.startJoin(task);
+            return;
+        }
+        CallState other = proposer.resolveCall(otherId);
+        if (other == null) {
+            outcomes.proposeRejection(task, addressed, JoinParticipant.describeMissingSource(proposer, otherId));
+        } else if (!locks.waitIfLocked(other, task)) {
+            outcomes.proposeSuccess(
+                    task,
+                    addressed,
+                    ShardEntry.newBuilder(),
+                    CallEngine.joinCalls(addressed, other, command, proposer));
+        }
+    }
+}

@@ -1,0 +1,314 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.Transition;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Decision;
+import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.proto.JoinMessage;
+import io.callswitch.shard.proto.Lock;
+import io.callswitch.shard.proto.Prepare;
+import io.callswitch.shard.proto.Prepared;
+import io.callswitch.shard.proto.Request;
+import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.proto.TransactionId;
+import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.state.CallRecord;
+import io.callswitch.shard.state.ShardState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The addressed call's side of a join across shards. A transaction is running, then either proposed and decided, or
+ * dropped. Its {@code call.joined} entry is the only decision, and a transaction with no trace is aborted.
+ */
+final class JoinCoordinator {
+    private final NodeContext node;
+    private final Proposer proposer;
+    private final TaskQueue tasks;
+    private final CallLocks locks;
+    private final Outcomes outcomes;
+    private final ShardState state;
+    private final Map<TransactionId, RunningJoin> runningJoins = new LinkedHashMap<>();
+    private final Map<ScopedKey, RunningJoin> runningJoinsByKey = new HashMap<>();
+    private final Set<TransactionId> proposedTransactions = new HashSet<>();
+    private final Map<TransactionId, SentDecision> unacknowledgedDecisions = new LinkedHashMap<>();
+    private long transactionCount;
+
+    JoinCoordinator(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, Outcomes outcomes) {
+        this.node = node;
+        this.proposer = proposer;
+        this.tasks = tasks;
+        this.locks = locks;
+        this.outcomes = outcomes;
+        this.state = proposer.getAppliedState();
+        state.getDecisions().forEach(this::announceDecision);
+    }
+
+    /** Returns whether a join with the request id of {@code task} is running, whose end the task then waits for. */
+    boolean waitIfRunning(RequestTask task) {
+        RunningJoin join = runningJoins.isEmpty() ? null : runningJoinsByKey.get(new ScopedKey(task.getRequest()));
+        if (join == null) {
+            return false;
+        }
+        if (join.duplicates.size() >= node.settings().limits().queuedTaskCount()) {
+            refuseTask(task);
+        } else {
+            node.incrementCounter(Name.DEFERRED_COMMANDS);
+            join.duplicates.add(task);
+        }
+        return true;
+    }
+
+    void startJoin(RequestTask task) {
+        if (runningJoins.size() >= node.settings().limits().queuedTaskCount()) {
+            refuseTask(task);
+            return;
+        }
+        var transaction = TransactionId.newBuilder()
+                .setShard(state.getShard())
+                .setEpoch(proposer.getEpoch())
+                .setNumber(++transactionCount)
+                .build();
+        var join = new RunningJoin(transaction, task);
+        runningJoins.put(transaction, join);
+        runningJoinsByKey.put(new ScopedKey(task.getRequest()), join);
+        join.sendPrepare();
+    }
+
+    /** Handles a participant's reply to a prepare, or its inquiry about a lock. */
+    void handleVote(String senderId, JoinMessage message) {
+        TransactionId transaction = message.getTransaction();
+        RunningJoin join = runningJoins.get(transaction);
+        SentDecision decided = unacknowledgedDecisions.get(transaction);
+        if (join != null) {
+            if (join.vote == null && !message.hasInquiry()) {
+                join.vote = message;
+                tasks.submitTask(join);
+            }
+        } else if (decided != null) {
+            node.joins().sendToNode(senderId, createCommit(decided.decision()));
+        } else if (transaction.getEpoch() <= proposer.getEpoch() && !proposedTransactions.contains(transaction)) {
+            // This owner has applied every decision of earlier epochs. A decision is forgotten only after the
+            // participant has committed its unlock, so no lock remains that this answer could wrongly release.
+            node.incrementCounter(Name.PRESUMED_ABORTS);
+            node.joins()
+                    .sendToNode(
+                            senderId,
+                            JoinChannel.createMessage(message.getSenderShard(), transaction)
+                                    .setAbort(true));
+        }
+    }
+
+    void handleCommitted(TransactionId transaction) {
+        if (unacknowledgedDecisions.remove(transaction) != null) {
+            proposer.getCleanup().addFinishedTransactions(transaction);
+        }
+    }
+
+    void onDecisionApplied(Decision decision) {
+        node.incrementCounter(Name.JOINS_COMMITTED);
+        proposedTransactions.remove(decision.getTransaction());
+        announceDecision(decision);
+    }
+
+    void checkTimeouts(long nowMicros) {
+        for (RunningJoin join : List.copyOf(runningJoins.values())) {
+            long ageMicros = nowMicros - join.startMicros;
+            if (ageMicros >= node.settings().lockTimeoutMicros()) {
+                join.onRefused(Failures.createFailure(
+                        ErrorCode.CALL_OFFLINE,
+                        "The join timed out, because " + join.getSourceId()
+                                + " is offline or a source is locked by another join."));
+            } else if (join.vote == null && ageMicros >= node.settings().tickMicros()) {
+                join.sendPrepare();
+            }
+        }
+        for (SentDecision decided : unacknowledgedDecisions.values()) {
+            if (nowMicros - decided.firstSentMicros() >= node.settings().tickMicros()) {
+                node.joins().sendToOwner(createCommit(decided.decision()));
+            }
+        }
+    }
+
+    /** Repeats the unanswered messages to {@code shard}, whose leader has changed. */
+    void resendMessages(int shard) {
+        for (RunningJoin join : runningJoins.values()) {
+            if (join.vote == null && CallIds.parseShard(join.getSourceId()) == shard) {
+                join.sendPrepare();
+            }
+        }
+        for (SentDecision decided : unacknowledgedDecisions.values()) {
+            if (CallIds.parseShard(decided.decision().getSourceId()) == shard) {
+                node.joins().sendToOwner(createCommit(decided.decision()));
+            }
+        }
+    }
+
+    /** Aborts the running joins, so that their other sources need not wait for this shard's next owner. */
+    void abortAllJoins() {
+        List.copyOf(runningJoins.values()).forEach(RunningJoin::onNotServed);
+    }
+
+    private void announceDecision(Decision decision) {
+        unacknowledgedDecisions.put(decision.getTransaction(), new SentDecision(decision, node.getMonotonicMicros()));
+        node.joins().sendToOwner(createCommit(decision));
+    }
+
+    private void refuseTask(RequestTask task) {
+        node.incrementCounter(Name.QUEUE_OVERFLOWS);
+        task.onRefused(Failures.createFailure(
+                ErrorCode.OVERLOADED, "Shard " + state.getShard() + " has too many running joins."));
+    }
+
+    private static JoinMessage.Builder createCommit(Decision decision) {
+        return JoinChannel.createMessage(CallIds.parseShard(decision.getSourceId()), decision.getTransaction())
+                .setCommit(decision);
+    }
+
+    private record ScopedKey(String targetId, long key) {
+        ScopedKey(Request request) {
+            this(request.getTargetId(), request.getKey());
+        }
+    }
+
+    private record SentDecision(Decision decision, long firstSentMicros) {}
+
+    /** One transaction until its decision is proposed. As a task, it makes that decision. */
+    private final class RunningJoin implements Task {
+        private final TransactionId transaction;
+        private final RequestTask task;
+        private final List<RequestTask> duplicates = new ArrayList<>();
+        private final long startMicros = node.getMonotonicMicros();
+        private final long startedAtMicros;
+        private @Nullable JoinMessage vote;
+
+        RunningJoin(TransactionId transaction, RequestTask task) {
+            this.transaction = transaction;
+            this.task = task;
+            this.startedAtMicros = task.assignJoinStart(proposer.getClockMicros());
+        }
+
+        @Override
+        public void run() {
+            if (vote == null || !runningJoins.containsKey(transaction)) {
+                return;
+            }
+            CallState addressed = proposer.resolveCall(task.getRequest().getTargetId());
+            Lock competitor = addressed == null ? null : locks.findLock(addressed);
+            if (addressed == null || (competitor != null && !isOlderThan(competitor))) {
+                node.incrementCounter(Name.JOINS_RESTARTED);
+                abortJoin(tasks::resumeTask);
+            } else if (!locks.waitIfLocked(addressed, this)) {
+                removeJoin();
+                decideJoin(addressed, vote);
+                duplicates.forEach(tasks::resumeTask);
+            }
+        }
+
+        @Override
+        public void onNotServed() {
+            abortJoin(RequestTask::onNotServed);
+        }
+
+        @Override
+        public void onRefused(Failure refusal) {
+            abortJoin(waiter -> waiter.onRefused(refusal));
+        }
+
+        private void decideJoin(CallState addressed, JoinMessage reply) {
+            if (reply.hasPrepareFailure()) {
+                rejectJoin(addressed, reply.getPrepareFailure());
+                return;
+            }
+            Prepared prepared = reply.getPrepared();
+            Transition transition;
+            try {
+                transition = CallEngine.joinCalls(
+                        addressed, prepared.getSource(), task.getRequest().getCommand(), proposer);
+            } catch (ProblemException exception) {
+                rejectJoin(addressed, Failures.toFailure(exception.getProblem()));
+                return;
+            }
+            CallRecord applied = state.getCalls().findCall(CallIds.parseCallNumber(addressed.getCallId()));
+            ShardEntry.Builder entry = ShardEntry.newBuilder()
+                    .setDecision(Decision.newBuilder()
+                            .setTransaction(transaction)
+                            .setSourceId(prepared.getSource().getCallId())
+                            .setSuccessorId(transition.result().getCallId()))
+                    .setInheritedOutcomes(
+                            applied == null
+                                    ? prepared.getOutcomes()
+                                    : state.getInheritedOutcomes()
+                                            .removeKnownOutcomes(applied, prepared.getOutcomes()));
+            var localCalls = new ArrayList<>(transition.calls());
+            localCalls.removeIf(call -> !state.isLocal(call.getCallId()));
+            proposedTransactions.add(transaction);
+            outcomes.proposeSuccess(
+                    task, addressed, entry, new Transition(transition.events(), localCalls, transition.result()));
+        }
+
+        private void rejectJoin(CallState addressed, Failure failure) {
+            sendAbort();
+            if (Failures.isRefusal(failure)) {
+                task.onRefused(failure);
+            } else {
+                outcomes.proposeRejection(task, addressed, failure);
+            }
+        }
+
+        /** Drops the transaction if it is still running, and passes each of its requests to {@code action}. */
+        private void abortJoin(Consumer<RequestTask> action) {
+            if (runningJoins.containsKey(transaction)) {
+                removeJoin();
+                sendAbort();
+                action.accept(task);
+                duplicates.forEach(action);
+            }
+        }
+
+        private void removeJoin() {
+            runningJoins.remove(transaction);
+            runningJoinsByKey.remove(new ScopedKey(task.getRequest()));
+        }
+
+        /** Wait-die: only the older join waits while it holds a lock, so waits form no cycle. */
+        private boolean isOlderThan(Lock competitor) {
+            return startedAtMicros != competitor.getStartedAtMicros()
+                    ? startedAtMicros < competitor.getStartedAtMicros()
+                    : transaction.getShard() < competitor.getTransaction().getShard();
+        }
+
+        private void sendPrepare() {
+            node.joins()
+                    .sendToOwner(createMessage()
+                            .setPrepare(Prepare.newBuilder()
+                                    .setSourceId(getSourceId())
+                                    .setStartedAtMicros(startedAtMicros)));
+        }
+
+        private void sendAbort() {
+            node.incrementCounter(Name.JOINS_ABORTED);
+            node.joins().sendToOwner(createMessage().setAbort(true));
+        }
+
+        private JoinMessage.Builder createMessage() {
+            return JoinChannel.createMessage(CallIds.parseShard(getSourceId()), transaction);
+        }
+
+        private String getSourceId() {
+            return task.getRequest().getCommand().getOtherCallId();
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.CallReducer;
+import io.callswitch.calls.Calls;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Decision;
+import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.proto.JoinMessage;
+import io.callswitch.shard.proto.Lock;
+import io.callswitch.shard.proto.Prepare;
+import io.callswitch.shard.proto.Prepared;
+import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.proto.TransactionId;
+import io.callswitch.shard.proto.Unlock;
+import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.state.OutcomeLog;
+import io.callswitch.shard.state.ShardState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The other source's side of a join across shards. It locks the call, and unlocks it only on a message of the
+ * coordinator that names the lock's transaction, never on a timer.
+ */
+final class JoinParticipant {
+    private final NodeContext node;
+    private final Proposer proposer;
+    private final TaskQueue tasks;
+    private final CallLocks locks;
+    private final Quotas quotas;
+    private final ShardState state;
+
+    /** The transactions with a queued prepare. An abort removes its own, which then takes no lock. */
+    private final Set<TransactionId> queuedPrepares = new HashSet<>();
+
+    JoinParticipant(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, Quotas quotas) {
+        this.node = node;
+        this.proposer = proposer;
+        this.tasks = tasks;
+        this.locks = locks;
+        this.quotas = quotas;
+        this.state = proposer.getAppliedState();
+    }
+
+    static Failure describeMissingSource(Proposer proposer, String sourceId) {
+        return proposer.isForgotten(sourceId)
+                ? Failures.createFailure(
+                        ErrorCode.CALL_ENDED, "other_call_id " + sourceId + " is closed and no longer stored.")
+                : Failures.createNotFound(sourceId);
+    }
+
+    void handlePrepare(String senderId, TransactionId transaction, Prepare prepare) {
+        if (queuedPrepares.add(transaction)) {
+            tasks.submitTask(new PrepareTask(senderId, transaction, prepare));
+        }
+    }
+
+    void handleAbort(TransactionId transaction) {
+        queuedPrepares.remove(transaction);
+        tasks.submitTask(() -> releaseLock(transaction, ""));
+    }
+
+    void handleCommit(String senderId, Decision decision) {
+        tasks.submitTask(() -> {
+            releaseLock(decision.getTransaction(), decision.getSuccessorId());
+            proposer.runAfterProposals(applied -> {
+                // A missing lock proves nothing, because a deposed owner may not have seen it. A closed call does.
+                long number = CallIds.parseCallNumber(decision.getSourceId());
+                if (applied
+                        && number <= state.getCalls().getLastCallNumber()
+                        && !state.getCalls().isActive(number)) {
+                    node.joins()
+                            .sendToNode(
+                                    senderId,
+                                    createMessage(decision.getTransaction()).setCommitted(true));
+                }
+            });
+        });
+    }
+
+    /** Asks the coordinator about each lock that has lasted {@code minAgeMicros}. */
+    void sendInquiries(long minAgeMicros) {
+        locks.forEachLock(minAgeMicros, lock -> {
+            node.incrementCounter(Name.JOIN_INQUIRIES);
+            node.joins().sendToOwner(createMessage(lock.getTransaction()).setInquiry(true));
+        });
+    }
+
+    private void releaseLock(TransactionId transaction, String successorId) {
+        Lock lock = locks.findLock(transaction);
+        if (lock == null) {
+            return;
+        }
+        CallState source = Objects.requireNonNull(proposer.findCall(lock.getCallNumber()));
+        List<CallState> calls = successorId.isEmpty()
+                ? List.of()
+                : List.of(CallReducer.supersedeByJoin(source, successorId, proposer.getClockMicros()));
+        var unlock = Unlock.newBuilder().setCallNumber(lock.getCallNumber()).setSuccessorId(successorId);
+        proposer.proposeEntry(ShardEntry.newBuilder().setUnlock(unlock), List.of(), calls);
+        locks.removeLock(lock);
+    }
+
+    private JoinMessage.Builder createMessage(TransactionId transaction) {
+        return JoinChannel.createMessage(transaction.getShard(), transaction).setSenderShard(state.getShard());
+    }
+
+    private final class PrepareTask implements Task {
+        private final String senderId;
+        private final TransactionId transaction;
+        private final Prepare prepare;
+
+        PrepareTask(String senderId, TransactionId transaction, Prepare prepare) {
+            this.senderId = senderId;
+            this.transaction = transaction;
+            this.prepare = prepare;
+        }
+
+        @Override
+        public void run() {
+            if (!queuedPrepares.contains(transaction)) {
+                return;
+            }
+            CallState source = proposer.resolveCall(prepare.getSourceId());
+            boolean repeated = locks.findLock(transaction) != null;
+            if (source != null && !repeated && locks.waitIfLocked(source, this)) {
+                return;
+            }
+            queuedPrepares.remove(transaction);
+            if (source == null) {
+                Failure failure = describeMissingSource(proposer, prepare.getSourceId());
+                proposer.confirmLeadership(confirmed -> {
+                    if (confirmed) {
+                        sendFailure(failure);
+                    }
+                });
+            } else if (repeated || !Calls.isActive(source) || acquireLock(source)) {
+                proposer.runAfterProposals(applied -> {
+                    if (applied) {
+                        sendPrepared(source);
+                    }
+                });
+            }
+        }
+
+        @Override
+        public void onNotServed() {
+            queuedPrepares.remove(transaction);
+        }
+
+        @Override
+        public void onRefused(Failure refusal) {
+            queuedPrepares.remove(transaction);
+            sendFailure(refusal);
+        }
+
+        private boolean acquireLock(CallState source) {
+            Failure refusal = quotas.checkCommand();
+            if (refusal != null) {
+                sendFailure(refusal);
+                return false;
+            }
+            Lock lock = Lock.newBuilder()
+                    .setTransaction(transaction)
+                    .setCallNumber(CallIds.parseCallNumber(source.getCallId()))
+                    .setStartedAtMicros(prepare.getStartedAtMicros())
+                    .build();
+            locks.addLock(lock);
+            proposer.proposeEntry(ShardEntry.newBuilder().setLock(lock));
+            return true;
+        }
+
+        private void sendPrepared(CallState source) {
+            OutcomeLog outcomes = Calls.isActive(source)
+                    ? state.getInheritedOutcomes()
+                            .exportOutcomes(state.getCalls().getCall(CallIds.parseCallNumber(source.getCallId())))
+                    : OutcomeLog.EMPTY;
+            if (outcomes.getSizeBytes() > node.settings().limits().inheritedBytes()) {
+                node.incrementCounter(Name.QUOTA_REFUSALS);
+                sendFailure(Failures.createFailure(
+                        ErrorCode.OVERLOADED,
+                        "Call " + source.getCallId() + " has " + outcomes.getSizeBytes()
+                                + " bytes of recent outcomes, more than a join can pass on."));
+                return;
+            }
+            node.joins()
+                    .sendToNode(
+                            senderId,
+                            createMessage(transaction)
+                                    .setPrepared(Prepared.newBuilder()
+                                            .setSource(source)
+                                            .setOutcomes(outcomes.encodeLog())));
+        }
+
+        private void sendFailure(Failure failure) {
+            node.joins().sendToNode(senderId, createMessage(transaction).setPrepareFailure(failure));
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.publication.FeedChannel;
+import io.callswitch.shard.trunk.TrunkEndpoint;
+
+/**
+ * What all shard owners of one node share.
+ *
+ * @param wallOffsetMicros the wall clock minus the monotonic clock when the node started
+ */
+public record NodeContext(
+        String nodeId,
+        Scheduler scheduler,
+        long wallOffsetMicros,
+        ClusterView cluster,
+        ShardSettings settings,
+        OwnerCounters counters,
+        JoinChannel joins,
+        TrunkEndpoint trunks,
+        FeedChannel feed) {
+
+    /** Returns whether this node may propose call entries and answer reads. */
+    public boolean isServing() {
+        return cluster.isOnline() && !cluster.isDraining();
+    }
+
+    long getMonotonicMicros() {
+        return scheduler.getMonotonicMicros();
+    }
+
+    void incrementCounter(OwnerCounters.Name name) {
+        counters.incrementCounter(name);
+    }
+}

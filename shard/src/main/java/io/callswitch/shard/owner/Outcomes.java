@@ -1,0 +1,197 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.Transition;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.proto.Reply;
+import io.callswitch.shard.proto.Request;
+import io.callswitch.shard.proto.SavedOutcome;
+import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.state.CallRecord;
+import io.callswitch.shard.state.CallTable;
+import io.callswitch.shard.state.CreationTable;
+import io.callswitch.shard.state.Outcome;
+import io.callswitch.shard.state.RequestIds;
+import io.callswitch.shard.state.ShardState;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+
+/** Checks request ids against the stored and proposed outcomes, and proposes each new outcome with its events. */
+final class Outcomes {
+    private static final long CREATION_SCOPE = 0;
+
+    private final NodeContext node;
+    private final Proposer proposer;
+    private final TaskQueue tasks;
+    private final ShardState state;
+
+    /** A hash of (scope, key) for each outcome in flight. A collision only makes a command wait for a commit. */
+    private final LongSet proposedKeys = new LongOpenHashSet();
+
+    Outcomes(NodeContext node, Proposer proposer, TaskQueue tasks) {
+        this.node = node;
+        this.proposer = proposer;
+        this.tasks = tasks;
+        this.state = proposer.getAppliedState();
+    }
+
+    /** Returns false if the creation's request id is new. Otherwise {@code task} is answered or deferred. */
+    boolean handleKnownCreation(RequestTask task) {
+        Request request = task.getRequest();
+        if (proposedKeys.contains(hashScopedKey(CREATION_SCOPE, request.getKey()))) {
+            deferTask(task);
+            return true;
+        }
+        long idTimeMicros = RequestIds.parseTimeMicros(request.getCommand().getRequestId());
+        CreationTable.Creation creation = state.findCreation(request.getKey(), idTimeMicros);
+        if (creation != null) {
+            sendStoredReply(task, creation.fingerprint(), createCreationReply(creation.callNumber()));
+            return true;
+        }
+        if (state.getCreations().isExpired(idTimeMicros, proposer.getClockMicros())) {
+            Failure expired = Failures.createFailure(
+                    ErrorCode.REQUEST_EXPIRED,
+                    "request_id is a UUIDv7 whose time is too long ago for its outcome to be stored.");
+            proposer.sendLinearizableReply(task.getAttempt(), Reply.newBuilder().setFailure(expired));
+            return true;
+        }
+        return false;
+    }
+
+    /**
+     * Returns false if the command's request id is new. Otherwise {@code task} is answered or deferred.
+     *
+     * @param call the proposed state of the call that the addressed id resolves to
+     */
+    boolean handleKnownCommand(RequestTask task, CallState call) {
+        Request request = task.getRequest();
+        long key = request.getKey();
+        long callNumber = CallIds.parseCallNumber(call.getCallId());
+        boolean addressesConference = CallIds.isConferenceId(request.getTargetId());
+        CallTable.Conference conference = addressesConference
+                ? state.getCalls().findConference(CallIds.parseCallNumber(request.getTargetId()))
+                : null;
+        CallRecord applied = state.getCalls().findCall(conference == null ? callNumber : conference.callNumber());
+        // While a conference's join or split is in flight, the original may be in flight on any of its calls.
+        if (applied == null
+                || (applied.number() == callNumber
+                        ? proposedKeys.contains(hashScopedKey(callNumber, key))
+                        : proposer.hasProposal(entry -> entry.getOutcome().getKey() == key))) {
+            deferTask(task);
+            return true;
+        }
+        Outcome outcome = (conference == null ? applied.outcomes() : conference.outcomes()).findOutcome(key);
+        if (outcome == null) {
+            outcome = state.getInheritedOutcomes()
+                    .findSuccess(applied, key, request.getFingerprint(), addressesConference);
+            if (outcome == null) {
+                return false;
+            }
+            node.incrementCounter(Name.INHERITED_OUTCOMES);
+        }
+        sendStoredReply(task, outcome.fingerprint(), outcome.toReply(request.getTargetId()));
+        return true;
+    }
+
+    void proposeCreation(RequestTask task, Transition transition) {
+        long callNumber = CallIds.parseCallNumber(transition.result().getCallId());
+        SavedOutcome.Builder outcome =
+                createOutcome(task.getRequest(), callNumber).setCreated(true);
+        proposeOutcome(
+                task,
+                ShardEntry.newBuilder().setOutcome(outcome),
+                transition.events(),
+                transition.calls(),
+                createCreationReply(callNumber));
+    }
+
+    void proposeSuccess(RequestTask task, CallState call, ShardEntry.Builder entry, Transition transition) {
+        Request request = task.getRequest();
+        entry.setOutcome(createOutcome(request, CallIds.parseCallNumber(call.getCallId()))
+                .setResult(Outcome.encodeResult(transition.result(), request.getTargetId())));
+        proposeOutcome(
+                task,
+                entry,
+                transition.events(),
+                transition.calls(),
+                Reply.newBuilder().setResult(transition.result()));
+    }
+
+    void proposeRejection(RequestTask task, CallState call, Failure rejection) {
+        SavedOutcome.Builder outcome = createOutcome(task.getRequest(), CallIds.parseCallNumber(call.getCallId()))
+                .setRejection(rejection.toByteString());
+        proposeOutcome(
+                task,
+                ShardEntry.newBuilder().setOutcome(outcome),
+                List.of(),
+                List.of(),
+                Reply.newBuilder().setFailure(rejection));
+    }
+
+    void onOutcomeApplied(SavedOutcome outcome) {
+        proposedKeys.remove(hashScopedKey(outcome));
+    }
+
+    private void proposeOutcome(
+            RequestTask task,
+            ShardEntry.Builder entry,
+            List<Event> events,
+            List<CallState> calls,
+            Reply.Builder reply) {
+        proposedKeys.add(hashScopedKey(entry.getOutcome()));
+        proposer.proposeEntry(entry, events, calls);
+        proposer.sendAfterProposals(task.getAttempt(), reply);
+    }
+
+    private void sendStoredReply(RequestTask task, int storedFingerprint, Reply.Builder reply) {
+        node.incrementCounter(Name.REPEATED_COMMANDS);
+        if (storedFingerprint == task.getRequest().getFingerprint()) {
+            task.getAttempt().sendReply(reply);
+        } else {
+            String detail = "request_id " + task.getRequest().getCommand().getRequestId()
+                    + " was used for a command with another body.";
+            task.getAttempt().sendFailure(Failures.createFailure(ErrorCode.REQUEST_ID_CONFLICT, detail));
+        }
+    }
+
+    private void deferTask(RequestTask task) {
+        node.incrementCounter(Name.DEFERRED_COMMANDS);
+        proposer.runAfterProposals(_ -> tasks.resumeTask(task));
+    }
+
+    /** A creation's result follows from its call number, which is all that is stored. */
+    private Reply.Builder createCreationReply(long callNumber) {
+        String callId = CallIds.formatCallId(state.getShard(), callNumber);
+        return Reply.newBuilder()
+                .setResult(CommandResult.newBuilder()
+                        .setCallId(callId)
+                        .setSequence(1)
+                        .setLegId(CallIds.formatLegId(callId, 1)));
+    }
+
+    private static SavedOutcome.Builder createOutcome(Request request, long callNumber) {
+        SavedOutcome.Builder outcome = SavedOutcome.newBuilder()
+                .setKey(request.getKey())
+                .setFingerprint(request.getFingerprint())
+                .setCallNumber(callNumber);
+        if (CallIds.isConferenceId(request.getTargetId())) {
+            outcome.setConferenceNumber(CallIds.parseCallNumber(request.getTargetId()));
+        }
+        return outcome;
+    }
+
+    private static long hashScopedKey(SavedOutcome outcome) {
+        return hashScopedKey(outcome.hasCreated() ? CREATION_SCOPE : outcome.getCallNumber(), outcome.getKey());
+    }
+
+    private static long hashScopedKey(long scope, long key) {
+        return key + scope;
+    }
+}

@@ -1,0 +1,52 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.runtime.Metrics;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Objects;
+
+/** Counts the paths that a node's shard owners take. */
+public final class OwnerCounters {
+    private final EnumMap<Name, long[]> counts = new EnumMap<>(Name.class);
+
+    public OwnerCounters(Metrics metrics) {
+        for (Name name : Name.values()) {
+            long[] count = new long[1];
+            counts.put(name, count);
+            metrics.registerCounter("shard_" + name.name().toLowerCase(Locale.ROOT), name.help, () -> count[0]);
+        }
+    }
+
+    void incrementCounter(Name name) {
+        Objects.requireNonNull(counts.get(name))[0]++;
+    }
+
+    enum Name {
+        ENTRIES("Entries that this node proposed."),
+        REPEATED_COMMANDS("Commands that were answered with a stored outcome."),
+        INHERITED_OUTCOMES("Commands that were answered with an outcome of the call's ancestor."),
+        DEFERRED_COMMANDS("Commands that waited for an uncommitted entry or a running join."),
+        QUOTA_REFUSALS("Actions that were refused at a backlog quota or an outcome cap."),
+        QUEUE_OVERFLOWS("Tasks that found their queue full."),
+        REPEATED_SIGNALS("Signals whose number was consumed already."),
+        HELD_SIGNALS("Signals that waited for an earlier one."),
+        FORWARDED_SIGNALS("Signals that followed their leg to another call."),
+        LOCK_WAITS("Tasks that waited for a locked call."),
+        LOCK_TIMEOUTS("Tasks that were refused because their call stayed locked."),
+        JOINS_COMMITTED("Joins across shards that this node decided."),
+        JOINS_ABORTED("Runs of a join across shards that ended with no decision."),
+        JOINS_RESTARTED("Joins that wait-die restarted."),
+        PRESUMED_ABORTS("Locks of transactions that were neither running nor decided."),
+        JOIN_INQUIRIES("Questions to a coordinator about an old lock."),
+        TIMER_EXPIRIES("Entries that a ring, gather or duration timer caused."),
+        LOST_LEG_ENTRIES("Entries that ended legs whose trunk timed out or restarted."),
+        DIRECTIVE_RESENDS("Directives that were not acknowledged in time."),
+        PUBLICATION_REWINDS("Times that the feed asked for earlier events.");
+
+        private final String help;
+
+        Name(String help) {
+            this.help = help;
+        }
+    }
+}

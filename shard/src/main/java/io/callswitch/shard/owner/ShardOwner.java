@@ -1,0 +1,208 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.Commands;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.ShardProgress;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.CallRead;
+import io.callswitch.shard.proto.JoinMessage;
+import io.callswitch.shard.proto.Reply;
+import io.callswitch.shard.proto.Request;
+import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.publication.ShardPublisher;
+import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.state.EntryEffect;
+import io.callswitch.shard.state.ShardState;
+import java.util.function.Consumer;
+
+/** Everything that a shard's leader does during one epoch. None of its state outlives that epoch. */
+public final class ShardOwner {
+    private static final int LEG_PROBES_PER_RETENTION = 4;
+
+    private final NodeContext node;
+    private final ShardState state;
+    private final Proposer proposer;
+    private final TaskQueue tasks;
+    private final CallLocks locks;
+    private final Outcomes outcomes;
+    private final JoinCoordinator coordinator;
+    private final JoinParticipant participant;
+    private final CommandHandler commands;
+    private final SignalHandler signals;
+    private final CallTimers timers;
+    private final TrunkLegs trunkLegs;
+    private final LegProbes legProbes;
+    private final ShardPublisher publisher;
+    private final Consumer<RequestTask> requestHandler = this::handleRequest;
+    private long maintenanceAtMicros;
+    private long legProbeAtMicros;
+
+    ShardOwner(NodeContext node, ReplicatedLog log, ShardState state, long epoch) {
+        this.node = node;
+        this.state = state;
+        var quotas = new Quotas(node, state);
+        proposer = new Proposer(node, log, state, epoch);
+        tasks = new TaskQueue(node, proposer);
+        locks = new CallLocks(node, tasks, state.getLocks());
+        outcomes = new Outcomes(node, proposer, tasks);
+        coordinator = new JoinCoordinator(node, proposer, tasks, locks, outcomes);
+        participant = new JoinParticipant(node, proposer, tasks, locks, quotas);
+        commands = new CommandHandler(node, proposer, outcomes, locks, quotas, coordinator);
+        signals = new SignalHandler(node, proposer, tasks, locks, quotas);
+        timers = new CallTimers(node, proposer, tasks, locks);
+        trunkLegs = new TrunkLegs(node, proposer, tasks, locks);
+        legProbes = new LegProbes(node, proposer);
+        publisher = new ShardPublisher(
+                node.scheduler(),
+                node.feed(),
+                log,
+                state.getBacklog(),
+                node.settings().tickMicros());
+        maintenanceAtMicros = node.getMonotonicMicros() + node.settings().maintenanceMicros();
+        legProbeAtMicros =
+                node.getMonotonicMicros() + node.scheduler().getRandom().nextLong(getLegProbeIntervalMicros());
+
+        state.getCalls().getActiveCalls().forEach(call -> timers.updateDeadline(call.getState()));
+        trunkLegs.reconcileLegs(_ -> true);
+        participant.sendInquiries(0);
+        publisher.requestProgress();
+    }
+
+    public long getEpoch() {
+        return proposer.getEpoch();
+    }
+
+    public int getCallCount() {
+        return state.getCalls().getActiveCalls().size();
+    }
+
+    public TrunkLegs getTrunkLegs() {
+        return trunkLegs;
+    }
+
+    public void handleAttempt(Attempt attempt) {
+        tasks.submitTask(new RequestTask(attempt, requestHandler));
+    }
+
+    public void handleJoinMessage(String senderId, JoinMessage message) {
+        switch (message.getBodyCase()) {
+            case PREPARE -> participant.handlePrepare(senderId, message.getTransaction(), message.getPrepare());
+            case COMMIT -> participant.handleCommit(senderId, message.getCommit());
+            case ABORT -> participant.handleAbort(message.getTransaction());
+            case PREPARED, PREPARE_FAILURE, INQUIRY -> coordinator.handleVote(senderId, message);
+            case COMMITTED -> coordinator.handleCommitted(message.getTransaction());
+            case LEG_PROBE -> legProbes.handleProbe(senderId, message);
+            case EXPIRED_LEGS -> legProbes.handleExpiredLegs(message.getExpiredLegs());
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    public void handleProgress(ShardProgress progress) {
+        if (progress.hasResendAfterIndex()) {
+            node.incrementCounter(Name.PUBLICATION_REWINDS);
+        }
+        publisher.handleProgress(progress);
+    }
+
+    /** Resends at once what another group's previous leader may have dropped. */
+    public void handleLeaderChange(int groupId) {
+        if (groupId == Groups.FEED) {
+            publisher.requestProgress();
+        } else {
+            coordinator.resendMessages(groupId);
+        }
+    }
+
+    /** Runs once a tick. */
+    public void checkTimeouts(long nowMicros) {
+        tasks.requestRun();
+        locks.checkTimeouts(nowMicros);
+        signals.checkTimeouts(nowMicros);
+        coordinator.checkTimeouts(nowMicros);
+        participant.sendInquiries(node.settings().tickMicros());
+        timers.fireDueTimers();
+        trunkLegs.resendDirectives(nowMicros);
+        publisher.checkTimeout(nowMicros);
+        if (nowMicros >= legProbeAtMicros && node.isServing()) {
+            legProbeAtMicros = nowMicros + getLegProbeIntervalMicros();
+            legProbes.sendProbes();
+        }
+        if (nowMicros >= maintenanceAtMicros && tasks.prepareProposal()) {
+            maintenanceAtMicros = nowMicros + node.settings().maintenanceMicros();
+            if (proposer.needsMaintenance()) {
+                proposer.proposeEntry(ShardEntry.newBuilder());
+            }
+        }
+    }
+
+    /** Redirects every request that has not been proposed, because the node no longer serves the shard. */
+    public void redirectWaitingRequests() {
+        coordinator.abortAllJoins();
+        locks.resumeAllWaiters();
+        signals.resumeAllSignals();
+        tasks.requestRun();
+    }
+
+    void applyEntry(long index) {
+        Proposer.Proposal proposal = proposer.removeProposal(index);
+        EntryEffect effect = proposal.effect();
+        ShardEntry entry = effect.entry();
+        long previousEventIndex = state.getBacklog().getLastEventIndex();
+        state.applyEntry(index, effect);
+        if (entry.getEventsCount() > 0) {
+            publisher.publishEntry(previousEventIndex, index, entry);
+        }
+        if (entry.hasOutcome()) {
+            outcomes.onOutcomeApplied(entry.getOutcome());
+        }
+        if (entry.hasDecision()) {
+            coordinator.onDecisionApplied(entry.getDecision());
+        }
+        for (int callIndex = 0; callIndex < effect.calls().size(); callIndex++) {
+            timers.updateDeadline(effect.calls().get(callIndex));
+        }
+        trunkLegs.sendChanges(effect);
+        proposal.callbacks().forEach(callback -> callback.accept(true));
+    }
+
+    void resumeProposals() {
+        tasks.requestRun();
+    }
+
+    void endEpoch() {
+        tasks.closeQueue();
+        publisher.stopPublishing();
+        proposer.abandonProposals();
+        redirectWaitingRequests();
+    }
+
+    private void handleRequest(RequestTask task) {
+        Request request = task.getRequest();
+        if (request.hasSignal()) {
+            signals.handleSignal(task);
+        } else if (!request.hasCommand()) {
+            handleRead(task);
+        } else if (Commands.isCreation(request.getCommand())) {
+            commands.handleCreation(task);
+        } else {
+            commands.handleCommand(task);
+        }
+    }
+
+    /** A locked call may be superseded already, so its read waits for the decision. */
+    private void handleRead(RequestTask task) {
+        CallState call = proposer.resolveCall(task.getRequest().getTargetId());
+        if (call == null) {
+            proposer.reportMissingCall(task.getAttempt());
+        } else if (!locks.waitIfLocked(call, task)) {
+            var read = CallRead.newBuilder().setCall(call).setEpoch(getEpoch()).setOwner(node.nodeId());
+            proposer.sendLinearizableReply(task.getAttempt(), Reply.newBuilder().setCallRead(read));
+        }
+    }
+
+    private long getLegProbeIntervalMicros() {
+        return node.settings().retention().outcomeMicros() / LEG_PROBES_PER_RETENTION;
+    }
+}

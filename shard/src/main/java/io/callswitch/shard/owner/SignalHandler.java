@@ -1,0 +1,203 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.SignalResult;
+import io.callswitch.calls.Transition;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.proto.Reply;
+import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.proto.SkippedSignal;
+import io.callswitch.shard.routing.Failures;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Applies each signal once, in its leg's order and in the leg's current call. */
+final class SignalHandler {
+    private final NodeContext node;
+    private final Proposer proposer;
+    private final TaskQueue tasks;
+    private final CallLocks locks;
+    private final Quotas quotas;
+
+    /** Signals that overtook an earlier one, which is usually on its way from the leg's previous call. */
+    private final Map<String, List<HeldSignal>> heldSignalsByLeg = new LinkedHashMap<>();
+
+    private int heldSignalCount;
+
+    SignalHandler(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, Quotas quotas) {
+        this.node = node;
+        this.proposer = proposer;
+        this.tasks = tasks;
+        this.locks = locks;
+        this.quotas = quotas;
+    }
+
+    void handleSignal(RequestTask task) {
+        CallState call = proposer.resolveCall(task.getRequest().getTargetId());
+        String nextCallId = null;
+        if (call != null) {
+            nextCallId = applySignal(task, call);
+            if (nextCallId == null) {
+                return;
+            }
+        }
+        if (call != null || proposer.isForgotten(task.getRequest().getTargetId())) {
+            String newestCallId = proposer.getAppliedState()
+                    .getLegLocations()
+                    .findCallId(task.getRequest().getSignal().getLegId());
+            nextCallId = newestCallId != null ? newestCallId : nextCallId;
+        }
+        if (nextCallId == null) {
+            proposer.reportMissingCall(task.getAttempt());
+        } else {
+            node.incrementCounter(Name.FORWARDED_SIGNALS);
+            forwardSignal(task, nextCallId);
+        }
+    }
+
+    /** Refuses the signals whose predecessor has not arrived. */
+    void checkTimeouts(long nowMicros) {
+        heldSignalsByLeg
+                .values()
+                .removeIf(held -> removeSignals(
+                        held,
+                        signal -> signal.deadlineMicros() <= nowMicros,
+                        signal -> signal.task().onRefused(signal.refusal())));
+    }
+
+    /** Returns every held signal to the task queue, which redirects them once the node stops serving. */
+    void resumeAllSignals() {
+        List.copyOf(heldSignalsByLeg.keySet()).forEach(legId -> resumeSignals(legId, Long.MAX_VALUE));
+    }
+
+    /** Follows the leg from its newest applied call through the joins and splits that are in flight. */
+    private void forwardSignal(RequestTask task, String firstCallId) {
+        String callId = firstCallId;
+        while (callId != null) {
+            if (!proposer.getAppliedState().isLocal(callId)) {
+                task.getAttempt().sendReply(Reply.newBuilder().setForwardCallId(callId));
+                return;
+            }
+            CallState call = proposer.resolveCall(callId);
+            if (call == null) {
+                proposer.reportMissingCall(task.getAttempt());
+                return;
+            }
+            callId = applySignal(task, call);
+        }
+    }
+
+    /** Handles the signal in {@code call} and returns null, or returns the id of the call that its leg moved to. */
+    private @Nullable String applySignal(RequestTask task, CallState call) {
+        if (locks.waitIfLocked(call, task)) {
+            return null;
+        }
+        Signal signal = task.getRequest().getSignal();
+        switch (CallEngine.applySignal(call, signal, proposer)) {
+            case SignalResult.Forward(String callId) -> {
+                return callId;
+            }
+            case SignalResult.Applied(Transition transition) ->
+                proposeSignal(task, ShardEntry.newBuilder(), transition.events(), transition.calls());
+            case SignalResult.Skipped(CallState next) -> {
+                var skipped = SkippedSignal.newBuilder()
+                        .setCallNumber(CallIds.parseCallNumber(call.getCallId()))
+                        .setLegId(signal.getLegId())
+                        .setSignalSequence(signal.getSignalSequence());
+                proposeSignal(task, ShardEntry.newBuilder().setSkippedSignal(skipped), List.of(), List.of(next));
+            }
+            case SignalResult.Duplicate() -> {
+                node.incrementCounter(Name.REPEATED_SIGNALS);
+                confirmSignal(task);
+            }
+            case SignalResult.Early(long expectedSequence) -> {
+                String detail = "Leg " + signal.getLegId() + " needs signal_sequence " + expectedSequence + " before "
+                        + signal.getSignalSequence() + ".";
+                holdSignal(task, Failures.createFailure(ErrorCode.UNAVAILABLE, detail));
+                if (isHangup(task)) {
+                    resumeSignals(signal.getLegId(), expectedSequence);
+                }
+            }
+            case SignalResult.UnknownLeg() -> {
+                String detail = "Leg " + signal.getLegId() + " was never in call " + call.getCallId() + ".";
+                proposer.sendLinearizableReply(
+                        task.getAttempt(),
+                        Reply.newBuilder().setFailure(Failures.createFailure(ErrorCode.INVALID_STATE, detail)));
+            }
+        }
+        return null;
+    }
+
+    private void proposeSignal(RequestTask task, ShardEntry.Builder entry, List<Event> events, List<CallState> calls) {
+        Signal signal = task.getRequest().getSignal();
+        // A hangup passes the quota, and so do the signals that must precede it.
+        Failure refusal = isHangup(task) ? null : quotas.checkSignal();
+        if (refusal != null && !hasHeldHangup(signal.getLegId())) {
+            holdSignal(task, refusal);
+            return;
+        }
+        proposer.proposeEntry(entry, events, calls);
+        confirmSignal(task);
+        resumeSignals(signal.getLegId(), signal.getSignalSequence() + 1);
+    }
+
+    private void confirmSignal(RequestTask task) {
+        proposer.sendAfterProposals(task.getAttempt(), Reply.newBuilder().setSignalSaved(true));
+    }
+
+    private void holdSignal(RequestTask task, Failure refusal) {
+        if (heldSignalCount >= node.settings().limits().queuedTaskCount()) {
+            node.incrementCounter(Name.QUEUE_OVERFLOWS);
+            task.onRefused(refusal);
+            return;
+        }
+        node.incrementCounter(Name.HELD_SIGNALS);
+        heldSignalCount++;
+        // The refusal precedes the origin's resend.
+        long deadlineMicros = node.getMonotonicMicros() + node.settings().resendMicros() / 2;
+        heldSignalsByLeg
+                .computeIfAbsent(task.getRequest().getSignal().getLegId(), _ -> new ArrayList<>())
+                .add(new HeldSignal(task, refusal, deadlineMicros));
+    }
+
+    private void resumeSignals(String legId, long maxSequence) {
+        List<HeldSignal> held = heldSignalCount == 0 ? null : heldSignalsByLeg.get(legId);
+        if (held != null
+                && removeSignals(
+                        held,
+                        signal -> signal.task().getRequest().getSignal().getSignalSequence() <= maxSequence,
+                        signal -> tasks.resumeTask(signal.task()))) {
+            heldSignalsByLeg.remove(legId);
+        }
+    }
+
+    /** Passes the matching signals to {@code action}, removes them, and returns whether {@code held} is now empty. */
+    private boolean removeSignals(List<HeldSignal> held, Predicate<HeldSignal> condition, Consumer<HeldSignal> action) {
+        List<HeldSignal> removed = held.stream().filter(condition).toList();
+        held.removeIf(condition);
+        heldSignalCount -= removed.size();
+        removed.forEach(action);
+        return held.isEmpty();
+    }
+
+    private boolean hasHeldHangup(String legId) {
+        return heldSignalsByLeg.getOrDefault(legId, List.of()).stream().anyMatch(signal -> isHangup(signal.task()));
+    }
+
+    private static boolean isHangup(RequestTask task) {
+        return task.getRequest().getSignal().getType() == Signal.Type.HANGUP;
+    }
+
+    private record HeldSignal(RequestTask task, Failure refusal, long deadlineMicros) {}
+}

@@ -1,0 +1,14 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.shard.proto.Failure;
+
+/** Work that needs a serving owner. It runs when an entry can be proposed, and proposes at most one. */
+interface Task {
+    void run();
+
+    /** Called instead of {@link #run} if the node stops serving the shard. */
+    default void onNotServed() {}
+
+    /** Called instead of {@link #run} if a queue is full or a lock outlasts its timeout. */
+    default void onRefused(Failure refusal) {}
+}

@@ -1,0 +1,189 @@
+package io.callswitch.shard.state;
+
+import io.callswitch.calls.Calls;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.shard.proto.ShardSnapshot;
+import io.callswitch.shard.proto.StoredCall;
+import io.callswitch.shard.proto.StoredConference;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's calls and conferences with their outcomes. A closed call stays until its retention ends. */
+public final class CallTable {
+    private final Long2ObjectLinkedOpenHashMap<CallRecord> activeCalls = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<CallRecord> closedCalls = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<Conference> conferences = new Long2ObjectLinkedOpenHashMap<>();
+    private long lastCallNumber;
+    private long outcomeBytes;
+
+    public @Nullable CallRecord findCall(long number) {
+        CallRecord call = activeCalls.get(number);
+        return call != null ? call : closedCalls.get(number);
+    }
+
+    public @Nullable Conference findConference(long number) {
+        return conferences.get(number);
+    }
+
+    /** Returns the number of the call {@code targetId}, or of that conference's newest call, or 0 if there is none. */
+    public long resolveCallNumber(String targetId) {
+        long number = CallIds.parseCallNumber(targetId);
+        if (!CallIds.isConferenceId(targetId)) {
+            return number;
+        }
+        Conference conference = conferences.get(number);
+        return conference == null ? 0 : conference.callNumber();
+    }
+
+    public boolean isActive(long number) {
+        return activeCalls.containsKey(number);
+    }
+
+    /** Returns a view of the active calls in creation order. */
+    public Collection<CallRecord> getActiveCalls() {
+        return activeCalls.values();
+    }
+
+    public long getLastCallNumber() {
+        return lastCallNumber;
+    }
+
+    public long getOutcomeBytes() {
+        return outcomeBytes;
+    }
+
+    public CallRecord getCall(long number) {
+        CallRecord call = findCall(number);
+        if (call == null) {
+            throw new IllegalStateException(
+                    "Call number " + number + " is not stored; the last number is " + lastCallNumber);
+        }
+        return call;
+    }
+
+    Collection<CallRecord> getClosedCalls() {
+        return closedCalls.values();
+    }
+
+    void addCall(CallRecord call) {
+        if (call.number() <= lastCallNumber) {
+            throw new IllegalStateException("New call number " + call.number() + " is not above " + lastCallNumber);
+        }
+        lastCallNumber = call.number();
+        activeCalls.put(call.number(), call);
+        outcomeBytes += call.getOutcomeBytes();
+        String conferenceId = call.getState().getConferenceId();
+        if (!conferenceId.isEmpty()) {
+            long conferenceNumber = CallIds.parseCallNumber(conferenceId);
+            Conference previous = conferences.get(conferenceNumber);
+            conferences.put(
+                    conferenceNumber,
+                    new Conference(
+                            conferenceNumber,
+                            call.number(),
+                            previous == null ? OutcomeLog.EMPTY : previous.outcomes()));
+        }
+    }
+
+    CallRecord updateCall(CallState state, long clockMicros) {
+        long number = CallIds.parseCallNumber(state.getCallId());
+        CallRecord call = getCall(number).withState(state, clockMicros);
+        if (!Calls.isActive(state)) {
+            activeCalls.remove(number);
+        }
+        putCall(call);
+        return call;
+    }
+
+    /** Stores an outcome, unless its call expired between the command's validation and this entry. */
+    void addOutcome(long callNumber, long conferenceNumber, Outcome outcome) {
+        CallRecord call = findCall(callNumber);
+        if (call == null) {
+            return;
+        }
+        CallRecord updated = call;
+        if (conferenceNumber == 0) {
+            updated = call.withOutcomes(call.outcomes().appendOutcome(outcome), call.importedOutcomes());
+        } else {
+            Conference conference = conferences.get(conferenceNumber);
+            OutcomeLog outcomes = conference.outcomes().appendOutcome(outcome);
+            outcomeBytes += outcomes.getSizeBytes() - conference.outcomes().getSizeBytes();
+            conferences.put(conferenceNumber, new Conference(conferenceNumber, conference.callNumber(), outcomes));
+            if (!outcome.rejected()) {
+                updated = call.withOutcomes(
+                        call.outcomes(), call.importedOutcomes().appendOutcome(outcome));
+            }
+        }
+        outcomeBytes += updated.getOutcomeBytes() - call.getOutcomeBytes();
+        putCall(updated);
+    }
+
+    /** Returns when the oldest closed call was closed, or {@link Long#MAX_VALUE}. */
+    long getOldestClosedAtMicros() {
+        return closedCalls.isEmpty()
+                ? Long.MAX_VALUE
+                : closedCalls.get(closedCalls.firstLongKey()).getClosedAtMicros();
+    }
+
+    /** Removes the oldest closed call, and its conference if that ended with it. */
+    CallState removeOldestClosedCall() {
+        CallRecord call = closedCalls.removeFirst();
+        CallState state = call.getState();
+        outcomeBytes -= call.getOutcomeBytes();
+        Conference conference = conferences.get(CallIds.parseCallNumber(state.getConferenceId()));
+        if (conference != null && conference.callNumber() == call.number()) {
+            conferences.remove(conference.number());
+            outcomeBytes -= conference.outcomes().getSizeBytes();
+        }
+        return state;
+    }
+
+    Consumer<ShardSnapshot.Builder> captureSnapshot() {
+        var calls = new ArrayList<>(activeCalls.values());
+        calls.addAll(closedCalls.values());
+        List<Conference> capturedConferences = List.copyOf(conferences.values());
+        long capturedCallNumber = lastCallNumber;
+        return snapshot -> {
+            snapshot.setLastCallNumber(capturedCallNumber);
+            calls.forEach(call -> snapshot.addCalls(call.toStoredCall()));
+            for (Conference conference : capturedConferences) {
+                snapshot.addConferences(StoredConference.newBuilder()
+                        .setNumber(conference.number())
+                        .setCallNumber(conference.callNumber())
+                        .setOutcomes(conference.outcomes().encodeLog()));
+            }
+        };
+    }
+
+    void restoreSnapshot(ShardSnapshot snapshot) {
+        lastCallNumber = snapshot.getLastCallNumber();
+        for (StoredCall stored : snapshot.getCallsList()) {
+            CallRecord call = CallRecord.restoreRecord(stored);
+            outcomeBytes += call.getOutcomeBytes();
+            putCall(call);
+        }
+        for (StoredConference stored : snapshot.getConferencesList()) {
+            outcomeBytes += stored.getOutcomes().size();
+            conferences.put(
+                    stored.getNumber(),
+                    new Conference(
+                            stored.getNumber(), stored.getCallNumber(), OutcomeLog.decodeLog(stored.getOutcomes())));
+        }
+    }
+
+    private void putCall(CallRecord call) {
+        (call.content() instanceof CallRecord.Active ? activeCalls : closedCalls).put(call.number(), call);
+    }
+
+    /**
+     * A conference id, which is its own request-id scope.
+     *
+     * @param callNumber the newest call that has the id
+     */
+    public record Conference(long number, long callNumber, OutcomeLog outcomes) {}
+}

@@ -1,0 +1,194 @@
+package io.callswitch.shard.trunk;
+
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.protocol.proto.ShardOwnership;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
+import io.callswitch.protocol.proto.TrunkHeartbeat;
+import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Network;
+import io.callswitch.shard.CallRequests;
+import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.routing.Outbox;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One switch node's connections to trunks: takes their signals, carries directives, and detects a trunk's absence. */
+public final class TrunkEndpoint {
+    public static final Channel<TrunkMessage> CHANNEL = new Channel<>(Channel.Id.TRUNK, TrunkMessage.parser());
+
+    private final Network network;
+    private final ClusterView cluster;
+    private final CallRequests requests;
+    private final ShardSettings settings;
+    private final Owners owners;
+    private final Outbox<TrunkMessage.Builder> outbox;
+    private final CycleEndTask announceTask;
+
+    /** The trunks that have been heard from or have had a directive, until they time out. */
+    private final Map<String, Trunk> trunks = new LinkedHashMap<>();
+
+    private long timeoutCount;
+    private long reconciliationCount;
+
+    public TrunkEndpoint(
+            Environment environment,
+            ClusterView cluster,
+            CallRequests requests,
+            ShardSettings settings,
+            Owners owners) {
+        this.network = environment.network();
+        this.cluster = cluster;
+        this.requests = requests;
+        this.settings = settings;
+        this.owners = owners;
+        this.outbox = new Outbox<>(
+                environment.scheduler(),
+                TrunkMessage::newBuilder,
+                (peerId, message) -> network.send(peerId, CHANNEL, message.build()));
+        this.announceTask =
+                new CycleEndTask(environment.scheduler(), () -> trunks.values().forEach(this::sendOwnership));
+        network.registerReceiver(CHANNEL, this::handleMessage);
+        network.addConnectionListener(new Network.ConnectionListener() {
+            @Override
+            public void onConnected(String peerId) {
+                if (Trunks.isTrunk(peerId)) {
+                    getTrunk(Trunks.toTrunkName(peerId)).heartbeat = null;
+                }
+            }
+        });
+        environment
+                .metrics()
+                .registerCounter("trunk_timeouts", "Trunks that stayed silent past their timeout.", () -> timeoutCount);
+        environment
+                .metrics()
+                .registerCounter(
+                        "trunk_reconciliations", "Connections and restarts of trunks.", () -> reconciliationCount);
+    }
+
+    /** Sends a directive, or drops it if its trunk cannot take it now. */
+    public void sendDirective(String trunkName, Directive directive) {
+        Trunk trunk = getTrunk(trunkName);
+        if (network.isWritable(trunk.peerId)) {
+            outbox.getBuilder(trunk.peerId, directive.getSerializedSize()).addDirectives(directive);
+        }
+    }
+
+    /** Tells every trunk, at the end of the cycle, which shards this node serves. */
+    public void announceOwnership() {
+        announceTask.requestRun();
+    }
+
+    /** Runs once a tick. Silence is counted in ticks while online, so that this node's own pause or isolation ends no leg. */
+    public void checkTimeouts() {
+        for (Trunk trunk : List.copyOf(trunks.values())) {
+            trunk.silentMicros = cluster.isOnline() ? trunk.silentMicros + settings.tickMicros() : 0;
+            if (trunk.silentMicros > settings.trunkTimeoutMicros() && owners.endLegs(trunk.name)) {
+                timeoutCount++;
+                trunks.remove(trunk.name);
+            }
+        }
+    }
+
+    private void handleMessage(String senderId, TrunkMessage message) {
+        if (!Trunks.isTrunk(senderId)) {
+            return;
+        }
+        Trunk trunk = getTrunk(Trunks.toTrunkName(senderId));
+        trunk.silentMicros = 0;
+        for (Signal signal : message.getSignalsList()) {
+            requests.sendSignal(signal, result -> acknowledgeSignal(trunk, signal, result));
+        }
+        for (DirectiveAck ack : message.getDirectiveAcksList()) {
+            owners.handleAck(trunk.name, ack);
+        }
+        if (message.hasHeartbeat()) {
+            handleHeartbeat(trunk, message.getHeartbeat());
+        }
+    }
+
+    private void handleHeartbeat(Trunk trunk, TrunkHeartbeat heartbeat) {
+        if (!heartbeat.equals(trunk.heartbeat)) {
+            reconciliationCount++;
+            trunk.heartbeat = heartbeat;
+            trunk.announcedNodes = List.of();
+            owners.reconcileLegs(trunk.name);
+        }
+        List<ClusterNode> nodes = cluster.getNodes();
+        if (!nodes.equals(trunk.announcedNodes)) {
+            trunk.announcedNodes = List.copyOf(nodes);
+            nodes.stream()
+                    .filter(node -> node.getRolesList().contains(Role.SWITCH))
+                    .forEach(outbox.getBuilder(trunk.peerId, 0)::addSwitchNodes);
+        }
+        sendOwnership(trunk);
+    }
+
+    private void sendOwnership(Trunk trunk) {
+        outbox.getBuilder(trunk.peerId, 0).setOwnership(owners.getOwnership());
+    }
+
+    private void acknowledgeSignal(Trunk trunk, Signal signal, Result<SignalAck> result) {
+        SignalAck ack = switch (result) {
+            case Result.Success<SignalAck>(SignalAck saved) -> saved;
+            case Result.Failure<SignalAck>(Problem problem) ->
+                switch (problem.code().getOutcome()) {
+                    case REJECTED, EXPIRED ->
+                        SignalAck.newBuilder()
+                                .setLegId(signal.getLegId())
+                                .setLegUnknown(true)
+                                .build();
+                    // The trunk resends what is unconfirmed.
+                    case REFUSED, UNKNOWN -> null;
+                };
+        };
+        if (ack != null) {
+            outbox.getBuilder(trunk.peerId, ack.getSerializedSize()).addSignalAcks(ack);
+        }
+    }
+
+    private Trunk getTrunk(String name) {
+        return trunks.computeIfAbsent(name, Trunk::new);
+    }
+
+    /** The node's shard owners. */
+    public interface Owners {
+        ShardOwnership getOwnership();
+
+        void handleAck(String trunk, DirectiveAck ack);
+
+        /** Resends every directive of {@code trunk}. */
+        void reconcileLegs(String trunk);
+
+        /** Ends the legs of {@code trunk}, and returns whether none is left. */
+        boolean endLegs(String trunk);
+    }
+
+    private static final class Trunk {
+        final String name;
+        final String peerId;
+        long silentMicros;
+        List<ClusterNode> announcedNodes = List.of();
+
+        /** The last heartbeat on the current connection. */
+        @Nullable
+        TrunkHeartbeat heartbeat;
+
+        Trunk(String name) {
+            this.name = name;
+            this.peerId = Trunks.toPeerId(name);
+        }
+    }
+}
