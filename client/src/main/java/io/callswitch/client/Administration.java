@@ -1,0 +1,70 @@
+package io.callswitch.client;
+
+import io.callswitch.client.transport.Paths;
+import io.callswitch.client.transport.Requests;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** Operates a cluster, with a token that has the scope {@code admin}. Each result is the response's JSON. */
+public final class Administration {
+    private static final Duration DRAIN_DURATION = Duration.ofSeconds(60);
+
+    private final CallswitchClient client;
+    private final Requests requests;
+    private final CallswitchClient.Settings settings;
+
+    Administration(CallswitchClient client, Requests requests, CallswitchClient.Settings settings) {
+        this.client = client;
+        this.requests = requests;
+        this.settings = settings;
+    }
+
+    public CompletableFuture<JsonNode> getCluster() {
+        return client.sendRequest("GET", "/v1/cluster", null);
+    }
+
+    /** Completes once the node owns no call and is safe to stop. */
+    public CompletableFuture<JsonNode> drainNode(String nodeId) {
+        return requests.sendHttp(
+                settings.nodes(),
+                settings.policy().withExpectedDuration(DRAIN_DURATION),
+                HttpMethod.POST,
+                formatNodePath(nodeId) + "/drain",
+                null);
+    }
+
+    public CompletableFuture<JsonNode> undrainNode(String nodeId) {
+        return requests.sendHttp(
+                settings.nodes(), settings.policy(), HttpMethod.POST, formatNodePath(nodeId) + "/undrain", null);
+    }
+
+    /** Adds a node. {@code description} is the body of {@code PUT /v1/nodes/{id}}. */
+    public CompletableFuture<JsonNode> addNode(String nodeId, Map<String, ?> description) {
+        return client.sendRequest("PUT", formatNodePath(nodeId), description);
+    }
+
+    public CompletableFuture<JsonNode> removeNode(String nodeId) {
+        return client.sendRequest("DELETE", formatNodePath(nodeId), null);
+    }
+
+    public CompletableFuture<JsonNode> listTokens() {
+        return client.sendRequest("GET", "/v1/tokens", null);
+    }
+
+    /** Creates a token. Only this response has its secret. */
+    public CompletableFuture<JsonNode> createToken(String application, List<String> scopes) {
+        return client.sendRequest("POST", "/v1/tokens", Map.of("application", application, "scopes", scopes));
+    }
+
+    public CompletableFuture<JsonNode> revokeToken(String tokenId) {
+        return client.sendRequest("DELETE", Paths.formatResource("tokens", tokenId), null);
+    }
+
+    private static String formatNodePath(String nodeId) {
+        return Paths.formatResource("nodes", nodeId);
+    }
+}

@@ -1,0 +1,188 @@
+package io.callswitch.client;
+
+import io.callswitch.client.consumer.ConsumerBuilder;
+import io.callswitch.client.consumer.Consumers;
+import io.callswitch.client.model.Call;
+import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.model.Command;
+import io.callswitch.client.model.CommandResult;
+import io.callswitch.client.model.Event;
+import io.callswitch.client.model.Filter;
+import io.callswitch.client.model.Json;
+import io.callswitch.client.model.RequestIds;
+import io.callswitch.client.model.Signal;
+import io.callswitch.client.model.Snapshot;
+import io.callswitch.client.transport.Connector;
+import io.callswitch.client.transport.EndpointGroup;
+import io.callswitch.client.transport.Paths;
+import io.callswitch.client.transport.Requests;
+import io.callswitch.client.transport.RetryPolicy;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A thread-safe client of one cluster. Requests are retried on other nodes where that is safe, and their futures fail
+ * with {@link CallswitchException}. Futures complete on an I/O thread, so their callbacks must not block.
+ */
+public final class CallswitchClient implements AutoCloseable {
+    // A larger request goes by HTTP, where exceeding the API's limit fails that request alone.
+    private static final int MAX_PIPELINED_BYTES = 60 << 10;
+    private static final Duration SNAPSHOT_DURATION = Duration.ofSeconds(10);
+
+    private final Settings settings;
+    private final EventLoopGroup eventLoops;
+    private final boolean ownsEventLoops;
+    private final Requests requests;
+    private final Consumers consumers;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    record Settings(
+            EndpointGroup nodes, EndpointGroup gateways, RetryPolicy policy, CommandTransport commandTransport) {}
+
+    CallswitchClient(Settings settings, Connector connector, EventLoopGroup eventLoops, boolean ownsEventLoops) {
+        this.settings = settings;
+        this.eventLoops = eventLoops;
+        this.ownsEventLoops = ownsEventLoops;
+        this.requests = new Requests(eventLoops.next(), connector);
+        this.consumers = new Consumers(eventLoops, requests, settings.gateways(), settings.policy());
+    }
+
+    public static ClientBuilder builder() {
+        return new ClientBuilder();
+    }
+
+    /** Starts a call with an {@code originate} or {@code incoming} command. */
+    public CompletableFuture<CommandResult> createCall(Command command) {
+        return sendAction(null, "command", createBody(command)).thenApply(CommandResult::new);
+    }
+
+    /** Sends a command to a call or conference. It takes effect at most once, however often it is retried. */
+    public CompletableFuture<CommandResult> sendCommand(String callId, Command command) {
+        return sendAction(callId, "command", createBody(command)).thenApply(CommandResult::new);
+    }
+
+    /** Posts a signal and returns its confirmation once it is saved. */
+    public CompletableFuture<JsonNode> sendSignal(String callId, Signal signal) {
+        return sendAction(callId, "signal", signal.toMap());
+    }
+
+    public CompletableFuture<Call> getCall(String callId) {
+        return requests.sendHttp(
+                        settings.nodes(),
+                        settings.policy(),
+                        HttpMethod.GET,
+                        Paths.formatResource("calls", callId),
+                        null)
+                .thenApply(Call::new);
+    }
+
+    /** Returns the live calls that match {@code filter}, and the offset after which to stream their changes. */
+    public CompletableFuture<Snapshot> getSnapshot(Filter filter) {
+        String path = Paths.createQuery("/v1/snapshot", filter).toString();
+        return requests.sendHttp(
+                        settings.gateways(),
+                        settings.policy().withExpectedDuration(SNAPSHOT_DURATION),
+                        HttpMethod.GET,
+                        path,
+                        null)
+                .thenApply(json -> new Snapshot(
+                        json.path("offset").asLong(),
+                        json.path("calls").valueStream().map(Call::new).toList()));
+    }
+
+    /** Returns all of a call's retained events after {@code afterSequence}. */
+    public CompletableFuture<List<Event>> getJournal(String callId, long afterSequence) {
+        return readJournalPages(callId, afterSequence, new ArrayList<>());
+    }
+
+    /** Prepares a consumer of an existing subscription. */
+    public ConsumerBuilder consumeSubscription(String name) {
+        return consumers.createBuilder(name, Filter.ALL);
+    }
+
+    /** Prepares a consumer with no stored cursor. */
+    public ConsumerBuilder consumeEvents(Filter filter) {
+        return consumers.createBuilder(null, filter);
+    }
+
+    public Subscriptions getSubscriptions() {
+        return new Subscriptions(this);
+    }
+
+    public Administration getAdministration() {
+        return new Administration(this, requests, settings);
+    }
+
+    /**
+     * Sends any request to a node, with {@code body} as JSON. A response that is not JSON is returned as a string
+     * node. Only GET and PUT are retried after an attempt with an unknown outcome.
+     */
+    public CompletableFuture<JsonNode> sendRequest(String method, String path, @Nullable Object body) {
+        return sendHttp(settings.nodes(), method, path, body);
+    }
+
+    /** Does the same as {@link #sendRequest} for a request that only gateways serve. */
+    public CompletableFuture<JsonNode> sendGatewayRequest(String method, String path, @Nullable Object body) {
+        return sendHttp(settings.gateways(), method, path, body);
+    }
+
+    /** Stops the consumers, waits for their handlers and acknowledgments, and fails the pending requests. */
+    @Override
+    public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        consumers.stopAll().join();
+        requests.close();
+        if (ownsEventLoops) {
+            eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    private CompletableFuture<JsonNode> sendHttp(
+            EndpointGroup group, String method, String path, @Nullable Object body) {
+        if (!path.matches("/\\p{Graph}*")) {
+            throw new IllegalArgumentException("path must start with / and be percent-encoded, but is " + path);
+        }
+        boolean idempotent = method.equals("GET") || method.equals("PUT");
+        RetryPolicy policy = idempotent ? settings.policy() : settings.policy().withoutIdempotence();
+        return requests.sendHttp(group, policy, HttpMethod.valueOf(method), path, body);
+    }
+
+    private CompletableFuture<JsonNode> sendAction(@Nullable String callId, String kind, Map<String, Object> body) {
+        if (settings.commandTransport() == CommandTransport.WEBSOCKET) {
+            byte[] envelope = Json.MAPPER.writeValueAsBytes(
+                    callId == null ? Map.of(kind, body) : Map.of("call_id", callId, kind, body));
+            if (envelope.length <= MAX_PIPELINED_BYTES) {
+                return requests.sendPipelined(settings.nodes(), settings.policy(), envelope);
+            }
+        }
+        String path = callId == null ? "/v1/calls" : Paths.formatResource("calls", callId) + "/" + kind + "s";
+        return requests.sendHttp(settings.nodes(), settings.policy(), HttpMethod.POST, path, body);
+    }
+
+    private CompletableFuture<List<Event>> readJournalPages(String callId, long afterSequence, List<Event> events) {
+        String path = Paths.formatResource("calls", callId) + "/events?after_sequence=" + afterSequence;
+        return sendGatewayRequest("GET", path, null).thenCompose(page -> {
+            page.path("events").forEach(event -> events.add(Event.fromJson(Json.MAPPER.writeValueAsBytes(event))));
+            return page.path("events").isEmpty()
+                    ? CompletableFuture.completedFuture(events)
+                    : readJournalPages(callId, events.get(events.size() - 1).getSequence(), events);
+        });
+    }
+
+    private static Map<String, Object> createBody(Command command) {
+        Map<String, Object> body = command.toMap();
+        body.computeIfAbsent("request_id", name -> RequestIds.generateId());
+        return body;
+    }
+}

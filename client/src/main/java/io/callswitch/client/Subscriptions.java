@@ -1,0 +1,51 @@
+package io.callswitch.client;
+
+import io.callswitch.client.model.Filter;
+import io.callswitch.client.model.Subscription;
+import io.callswitch.client.transport.Paths;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** Manages the application's durable subscriptions. */
+public final class Subscriptions {
+    private final CallswitchClient client;
+
+    Subscriptions(CallswitchClient client) {
+        this.client = client;
+    }
+
+    /** Creates a subscription, or returns the existing one with the same name and filter. */
+    public CompletableFuture<Subscription> createSubscription(String name, Filter filter, Subscription.Start start) {
+        var body = Map.of("filter", filter.toMap(), "start", start.name().toLowerCase(Locale.ROOT));
+        return client.sendGatewayRequest("PUT", formatPath(name), body).thenApply(Subscription::new);
+    }
+
+    public CompletableFuture<Subscription> getSubscription(String name) {
+        return client.sendGatewayRequest("GET", formatPath(name), null).thenApply(Subscription::new);
+    }
+
+    public CompletableFuture<List<Subscription>> listSubscriptions() {
+        return client.sendGatewayRequest("GET", "/v1/subscriptions", null)
+                .thenApply(json -> json.path("subscriptions")
+                        .valueStream()
+                        .map(Subscription::new)
+                        .toList());
+    }
+
+    /** Moves the cursor to {@code offset}, which supersedes the connected consumer. */
+    public CompletableFuture<Subscription> seekSubscription(String name, long offset) {
+        return client.sendGatewayRequest("POST", formatPath(name) + "/seek", Map.of("offset", offset))
+                .thenApply(Subscription::new);
+    }
+
+    public CompletableFuture<JsonNode> deleteSubscription(String name) {
+        return client.sendGatewayRequest("DELETE", formatPath(name), null);
+    }
+
+    private static String formatPath(String name) {
+        return Paths.formatResource("subscriptions", name);
+    }
+}

@@ -1,0 +1,102 @@
+package io.callswitch.client.consumer;
+
+import io.callswitch.client.model.Filter;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Configures and starts one {@link EventConsumer}. */
+public final class ConsumerBuilder {
+    private final Consumers consumers;
+    private final @Nullable String subscriptionName;
+    private final Filter filter;
+    private long afterOffset = EventConsumer.UNKNOWN_OFFSET;
+    private StreamTransport transport = StreamTransport.WEBSOCKET;
+    private Duration ackInterval = Duration.ofSeconds(1);
+    private Executor executor;
+    private int parallelism = 1;
+    private @Nullable URI preferredGateway;
+    private ConsumerListener listener = new ConsumerListener() {};
+
+    ConsumerBuilder(Consumers consumers, @Nullable String subscriptionName, Filter filter, Executor executor) {
+        this.consumers = consumers;
+        this.subscriptionName = subscriptionName;
+        this.filter = filter;
+        this.executor = executor;
+    }
+
+    /** Starts after {@code offset}; 0 is the beginning. The default is the subscription's cursor, or else the present. */
+    public ConsumerBuilder afterOffset(long offset) {
+        if (offset < 0) {
+            throw new IllegalArgumentException("offset must not be negative, but is " + offset);
+        }
+        this.afterOffset = offset;
+        return this;
+    }
+
+    /** Sets the protocol. The default is WebSocket. */
+    public ConsumerBuilder transport(StreamTransport transport) {
+        this.transport = transport;
+        return this;
+    }
+
+    /** Sets how often handled events are acknowledged. The default is 1 second. */
+    public ConsumerBuilder ackInterval(Duration ackInterval) {
+        if (ackInterval.toMillis() < 1) {
+            throw new IllegalArgumentException("ackInterval must be at least 1 ms, but is " + ackInterval);
+        }
+        this.ackInterval = ackInterval;
+        return this;
+    }
+
+    /** Runs the handler on {@code executor}. The default is a pool that the client's consumers share. */
+    public ConsumerBuilder executor(Executor executor) {
+        this.executor = executor;
+        return this;
+    }
+
+    /** Runs the handler on the I/O thread, which saves a thread hand-off. The handler must never block. */
+    public ConsumerBuilder handleOnIoThread() {
+        return executor(Runnable::run);
+    }
+
+    /**
+     * Handles up to {@code parallelism} calls at once. Each call's events stay in order, and a join or split is handled
+     * after the events of its sources and before those of its targets. The default is 1: all events in offset order.
+     */
+    public ConsumerBuilder parallelism(int parallelism) {
+        if (parallelism < 1) {
+            throw new IllegalArgumentException("parallelism must be at least 1, but is " + parallelism);
+        }
+        this.parallelism = parallelism;
+        return this;
+    }
+
+    /** Connects to this one of the client's gateways if it is healthy. The default is a random one. */
+    public ConsumerBuilder preferredGateway(URI gatewayUrl) {
+        this.preferredGateway = gatewayUrl;
+        return this;
+    }
+
+    public ConsumerBuilder listener(ConsumerListener listener) {
+        this.listener = listener;
+        return this;
+    }
+
+    /** Starts the consumer in the background. */
+    public EventConsumer start(EventHandler handler) {
+        return consumers.startConsumer(
+                new ConsumerOptions(
+                        subscriptionName,
+                        filter,
+                        afterOffset,
+                        transport,
+                        ackInterval,
+                        executor,
+                        parallelism,
+                        preferredGateway,
+                        listener),
+                handler);
+    }
+}

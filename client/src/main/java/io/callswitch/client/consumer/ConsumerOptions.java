@@ -1,0 +1,19 @@
+package io.callswitch.client.consumer;
+
+import io.callswitch.client.model.Filter;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** The values of a {@link ConsumerBuilder}. Without a {@code subscriptionName}, the stream has no stored cursor. */
+record ConsumerOptions(
+        @Nullable String subscriptionName,
+        Filter filter,
+        long afterOffset,
+        StreamTransport transport,
+        Duration ackInterval,
+        Executor executor,
+        int parallelism,
+        @Nullable URI preferredGateway,
+        ConsumerListener listener) {}

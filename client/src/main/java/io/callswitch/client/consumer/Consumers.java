@@ -1,0 +1,108 @@
+package io.callswitch.client.consumer;
+
+import io.callswitch.client.model.Filter;
+import io.callswitch.client.transport.Endpoint;
+import io.callswitch.client.transport.EndpointGroup;
+import io.callswitch.client.transport.Requests;
+import io.callswitch.client.transport.RetryPolicy;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.URI;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consumers of one client; internal to the SDK. A silent stream may have an idle filter or a paused gateway, so one
+ * liveness probe for each silent gateway tells them apart for all of its streams.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and a probe cannot fail.
+public final class Consumers {
+    private final EventLoopGroup loops;
+    private final Requests requests;
+    private final EndpointGroup gateways;
+    private final RetryPolicy policy;
+    private final ExecutorService handlerExecutor =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("callswitch-handler", true));
+    private final Set<EventConsumer> running = ConcurrentHashMap.newKeySet();
+    private boolean monitoring;
+    private volatile boolean closed;
+
+    public Consumers(EventLoopGroup loops, Requests requests, EndpointGroup gateways, RetryPolicy policy) {
+        this.loops = loops;
+        this.requests = requests;
+        this.gateways = gateways;
+        this.policy = policy;
+    }
+
+    public ConsumerBuilder createBuilder(@Nullable String subscriptionName, Filter filter) {
+        return new ConsumerBuilder(this, subscriptionName, filter, handlerExecutor);
+    }
+
+    /** Stops every consumer. The result completes normally once they have all stopped. */
+    public synchronized CompletableFuture<?> stopAll() {
+        closed = true;
+        var completions = running.stream().map(EventConsumer::stop).toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(completions).handle((ignored, failure) -> handlerExecutor.shutdownNow());
+    }
+
+    synchronized EventConsumer startConsumer(ConsumerOptions options, EventHandler handler) {
+        if (closed) {
+            throw new IllegalStateException("The client is closed");
+        }
+        var consumer = new EventConsumer(
+                loops.next(), requests, selectGateways(options.preferredGateway()), policy, options, handler);
+        running.add(consumer);
+        consumer.getCompletion().whenComplete((offset, failure) -> running.remove(consumer));
+        consumer.start();
+        if (!monitoring && gateways.endpoints().size() > 1) {
+            monitoring = true;
+            gateways.endpoints().forEach(this::scheduleSilenceCheck);
+        }
+        return consumer;
+    }
+
+    private EndpointGroup selectGateways(@Nullable URI preferredUrl) {
+        if (preferredUrl == null) {
+            return gateways;
+        }
+        int index = gateways.endpoints().stream().map(Endpoint::getUrl).toList().indexOf(preferredUrl);
+        if (index < 0) {
+            throw new IllegalArgumentException(
+                    "preferredGateway " + preferredUrl + " is not one of " + gateways.endpoints());
+        }
+        return new EndpointGroup(gateways.endpoints(), () -> index);
+    }
+
+    private void scheduleSilenceCheck(Endpoint gateway) {
+        if (!closed) {
+            long startNanos = System.nanoTime();
+            requests.getEventLoop()
+                    .schedule(
+                            () -> checkSilence(gateway, startNanos),
+                            policy.hedgeDelay().toNanos() / 2,
+                            TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void checkSilence(Endpoint gateway, long startNanos) {
+        if (gateway.hasProgressedSince(startNanos)
+                || running.stream().noneMatch(consumer -> consumer.usesGateway(gateway))) {
+            scheduleSilenceCheck(gateway);
+            return;
+        }
+        requests.probeLiveness(gateway, policy.hedgeDelay()).thenAccept(alive -> {
+            if (!alive && !closed && !gateway.hasProgressedSince(startNanos)) {
+                requests.reportFailure(gateway, startNanos);
+                if (gateways.hasHealthyAlternative(gateway)) {
+                    running.forEach(consumer -> consumer.failOverFrom(gateway));
+                }
+            }
+            scheduleSilenceCheck(gateway);
+        });
+    }
+}

@@ -1,0 +1,88 @@
+package io.callswitch.client.model;
+
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A failed request. {@link #getOutcome} says whether it may have taken effect. */
+public final class CallswitchException extends RuntimeException {
+    private final int status;
+    private final Outcome outcome;
+    private final JsonNode problem;
+
+    /** The effect of a failed request. */
+    public enum Outcome {
+        /** Final: the request had no effect, and a retry returns the same. */
+        REJECTED,
+        /** The request had no effect, and may be retried. */
+        REFUSED,
+        /** The request may have taken effect. Retry it with the same request id. */
+        UNKNOWN,
+        /** The original outcome is no longer stored. */
+        EXPIRED
+    }
+
+    private CallswitchException(int status, Outcome outcome, JsonNode problem, @Nullable Throwable cause) {
+        super(
+                problem.path("code").asString("HTTP " + status) + ": "
+                        + problem.path("detail").asString(problem.toString()),
+                cause,
+                true,
+                false);
+        this.status = status;
+        this.outcome = outcome;
+        this.problem = problem;
+    }
+
+    /** Wraps an error response. Without an {@code outcome}, as from a proxy, {@code status} determines it. */
+    public static CallswitchException fromResponse(int status, JsonNode problem) {
+        Outcome outcome = switch (problem.path("outcome").asString("")) {
+            case "rejected" -> Outcome.REJECTED;
+            case "refused" -> Outcome.REFUSED;
+            case "unknown" -> Outcome.UNKNOWN;
+            case "expired" -> Outcome.EXPIRED;
+            default -> status >= 500 ? Outcome.UNKNOWN : status == 429 ? Outcome.REFUSED : Outcome.REJECTED;
+        };
+        return new CallswitchException(status, outcome, problem, null);
+    }
+
+    /** Describes a failure that the SDK detected itself. */
+    public static CallswitchException createLocal(
+            String code, Outcome outcome, String detail, @Nullable Throwable cause) {
+        JsonNode problem = Json.MAPPER
+                .createObjectNode()
+                .put("code", code)
+                .put("outcome", outcome.name().toLowerCase(Locale.ROOT))
+                .put("detail", detail);
+        return new CallswitchException(0, outcome, problem, cause);
+    }
+
+    /** Returns the HTTP status, or 0 if the SDK detected the failure itself. */
+    public int getStatus() {
+        return status;
+    }
+
+    public String getCode() {
+        return problem.path("code").asString("");
+    }
+
+    public Outcome getOutcome() {
+        return outcome;
+    }
+
+    /** Returns the calls that replaced the addressed one, for the code {@code call_superseded}. */
+    public List<String> getSuccessors() {
+        return problem.path("successors").valueStream().map(JsonNode::asString).toList();
+    }
+
+    /** Returns the RFC 9457 problem document. */
+    public JsonNode getProblem() {
+        return problem;
+    }
+
+    /** Returns whether the same request, with the same token, may succeed later or on another node. */
+    public boolean isRetryable() {
+        return (outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN) && status != 401 && status != 403;
+    }
+}

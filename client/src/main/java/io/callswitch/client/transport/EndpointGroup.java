@@ -1,0 +1,37 @@
+package io.callswitch.client.transport;
+
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes that can serve the same requests.
+ *
+ * @param selector returns the index, modulo the size of {@code endpoints}, of the node that a request prefers
+ */
+public record EndpointGroup(List<Endpoint> endpoints, IntSupplier selector) {
+    /** Returns a group that spreads requests evenly. */
+    public static EndpointGroup createUniform(List<Endpoint> endpoints) {
+        return new EndpointGroup(endpoints, () -> ThreadLocalRandom.current().nextInt(endpoints.size()));
+    }
+
+    /** Returns the preferred node, or else a random healthy one, or else any; {@code failed} only if it is alone. */
+    public Endpoint selectEndpoint(@Nullable Endpoint failed) {
+        Endpoint selected = endpoints.get(Math.floorMod(selector.getAsInt(), endpoints.size()));
+        if (selected.isHealthy() && !selected.equals(failed)) {
+            return selected;
+        }
+        List<Endpoint> others =
+                endpoints.stream().filter(endpoint -> !endpoint.equals(failed)).toList();
+        List<Endpoint> healthy = others.stream().filter(Endpoint::isHealthy).toList();
+        List<Endpoint> candidates = healthy.isEmpty() ? others : healthy;
+        return candidates.isEmpty()
+                ? selected
+                : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    }
+
+    public boolean hasHealthyAlternative(Endpoint current) {
+        return endpoints.stream().anyMatch(endpoint -> endpoint.isHealthy() && !endpoint.equals(current));
+    }
+}

@@ -1,0 +1,71 @@
+package io.callswitch.client.transport;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** Takes failing nodes out of rotation until their {@code /readyz} succeeds. Confined to one event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and a probe cannot fail.
+final class HealthChecks {
+    private static final long PROBE_INTERVAL_MILLIS = 250;
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final EventLoop loop;
+    // Probes have their own connections, so that they never wait behind requests.
+    private final HttpConnections connections;
+    private final Consumer<Endpoint> onSilentRecovery;
+    private boolean closed;
+
+    /** {@code onSilentRecovery} gets a node that is ready but answered no request meanwhile, as over a half-open socket. */
+    HealthChecks(EventLoop loop, Connector connector, Consumer<Endpoint> onSilentRecovery) {
+        this.loop = loop;
+        this.connections = new HttpConnections(loop, connector);
+        this.onSilentRecovery = onSilentRecovery;
+    }
+
+    /** Reports a failed attempt. A node that made progress after {@code startNanos} is not the cause. */
+    void reportFailure(Endpoint endpoint, long startNanos) {
+        if (endpoint.isHealthy() && !endpoint.hasProgressedSince(startNanos)) {
+            endpoint.setHealthy(false);
+            scheduleReadinessProbe(endpoint, startNanos);
+        }
+    }
+
+    /** Returns whether {@code endpoint} answers {@code GET path} with success within {@code timeout}. */
+    CompletableFuture<Boolean> probe(Endpoint endpoint, String path, Duration timeout) {
+        if (closed) {
+            return CompletableFuture.completedFuture(false);
+        }
+        CompletableFuture<JsonNode> attempt = connections.sendRequest(endpoint, HttpMethod.GET, path, new byte[0]);
+        loop.schedule(() -> attempt.cancel(false), timeout.toNanos(), TimeUnit.NANOSECONDS);
+        return attempt.handle((response, failure) -> failure == null);
+    }
+
+    void close() {
+        closed = true;
+        connections.close();
+    }
+
+    private void scheduleReadinessProbe(Endpoint endpoint, long failureNanos) {
+        if (!closed) {
+            loop.schedule(() -> probeReadiness(endpoint, failureNanos), PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void probeReadiness(Endpoint endpoint, long failureNanos) {
+        probe(endpoint, "/readyz", PROBE_TIMEOUT).thenAccept(ready -> {
+            if (!ready) {
+                scheduleReadinessProbe(endpoint, failureNanos);
+                return;
+            }
+            if (!endpoint.hasProgressedSince(failureNanos)) {
+                onSilentRecovery.accept(endpoint);
+            }
+            endpoint.setHealthy(true);
+        });
+    }
+}

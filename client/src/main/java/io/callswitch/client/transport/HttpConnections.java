@@ -1,0 +1,113 @@
+package io.callswitch.client.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.pool.AbstractChannelPoolHandler;
+import io.netty.channel.pool.FixedChannelPool;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.concurrent.Future;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A pool of keep-alive connections for each node. Confined to one event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class HttpConnections {
+    private static final int MAX_CONNECTIONS_PER_NODE = 128;
+    private static final int MAX_RESPONSE_BYTES = 1 << 30;
+
+    private final EventLoop loop;
+    private final Connector connector;
+    private final Map<Endpoint, FixedChannelPool> pools = new HashMap<>();
+
+    HttpConnections(EventLoop loop, Connector connector) {
+        this.loop = loop;
+        this.connector = connector;
+    }
+
+    /** Sends one request. Cancelling the result closes its connection. */
+    CompletableFuture<JsonNode> sendRequest(Endpoint endpoint, HttpMethod method, String path, byte[] body) {
+        var attempt = new CompletableFuture<JsonNode>();
+        FixedChannelPool pool = pools.computeIfAbsent(endpoint, this::createPool);
+        Future<Channel> acquisition = pool.acquire();
+        acquisition.addListener(ignored -> {
+            if (!acquisition.isSuccess()) {
+                attempt.completeExceptionally(Responses.createConnectionError(endpoint, false, acquisition.cause()));
+                return;
+            }
+            Channel channel = acquisition.getNow();
+            if (attempt.isDone()) {
+                pool.release(channel);
+                return;
+            }
+            channel.pipeline().get(ResponseHandler.class).attempt = attempt;
+            attempt.whenComplete((response, failure) -> {
+                if (attempt.isCancelled()) {
+                    channel.close();
+                }
+                pool.release(channel);
+            });
+            channel.writeAndFlush(connector.createRequest(endpoint, method, path, body), channel.voidPromise());
+        });
+        return attempt;
+    }
+
+    void close() {
+        pools.values().forEach(FixedChannelPool::closeAsync);
+    }
+
+    private FixedChannelPool createPool(Endpoint endpoint) {
+        var initializer = new AbstractChannelPoolHandler() {
+            @Override
+            public void channelCreated(Channel channel) {
+                connector.addHttpCodec(channel, endpoint);
+                channel.pipeline().addLast(new HttpObjectAggregator(MAX_RESPONSE_BYTES), new ResponseHandler(endpoint));
+            }
+        };
+        return new FixedChannelPool(connector.createBootstrap(loop, endpoint), initializer, MAX_CONNECTIONS_PER_NODE);
+    }
+
+    private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
+        private final Endpoint endpoint;
+        private CompletableFuture<JsonNode> attempt = new CompletableFuture<>();
+
+        ResponseHandler(Endpoint endpoint) {
+            this.endpoint = endpoint;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+            if (response.decoderResult().isFailure()) {
+                failAttempt(context, response.decoderResult().cause());
+                return;
+            }
+            JsonNode body = Responses.parseBody(response, response.content());
+            if (!HttpUtil.isKeepAlive(response)) {
+                context.close();
+            }
+            Responses.completeAttempt(attempt, response.status().code(), body);
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            failAttempt(context, null);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            failAttempt(context, cause);
+        }
+
+        private void failAttempt(ChannelHandlerContext context, @Nullable Throwable cause) {
+            context.close();
+            attempt.completeExceptionally(Responses.createConnectionError(endpoint, true, cause));
+        }
+    }
+}

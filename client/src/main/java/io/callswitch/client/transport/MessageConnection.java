@@ -1,0 +1,115 @@
+package io.callswitch.client.transport;
+
+import io.callswitch.client.model.CallswitchException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A long-lived connection that receives JSON messages. Confined to its event loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // A close has no failure to handle.
+public abstract class MessageConnection extends SimpleChannelInboundHandler<Object> {
+    static final int MAX_MESSAGE_BYTES = 16 << 20;
+
+    final Connector connector;
+    final Endpoint endpoint;
+    final String path;
+    private final Listener listener;
+    private @Nullable Channel channel;
+    private boolean open;
+    private boolean closed;
+
+    /** Receives a connection's messages. Nothing is called after {@link #close} or {@link #onFailure}. */
+    public interface Listener {
+        /** Called when the node has accepted the request. */
+        default void onOpen() {}
+
+        void onMessage(byte[] json);
+
+        /** Called after the messages of one read from the socket. */
+        default void onReadComplete() {}
+
+        void onFailure(CallswitchException failure);
+    }
+
+    MessageConnection(Connector connector, Endpoint endpoint, String path, Listener listener) {
+        this.connector = connector;
+        this.endpoint = endpoint;
+        this.path = path;
+        this.listener = listener;
+    }
+
+    /** Starts to connect. The listener is not called before this method returns. */
+    public final void connect(EventLoop loop) {
+        ChannelFuture connection = connector.connect(loop, endpoint, this);
+        channel = connection.channel();
+        connection.addListener(ignored -> {
+            if (!connection.isSuccess()) {
+                loop.execute(() -> fail(Responses.createConnectionError(endpoint, false, connection.cause())));
+            }
+        });
+    }
+
+    public final Endpoint getEndpoint() {
+        return endpoint;
+    }
+
+    /** Stops or resumes reading from the socket, which applies backpressure to the node. */
+    public final void setReading(boolean reading) {
+        getChannel().config().setAutoRead(reading);
+    }
+
+    public final void close() {
+        closed = true;
+        getChannel().close();
+    }
+
+    /** Closes the connection and reports {@code failure} to the listener, unless it is closed already. */
+    public final void fail(CallswitchException failure) {
+        if (!closed) {
+            close();
+            listener.onFailure(failure);
+        }
+    }
+
+    @Override
+    public final void channelReadComplete(ChannelHandlerContext context) {
+        if (!closed) {
+            listener.onReadComplete();
+        }
+    }
+
+    @Override
+    public final void channelInactive(ChannelHandlerContext context) {
+        fail(Responses.createConnectionError(endpoint, open, null));
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(Responses.createConnectionError(endpoint, open, cause));
+    }
+
+    final Channel getChannel() {
+        return Objects.requireNonNull(channel);
+    }
+
+    final boolean isOpen() {
+        return open && !closed;
+    }
+
+    final void reportOpen() {
+        open = true;
+        if (!closed) {
+            listener.onOpen();
+        }
+    }
+
+    final void reportMessage(byte[] json) {
+        if (!closed) {
+            listener.onMessage(json);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.callswitch.client.transport;
+
+import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.model.CallswitchException.Outcome;
+import io.callswitch.client.model.Json;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Sends requests with retries and failover. Thread-safe; all results complete on one event loop. */
+public final class Requests {
+    private static final int MAX_PENDING_REQUESTS = 200_000;
+
+    private final EventLoop loop;
+    private final Connector connector;
+    private final HttpConnections connections;
+    private final HealthChecks healthChecks;
+    private final Map<Endpoint, CommandSocket> commandSockets = new HashMap<>();
+    private final Set<RetryingRequest> pendingRequests = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    public Requests(EventLoop loop, Connector connector) {
+        this.loop = loop;
+        this.connector = connector;
+        this.connections = new HttpConnections(loop, connector);
+        this.healthChecks = new HealthChecks(
+                loop, connector, endpoint -> getCommandSocket(endpoint).disconnect());
+    }
+
+    public EventLoop getEventLoop() {
+        return loop;
+    }
+
+    public Connector getConnector() {
+        return connector;
+    }
+
+    /** Sends an HTTP request with {@code body} as JSON, and returns the body of the successful response. */
+    public CompletableFuture<JsonNode> sendHttp(
+            EndpointGroup group, RetryPolicy policy, HttpMethod method, String path, @Nullable Object body) {
+        byte[] json = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
+        return submit(group, policy, endpoint -> connections.sendRequest(endpoint, method, path, json));
+    }
+
+    /** Sends {@code envelope} over a command WebSocket, and returns the body of the successful reply. */
+    public CompletableFuture<JsonNode> sendPipelined(EndpointGroup group, RetryPolicy policy, byte[] envelope) {
+        return submit(group, policy, endpoint -> getCommandSocket(endpoint).sendRequest(envelope));
+    }
+
+    /** Takes {@code endpoint} out of rotation unless it made progress after {@code startNanos}. */
+    public void reportFailure(Endpoint endpoint, long startNanos) {
+        runOnLoop(() -> healthChecks.reportFailure(endpoint, startNanos));
+    }
+
+    /** Returns whether the process of {@code endpoint} responds within {@code timeout}. Call it on the event loop. */
+    public CompletableFuture<Boolean> probeLiveness(Endpoint endpoint, Duration timeout) {
+        return healthChecks.probe(endpoint, "/healthz", timeout);
+    }
+
+    /** Fails the pending requests and closes the connections. */
+    public void close() {
+        closed = true;
+        runOnLoop(() -> {
+            healthChecks.close();
+            List.copyOf(pendingRequests).forEach(request -> request.fail(createClosedError()));
+            commandSockets.values().forEach(CommandSocket::disconnect);
+            connections.close();
+        });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The caller gets the result itself.
+    private CompletableFuture<JsonNode> submit(
+            EndpointGroup group, RetryPolicy policy, Function<Endpoint, CompletableFuture<JsonNode>> sender) {
+        if (closed) {
+            return CompletableFuture.failedFuture(createClosedError());
+        }
+        if (pendingRequests.size() >= MAX_PENDING_REQUESTS) {
+            return CompletableFuture.failedFuture(CallswitchException.createLocal(
+                    "overloaded",
+                    Outcome.REFUSED,
+                    "The client has " + MAX_PENDING_REQUESTS + " pending requests",
+                    null));
+        }
+        var request = new RetryingRequest(loop, healthChecks, group, policy, sender);
+        pendingRequests.add(request);
+        request.result.whenComplete((response, failure) -> pendingRequests.remove(request));
+        runOnLoop(() -> {
+            if (closed) {
+                request.fail(createClosedError());
+            } else {
+                request.startAttempt(null);
+            }
+        });
+        return request.result;
+    }
+
+    private void runOnLoop(Runnable task) {
+        if (loop.inEventLoop()) {
+            task.run();
+        } else {
+            loop.execute(task);
+        }
+    }
+
+    private CommandSocket getCommandSocket(Endpoint endpoint) {
+        return commandSockets.computeIfAbsent(endpoint, key -> new CommandSocket(loop, connector, key));
+    }
+
+    private static CallswitchException createClosedError() {
+        return CallswitchException.createLocal("client_closed", Outcome.REFUSED, "The client is closed", null);
+    }
+}

@@ -1,0 +1,54 @@
+package io.callswitch.client.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.model.CallswitchException.Outcome;
+import io.callswitch.client.model.Json;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
+import java.security.cert.CertificateException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.StringNode;
+
+/** Converts responses and connection failures to results. */
+public final class Responses {
+    private Responses() {}
+
+    /** Returns a JSON body as a tree, and any other body as a string node. */
+    public static JsonNode parseBody(HttpResponse response, ByteBuf body) {
+        boolean isJson =
+                response.headers().get(HttpHeaderNames.CONTENT_TYPE, "").contains("json");
+        return isJson ? Json.MAPPER.readTree(ByteBufUtil.getBytes(body)) : StringNode.valueOf(body.toString(UTF_8));
+    }
+
+    /** Describes a failed connection. An untrusted certificate is final, since no retry can fix it. */
+    public static CallswitchException createConnectionError(
+            Endpoint endpoint, boolean requestSent, @Nullable Throwable cause) {
+        for (Throwable nested = cause; nested != null; nested = nested.getCause()) {
+            if (nested instanceof CertificateException) {
+                return CallswitchException.createLocal(
+                        "untrusted_certificate",
+                        Outcome.REJECTED,
+                        "The certificate of " + endpoint + " is not trusted: " + nested.getMessage(),
+                        cause);
+            }
+        }
+        String detail =
+                "The connection to " + endpoint + (cause == null ? " closed" : " failed: " + cause.getMessage());
+        return CallswitchException.createLocal(
+                "connection_failed", requestSent ? Outcome.UNKNOWN : Outcome.REFUSED, detail, cause);
+    }
+
+    static void completeAttempt(CompletableFuture<JsonNode> attempt, int status, JsonNode body) {
+        if (status / 100 == 2) {
+            attempt.complete(body);
+        } else {
+            attempt.completeExceptionally(CallswitchException.fromResponse(status, body));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.callswitch.client.transport;
+
+import io.callswitch.client.model.CallswitchException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketVersion;
+
+/** A WebSocket with one JSON message in each text frame. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in channelInactive.
+public final class WebSocketConnection extends MessageConnection {
+    private final WebSocketClientHandshaker handshaker;
+    private boolean flushScheduled;
+
+    public WebSocketConnection(Connector connector, Endpoint endpoint, String path, Listener listener) {
+        super(connector, endpoint, path, listener);
+        handshaker = WebSocketClientHandshakerFactory.newHandshaker(
+                endpoint.getUrl().resolve(path),
+                WebSocketVersion.V13,
+                null,
+                /* allowExtensions= */ false,
+                connector.createHeaders(endpoint),
+                MAX_MESSAGE_BYTES,
+                /* performMasking= */ true,
+                /* allowMaskMismatch= */ false,
+                /* forceCloseTimeoutMillis= */ -1,
+                /* absoluteUpgradeUrl= */ false,
+                /* generateOriginHeader= */ false);
+    }
+
+    /** Sends a message on the open connection. The messages of one event loop cycle share one socket write. */
+    public void sendMessage(byte[] json) {
+        Channel channel = getChannel();
+        channel.write(new TextWebSocketFrame(Unpooled.wrappedBuffer(json)), channel.voidPromise());
+        if (!flushScheduled) {
+            flushScheduled = true;
+            channel.eventLoop().execute(() -> {
+                flushScheduled = false;
+                channel.flush();
+            });
+        }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        context.pipeline()
+                .addBefore(context.name(), null, new HttpObjectAggregator(MAX_MESSAGE_BYTES))
+                .addBefore(context.name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
+        handshaker.handshake(context.channel());
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Object message) {
+        if (message instanceof TextWebSocketFrame frame) {
+            reportMessage(ByteBufUtil.getBytes(frame.content()));
+        } else if (message instanceof PingWebSocketFrame ping) {
+            context.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
+        } else if (message instanceof CloseWebSocketFrame) {
+            context.close();
+        } else if (message instanceof FullHttpResponse response) {
+            if (response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
+                handshaker.finishHandshake(context.channel(), response);
+                reportOpen();
+            } else {
+                fail(CallswitchException.fromResponse(
+                        response.status().code(), Responses.parseBody(response, response.content())));
+            }
+        }
+    }
+}
