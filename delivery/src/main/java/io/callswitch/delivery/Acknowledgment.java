@@ -1,0 +1,14 @@
+package io.callswitch.delivery;
+
+import java.util.Map;
+
+/** What a consumer has processed. */
+public sealed interface Acknowledgment {
+    long consumerEpoch();
+
+    /** Every event up to {@code offset}. */
+    record ThroughOffset(long consumerEpoch, long offset) implements Acknowledgment {}
+
+    /** The events of each call in {@code sequences}, up to its sequence. */
+    record OfCalls(long consumerEpoch, Map<String, Long> sequences) implements Acknowledgment {}
+}

@@ -1,0 +1,114 @@
+package io.callswitch.delivery;
+
+import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.delivery.filter.EventMatcher;
+import io.callswitch.feed.Feed;
+import io.callswitch.feed.JournalPage;
+import io.callswitch.feed.LiveCallsSnapshot;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.Worker;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Snapshots of the live calls, and the journals of single calls. Both include every event that the feed had committed
+ * when they were requested. The methods may be called from any thread.
+ */
+public final class CallQueries {
+    private final Scheduler core;
+    private final Feed feed;
+    private final int maxPendingQueries;
+
+    // Separate, so that a journal does not wait for snapshots of all calls.
+    private final QueryQueue snapshotQueue;
+    private final QueryQueue journalQueue;
+
+    /** The live calls that match a filter after the event at {@code offset}, oldest first. */
+    public record Snapshot(long offset, List<LiveCall> calls) {}
+
+    /** A page of one call's events, as in {@link JournalPage}. */
+    public record Journal(List<FeedEvent> events, boolean hasMore, List<String> successors) {}
+
+    CallQueries(Scheduler core, Feed feed, DeliverySettings settings) {
+        this.core = core;
+        this.feed = feed;
+        maxPendingQueries = settings.maxPendingQueries();
+        snapshotQueue = new QueryQueue("snapshot", core.createWorker("snapshot-query"));
+        journalQueue = new QueryQueue("journal", core.createWorker("journal-query"));
+    }
+
+    /** Runs {@code renderer} on a worker, and {@code callback} on the core thread. */
+    public <T> void readSnapshot(Filter filter, Function<Snapshot, T> renderer, Consumer<Result<T>> callback) {
+        core.execute(() -> snapshotQueue.<LiveCallsSnapshot, T>runQuery(
+                onRead -> feed.readLiveCalls(filter, onRead),
+                snapshot -> renderer.apply(filterCalls(snapshot, filter)),
+                callback));
+    }
+
+    /** Runs {@code renderer} on a worker, and {@code callback} on the core thread. */
+    public <T> void readJournal(
+            String callId,
+            long afterSequence,
+            int maxEvents,
+            Function<Journal, T> renderer,
+            Consumer<Result<T>> callback) {
+        core.execute(() -> journalQueue.<JournalPage, T>runQuery(
+                onRead -> feed.readJournal(callId, afterSequence, maxEvents, onRead),
+                page -> renderer.apply(decodeJournal(page)),
+                callback));
+    }
+
+    private static Snapshot filterCalls(LiveCallsSnapshot snapshot, Filter filter) {
+        var matcher = new EventMatcher(filter, snapshot.descendants());
+        return new Snapshot(
+                snapshot.offset(),
+                snapshot.calls().stream()
+                        .filter(call -> matcher.matchesCall(call.getCall()))
+                        .toList());
+    }
+
+    private static Journal decodeJournal(JournalPage page) {
+        List<FeedEvent> events = page.entries().stream()
+                .map(entry -> FeedEvent.decode(entry.offset(), entry.event()))
+                .toList();
+        return new Journal(events, page.hasMore(), page.successors());
+    }
+
+    private final class QueryQueue {
+        private final String name;
+        private final Worker worker;
+        private int pendingCount;
+
+        QueryQueue(String name, Worker worker) {
+            this.name = name;
+            this.worker = worker;
+        }
+
+        <S, T> void runQuery(
+                Consumer<Consumer<Result<S>>> reader, Function<S, T> renderer, Consumer<Result<T>> callback) {
+            if (pendingCount >= maxPendingQueries) {
+                callback.accept(Result.ofError(
+                        ErrorCode.OVERLOADED,
+                        "This gateway is at its limit of %d running %s requests.".formatted(maxPendingQueries, name)));
+                return;
+            }
+            pendingCount++;
+            Consumer<Result<T>> onFinished = result -> {
+                pendingCount--;
+                callback.accept(result);
+            };
+            feed.readEndOffset(barrier -> {
+                if (barrier instanceof Result.Failure<Long>(Problem problem)) {
+                    onFinished.accept(new Result.Failure<>(problem));
+                } else {
+                    reader.accept(stored -> worker.submit(() -> stored.map(renderer), onFinished));
+                }
+            });
+        }
+    }
+}

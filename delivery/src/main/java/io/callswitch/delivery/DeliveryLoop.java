@@ -1,0 +1,95 @@
+package io.callswitch.delivery;
+
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The streams of one delivery thread. Every method but {@link #getScheduler} must be called on that thread. */
+public final class DeliveryLoop {
+    private final LoopContext context;
+    private final StreamRegistry registry;
+    private final LiveFanOut fanOut;
+    private final CatchUp catchUp;
+    private final Acknowledger acknowledger;
+    private final Set<EventStream> streams = new LinkedHashSet<>();
+    private int openingCount;
+
+    DeliveryLoop(LoopContext context, StreamRegistry registry, long endOffset) {
+        this.context = context;
+        this.registry = registry;
+        fanOut = new LiveFanOut(context, endOffset);
+        catchUp = new CatchUp(context, fanOut);
+        acknowledger = new Acknowledger(context.feedClient(), catchUp);
+    }
+
+    public Scheduler getScheduler() {
+        return context.scheduler();
+    }
+
+    /** Starts opening a stream. {@code sink} learns the outcome, possibly before this method returns. */
+    public EventStream openStream(StreamRequest request, StreamSink sink) {
+        var stream = new EventStream(this, request, sink);
+        streams.add(stream);
+        openingCount++;
+        context.metrics().openStreams.increment();
+        DeliverySettings settings = context.settings();
+        if (streams.size() > context.divideLimit(settings.maxStreams())) {
+            refuseAdmission(stream, settings.maxStreams() + " streams");
+        } else if (openingCount + catchUp.getReaderCount() > context.divideLimit(settings.maxStartingStreams())) {
+            refuseAdmission(stream, settings.maxStartingStreams() + " streams that are connecting or catching up");
+        } else {
+            new StreamOpener(this, registry, stream, request, sink).start();
+        }
+        return stream;
+    }
+
+    /** Saves an acknowledgment, wherever the subscription's stream runs. {@code callback} runs on this loop. */
+    public void acknowledge(
+            SubscriptionKey key, Acknowledgment acknowledgment, Consumer<Result<Subscription>> callback) {
+        acknowledger.acknowledge(key, acknowledgment, callback);
+    }
+
+    LoopContext getContext() {
+        return context;
+    }
+
+    LiveFanOut getFanOut() {
+        return fanOut;
+    }
+
+    CatchUp getCatchUp() {
+        return catchUp;
+    }
+
+    void onOpeningFinished() {
+        openingCount--;
+    }
+
+    void removeStream(EventStream stream, StreamRequest request) {
+        streams.remove(stream);
+        context.metrics().openStreams.decrement();
+        if (request.source() instanceof StreamRequest.Durable durable) {
+            unregisterStream(durable.key(), stream);
+        }
+    }
+
+    void unregisterStream(SubscriptionKey key, EventStream stream) {
+        context.feedClient().core().execute(() -> registry.removeStream(key, stream));
+    }
+
+    void closeStreams(Problem problem) {
+        List.copyOf(streams).forEach(stream -> stream.closeWithProblem(problem));
+    }
+
+    private void refuseAdmission(EventStream stream, String limit) {
+        context.metrics().admissionRefusals.increment();
+        stream.closeWithProblem(new Problem(ErrorCode.OVERLOADED, "This gateway is at its limit of " + limit + "."));
+    }
+}

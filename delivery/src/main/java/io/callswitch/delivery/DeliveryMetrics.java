@@ -1,0 +1,53 @@
+package io.callswitch.delivery;
+
+import io.callswitch.runtime.Metrics;
+import java.util.concurrent.atomic.LongAdder;
+
+/** A gateway's metrics. The delivery loops update them, and the core thread reads them. */
+final class DeliveryMetrics {
+    final LongAdder openStreams;
+    final LongAdder liveStreams;
+    final LongAdder blockedStreams;
+    final LongAdder cachedBytes;
+    final LongAdder deliveredEvents;
+    final LongAdder writes;
+    final LongAdder rounds;
+    final LongAdder liveOverflows;
+    final LongAdder pageReads;
+    final LongAdder blocks;
+    final LongAdder ackPauses;
+    final LongAdder supersededStreams;
+    final LongAdder admissionRefusals;
+    final LongAdder cursorConflicts;
+    final LongAdder expiredCursors;
+
+    DeliveryMetrics(Metrics metrics) {
+        openStreams = createGauge(metrics, "streams", "Open event streams.");
+        liveStreams = createGauge(metrics, "live_streams", "Streams that have no backlog.");
+        blockedStreams = createGauge(metrics, "blocked_streams", "Streams that wait for their consumer.");
+        cachedBytes = createGauge(metrics, "cached_bytes", "Encoded size of the cached catch-up pages.");
+        deliveredEvents = createCounter(metrics, "events", "Events sent to consumers.");
+        writes = createCounter(metrics, "writes", "Batches of events sent to consumers.");
+        rounds = createCounter(metrics, "rounds", "Rounds of live writes.");
+        liveOverflows = createCounter(metrics, "live_overflows", "Times that a delivery loop fell behind the feed.");
+        pageReads = createCounter(metrics, "page_reads", "Catch-up reads from the feed.");
+        blocks = createCounter(metrics, "blocks", "Times that a stream found its consumer's buffer full.");
+        ackPauses = createCounter(metrics, "ack_pauses", "Pauses at the limit of single acknowledgments.");
+        supersededStreams = createCounter(metrics, "superseded_streams", "Streams that lost their subscription.");
+        admissionRefusals = createCounter(metrics, "admission_refusals", "Streams refused at a gateway's limits.");
+        cursorConflicts = createCounter(metrics, "cursor_conflicts", "Streams refused with cursor_conflict.");
+        expiredCursors = createCounter(metrics, "expired_cursors", "Streams refused or closed with cursor_expired.");
+    }
+
+    private static LongAdder createGauge(Metrics metrics, String name, String help) {
+        var value = new LongAdder();
+        metrics.registerGauge("delivery_" + name, help, value::sum);
+        return value;
+    }
+
+    private static LongAdder createCounter(Metrics metrics, String name, String help) {
+        var value = new LongAdder();
+        metrics.registerCounter("delivery_" + name, help, value::sum);
+        return value;
+    }
+}

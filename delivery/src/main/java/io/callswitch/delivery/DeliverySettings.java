@@ -1,0 +1,72 @@
+package io.callswitch.delivery;
+
+import io.callswitch.feed.FeedSettings;
+
+/**
+ * The limits of delivery. Sizes count encoded events, which are about half as large as their JSON, except for {@code
+ * catchUpJsonBytesPerCycle}.
+ *
+ * @param maxStreams the limit on a gateway's streams
+ * @param maxStartingStreams the limit on a gateway's streams that are connecting or catching up
+ * @param writesPerSecond the rate of live socket writes above which a gateway spaces its rounds of writes
+ * @param maxRoundIntervalMicros the limit on that spacing
+ * @param roundBytes the size of the live events that one round sends
+ * @param maxPendingBytes the live events that may wait for a round; past it a loop's streams catch up from the feed
+ * @param recentBytes the size of the latest events that stay decoded
+ * @param pageBytes the size of one catch-up read
+ * @param pageCacheBytes the size of a gateway's decoded catch-up pages
+ * @param catchUpEventsPerCycle the events that a loop's catch-up readers scan in one cycle, together
+ * @param catchUpJsonBytesPerCycle the JSON that they send in one cycle, together
+ * @param pauseAckedOffsets the count of acknowledged offsets above a cursor at which new delivery pauses. It is below
+ *     the feed's limit, so that the events already delivered can still be acknowledged.
+ * @param maxPendingQueries the limit on running snapshot requests, and on running journal requests
+ */
+public record DeliverySettings(
+        int maxStreams,
+        int maxStartingStreams,
+        int writesPerSecond,
+        long maxRoundIntervalMicros,
+        int roundBytes,
+        int maxPendingBytes,
+        int recentBytes,
+        int pageBytes,
+        int pageCacheBytes,
+        int catchUpEventsPerCycle,
+        int catchUpJsonBytesPerCycle,
+        int pauseAckedOffsets,
+        int maxPendingQueries) {
+    public static DeliverySettings createDefault() {
+        return new DeliverySettings(
+                /* maxStreams= */ 20_000,
+                /* maxStartingStreams= */ 2048,
+                /* writesPerSecond= */ 30_000,
+                /* maxRoundIntervalMicros= */ 8000,
+                /* roundBytes= */ 128 << 10,
+                /* maxPendingBytes= */ 16 << 20,
+                /* recentBytes= */ 512 << 10,
+                /* pageBytes= */ 256 << 10,
+                /* pageCacheBytes= */ 24 << 20,
+                /* catchUpEventsPerCycle= */ 16_384,
+                /* catchUpJsonBytesPerCycle= */ 256 << 10,
+                /* pauseAckedOffsets= */ FeedSettings.createDefault().maxAckedOffsets() / 2,
+                /* maxPendingQueries= */ 256);
+    }
+
+    /** Returns limits that a few events and streams reach, for the simulation. */
+    public static DeliverySettings createSmall() {
+        return new DeliverySettings(
+                /* maxStreams= */ 128,
+                /* maxStartingStreams= */ 32,
+                /* writesPerSecond= */ 2000,
+                /* maxRoundIntervalMicros= */ 8000,
+                /* roundBytes= */ 1 << 10,
+                /* maxPendingBytes= */ 8 << 10,
+                /* recentBytes= */ 2 << 10,
+                /* pageBytes= */ 1 << 10,
+                /* pageCacheBytes= */ 32 << 10,
+                /* catchUpEventsPerCycle= */ 16,
+                /* catchUpJsonBytesPerCycle= */ 2 << 10,
+                /* pauseAckedOffsets= */ 16,
+                /* maxPendingQueries= */ 4);
+    }
+}

@@ -1,0 +1,71 @@
+package io.callswitch.delivery;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.Feed;
+import io.callswitch.feed.FeedListener;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Hands the events that the core thread applied in one cycle to every delivery loop, still encoded. */
+final class EventDispatcher implements FeedListener {
+    private final Feed feed;
+    private final List<DeliveryLoop> loops;
+    private final int maxPageBytes;
+    private final CycleEndTask dispatchTask;
+    private final List<ByteString> events = new ArrayList<>();
+    private long byteCount;
+    private long lastOffset;
+
+    EventDispatcher(Scheduler core, Feed feed, List<DeliveryLoop> loops, DeliverySettings settings) {
+        this.feed = feed;
+        this.loops = loops;
+        maxPageBytes = settings.roundBytes() / 2;
+        dispatchTask = new CycleEndTask(core, this::dispatchPage);
+        lastOffset = feed.getEndOffset();
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        skipTo(batch.firstOffset() - 1);
+        for (ByteString event : batch.events()) {
+            events.add(event);
+            lastOffset++;
+            byteCount += event.size();
+            if (byteCount >= maxPageBytes) {
+                dispatchPage();
+            }
+        }
+        dispatchTask.requestRun();
+    }
+
+    @Override
+    public void onAvailabilityChanged(boolean available) {
+        skipTo(feed.getEndOffset());
+    }
+
+    /** Handles the offsets that a replica skips when it installs a snapshot. */
+    private void skipTo(long offset) {
+        if (offset != lastOffset) {
+            dispatchPage();
+            lastOffset = offset;
+            for (DeliveryLoop loop : loops) {
+                loop.getScheduler().execute(() -> loop.getFanOut().skipTo(offset));
+            }
+        }
+    }
+
+    private void dispatchPage() {
+        if (events.isEmpty()) {
+            return;
+        }
+        var page = new EventPage(new EventBatch(lastOffset + 1 - events.size(), events), /* rendersJson= */ true);
+        events.clear();
+        byteCount = 0;
+        for (DeliveryLoop loop : loops) {
+            loop.getScheduler().execute(() -> loop.getFanOut().addPage(page));
+        }
+    }
+}

@@ -1,0 +1,266 @@
+package io.callswitch.delivery;
+
+import io.callswitch.delivery.filter.EventMatcher;
+import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One consumer's position in the feed. It holds no events: a stream that is behind reads them again.
+ *
+ * <pre>
+ * OPENING     -> CATCHING_UP  the offset is valid
+ * CATCHING_UP -> LIVE         it has reached the fan-out's offset
+ * CATCHING_UP -> BLOCKED      the sink is full, or too many offsets above the cursor are acknowledged
+ * BLOCKED     -> CATCHING_UP  that has changed
+ * LIVE        -> CATCHING_UP  it has missed a round
+ * any         -> CLOSED
+ * </pre>
+ */
+public final class EventStream {
+
+    private final DeliveryLoop loop;
+    private final DeliveryMetrics metrics;
+    private final StreamRequest request;
+    private final StreamSink sink;
+    private final BacklogReader backlogReader = new StreamReader();
+    private State state = State.OPENING;
+    private EventMatcher matcher = new EventMatcher(Filter.getDefaultInstance());
+    private AckedOffsets acked = AckedOffsets.NONE;
+
+    /** Every offset up to here is sent, acknowledged or filtered out. While LIVE, so is the fan-out's offset. */
+    private long position;
+
+    private long lastSendMicros;
+    private Scheduler.Timer heartbeatTimer = () -> {};
+
+    private enum State {
+        OPENING,
+        CATCHING_UP,
+        BLOCKED,
+        LIVE,
+        CLOSED
+    }
+
+    EventStream(DeliveryLoop loop, StreamRequest request, StreamSink sink) {
+        this.loop = loop;
+        this.metrics = loop.getContext().metrics();
+        this.request = request;
+        this.sink = sink;
+    }
+
+    /** Resumes a stream whose sink has become writable. */
+    public void onWritable() {
+        if (state == State.BLOCKED) {
+            startCatchUp();
+        }
+    }
+
+    /** Releases the stream after its consumer has disconnected. Idempotent. */
+    public void close() {
+        if (state != State.CLOSED) {
+            setState(State.CLOSED);
+            heartbeatTimer.cancel();
+            loop.removeStream(this, request);
+        }
+    }
+
+    Scheduler getScheduler() {
+        return loop.getScheduler();
+    }
+
+    EventMatcher getMatcher() {
+        return matcher;
+    }
+
+    boolean isClosed() {
+        return state == State.CLOSED;
+    }
+
+    void start(EventMatcher matcher, long consumerEpoch, long afterOffset) {
+        if (isClosed()) {
+            return;
+        }
+        this.matcher = matcher;
+        position = afterOffset;
+        sink.sendReady(consumerEpoch, afterOffset);
+        lastSendMicros = getScheduler().getMonotonicMicros();
+        scheduleHeartbeat();
+        startCatchUp();
+    }
+
+    void closeWithProblem(Problem problem) {
+        if (isClosed()) {
+            return;
+        }
+        if (problem.code() == ErrorCode.CURSOR_EXPIRED) {
+            metrics.expiredCursors.increment();
+        }
+        if (state == State.OPENING) {
+            sink.refuseStream(problem);
+        } else {
+            // The consumer resumes from here, so the next gateway need not scan what this one filtered out.
+            sink.sendHeartbeat(getScannedOffset());
+            sink.closeWithProblem(problem);
+        }
+        close();
+    }
+
+    void closeAsSuperseded(FeedListener.Cause cause) {
+        if (state == State.OPENING) {
+            closeWithProblem(new Problem(
+                    ErrorCode.CONSUMER_SUPERSEDED, "A higher consumer_epoch has replaced this connection."));
+        } else if (!isClosed()) {
+            metrics.supersededStreams.increment();
+            sink.closeAsSuperseded(cause);
+            close();
+        }
+    }
+
+    void setAckedOffsets(AckedOffsets acked) {
+        boolean wasAtAckLimit = isAtAckLimit();
+        this.acked = acked;
+        if ((state == State.BLOCKED && wasAtAckLimit) || (state == State.LIVE && isAtAckLimit())) {
+            startCatchUp();
+        }
+    }
+
+    /** Sends the matching events of a live round. Returns false, having sent nothing, if the sink is full. */
+    boolean trySendRound(List<FeedEvent> events, long nowMicros) {
+        if (!sink.isWritable()) {
+            return false;
+        }
+        if (events.getFirst().getOffset() > Math.max(position, acked.getHighestOffset())) {
+            sendEvents(events, nowMicros);
+        } else {
+            sendEvents(events.stream().filter(this::isUnsent).toList(), nowMicros);
+        }
+        position = Math.max(position, events.getLast().getOffset());
+        return true;
+    }
+
+    /** Makes the stream read from its own position. It must not be CATCHING_UP already. */
+    void startCatchUp() {
+        setState(State.CATCHING_UP);
+        loop.getCatchUp().addReader(backlogReader);
+    }
+
+    private void setState(State next) {
+        switch (state) {
+            case OPENING -> loop.onOpeningFinished();
+            case BLOCKED -> metrics.blockedStreams.decrement();
+            case LIVE -> {
+                position = getScannedOffset();
+                loop.getFanOut().removeStream(this);
+            }
+            case CATCHING_UP -> {}
+            case CLOSED -> throw new IllegalStateException("A closed stream cannot become " + next);
+        }
+        state = next;
+        if (next == State.LIVE) {
+            loop.getFanOut().addStream(this);
+        } else if (next == State.BLOCKED) {
+            metrics.blockedStreams.increment();
+        }
+    }
+
+    private long getScannedOffset() {
+        return state == State.LIVE ? Math.max(position, loop.getFanOut().getOffset()) : position;
+    }
+
+    private boolean isUnsent(FeedEvent event) {
+        return event.getOffset() > position && !acked.containsOffset(event.getOffset());
+    }
+
+    private boolean isAtAckLimit() {
+        return acked.aboveCursor().size() >= loop.getContext().settings().pauseAckedOffsets();
+    }
+
+    /** At the limit, the offsets below the highest acknowledged one are still sent: the cursor cannot move otherwise. */
+    private long getLimitOffset() {
+        return isAtAckLimit() ? acked.getHighestOffset() : Long.MAX_VALUE;
+    }
+
+    private void sendEvents(List<FeedEvent> events, long nowMicros) {
+        if (!events.isEmpty()) {
+            sink.sendEvents(events);
+            lastSendMicros = nowMicros;
+            metrics.deliveredEvents.add(events.size());
+            metrics.writes.increment();
+        }
+    }
+
+    /** Deadlines are rounded up to a tenth of the interval, so that idle streams share wake-ups. */
+    private void scheduleHeartbeat() {
+        long stepMicros = Math.ceilDiv(request.heartbeatMicros(), 10);
+        long deadlineMicros = Math.ceilDiv(lastSendMicros + request.heartbeatMicros(), stepMicros) * stepMicros;
+        long delayMicros = Math.max(0, deadlineMicros - getScheduler().getMonotonicMicros());
+        heartbeatTimer = getScheduler().schedule(delayMicros, this::sendHeartbeatIfIdle);
+    }
+
+    private void sendHeartbeatIfIdle() {
+        long nowMicros = getScheduler().getMonotonicMicros();
+        if (nowMicros - lastSendMicros >= request.heartbeatMicros()) {
+            lastSendMicros = nowMicros;
+            if (sink.isWritable()) {
+                sink.sendHeartbeat(getScannedOffset());
+            }
+        }
+        scheduleHeartbeat();
+    }
+
+    private final class StreamReader implements BacklogReader {
+        @Override
+        public long getPosition() {
+            return position;
+        }
+
+        @Override
+        public boolean needsAllJson() {
+            return matcher.matchesAll();
+        }
+
+        @Override
+        public boolean continueReading() {
+            if (isClosed()) {
+                return false;
+            }
+            if (position >= loop.getFanOut().getOffset() && !isAtAckLimit()) {
+                setState(State.LIVE);
+            } else if (position >= getLimitOffset()) {
+                metrics.ackPauses.increment();
+                setState(State.BLOCKED);
+            } else if (!sink.isWritable()) {
+                metrics.blocks.increment();
+                setState(State.BLOCKED);
+            }
+            return state == State.CATCHING_UP;
+        }
+
+        @Override
+        public void readEvents(List<FeedEvent> events, Budget budget) {
+            List<FeedEvent> matches = new ArrayList<>();
+            long limitOffset = getLimitOffset();
+            for (int index = 0; index < events.size() && position < limitOffset && !budget.isSpent(); index++) {
+                FeedEvent event = events.get(index);
+                budget.chargeScan();
+                matcher.followEvent(event.getEvent());
+                if (matcher.matchesEvent(event.getEvent()) && isUnsent(event)) {
+                    matches.add(event);
+                    budget.chargeSend(event);
+                }
+                position = event.getOffset();
+            }
+            sendEvents(matches, getScheduler().getMonotonicMicros());
+        }
+
+        @Override
+        public void onReadFailed(Problem problem) {
+            closeWithProblem(problem);
+        }
+    }
+}

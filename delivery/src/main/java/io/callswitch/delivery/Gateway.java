@@ -1,0 +1,95 @@
+package io.callswitch.delivery;
+
+import io.callswitch.feed.Feed;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.Subscriptions;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Scheduler;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Serves consumers from the local replica of the feed. The core thread only hands encoded events to the {@link
+ * DeliveryLoop}s, which decode, match and send them.
+ */
+public final class Gateway {
+    private final Scheduler core;
+    private final Feed feed;
+    private final StreamRegistry registry;
+    private final List<DeliveryLoop> loops;
+    private final CallQueries queries;
+    private final DeliveryMetrics metrics;
+
+    /** Must be called on the core thread. Each of {@code schedulers} gets one {@link DeliveryLoop}. */
+    public Gateway(
+            Environment environment, Feed feed, List<? extends Scheduler> schedulers, DeliverySettings settings) {
+        this.core = environment.scheduler();
+        this.feed = feed;
+        registry = new StreamRegistry(feed, this::closeStreams);
+        metrics = new DeliveryMetrics(environment.metrics());
+        loops = schedulers.stream()
+                .map(scheduler -> new LoopContext(
+                        scheduler, new FeedClient(feed, core, scheduler), settings, schedulers.size(), metrics))
+                .map(context -> new DeliveryLoop(context, registry, feed.getEndOffset()))
+                .toList();
+        queries = new CallQueries(core, feed, settings);
+        feed.addListener(registry);
+        feed.addListener(new EventDispatcher(core, feed, loops, settings));
+    }
+
+    public List<DeliveryLoop> getLoops() {
+        return loops;
+    }
+
+    /** Returns the loop that runs on {@code scheduler}. */
+    public DeliveryLoop getLoop(Scheduler scheduler) {
+        for (DeliveryLoop loop : loops) {
+            if (loop.getScheduler().equals(scheduler)) {
+                return loop;
+            }
+        }
+        throw new IllegalArgumentException(scheduler + " is not a delivery scheduler");
+    }
+
+    /** Returns the number of streams that are open or opening. May be called from any thread. */
+    public int getStreamCount() {
+        return metrics.openStreams.intValue();
+    }
+
+    public CallQueries getQueries() {
+        return queries;
+    }
+
+    /** Runs {@code operation} on the core thread. May be called from any thread. */
+    public void callSubscriptions(Consumer<Subscriptions> operation) {
+        core.execute(() -> operation.accept(feed.getSubscriptions()));
+    }
+
+    /**
+     * Moves a cursor to the oldest retained event if {@code earliest}, and to the end of the feed otherwise. May be
+     * called from any thread; {@code callback} runs on the core thread.
+     */
+    public void seekToBoundary(SubscriptionKey key, boolean earliest, Consumer<Result<Subscription>> callback) {
+        core.execute(() -> feed.readEndOffset(result -> {
+            switch (result) {
+                case Result.Success<Long>(Long endOffset) ->
+                    feed.getSubscriptions().seek(key, earliest ? feed.getFloorOffset() : endOffset, callback);
+                case Result.Failure<Long>(Problem problem) -> callback.accept(new Result.Failure<>(problem));
+            }
+        }));
+    }
+
+    /** While {@code draining}, closes every stream and refuses new ones. Must be called on the core thread. */
+    public void setDraining(boolean draining) {
+        registry.setDraining(draining);
+    }
+
+    private void closeStreams(Problem problem) {
+        for (DeliveryLoop loop : loops) {
+            loop.getScheduler().execute(() -> loop.closeStreams(problem));
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package io.callswitch.delivery;
+
+import io.callswitch.delivery.filter.EventMatcher;
+import io.callswitch.protocol.Problem;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Finds how far the feed has no unacknowledged event that matches a filter. */
+final class MatchSearch implements BacklogReader {
+    private final EventMatcher matcher;
+    private final AckedOffsets acked;
+    private final LongConsumer onSuccess;
+    private final Consumer<Problem> onFailure;
+    private long position;
+    private long limitOffset;
+
+    /**
+     * Searches after the cursor of {@code acked}. {@code onSuccess} receives the offset before the first such event, or
+     * {@code limitOffset} if there is none up to it.
+     */
+    MatchSearch(
+            EventMatcher matcher,
+            AckedOffsets acked,
+            long limitOffset,
+            LongConsumer onSuccess,
+            Consumer<Problem> onFailure) {
+        this.matcher = matcher;
+        this.acked = acked;
+        this.position = acked.cursor();
+        this.limitOffset = limitOffset;
+        this.onSuccess = onSuccess;
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public long getPosition() {
+        return position;
+    }
+
+    @Override
+    public boolean needsAllJson() {
+        return false;
+    }
+
+    @Override
+    public boolean continueReading() {
+        if (position < limitOffset) {
+            return true;
+        }
+        onSuccess.accept(position);
+        return false;
+    }
+
+    @Override
+    public void readEvents(List<FeedEvent> events, Budget budget) {
+        for (int index = 0; index < events.size() && position < limitOffset && !budget.isSpent(); index++) {
+            FeedEvent event = events.get(index);
+            budget.chargeScan();
+            matcher.followEvent(event.getEvent());
+            if (matcher.matchesEvent(event.getEvent()) && !acked.containsOffset(event.getOffset())) {
+                limitOffset = position;
+            } else {
+                position = event.getOffset();
+            }
+        }
+    }
+
+    @Override
+    public void onReadFailed(Problem problem) {
+        onFailure.accept(problem);
+    }
+}

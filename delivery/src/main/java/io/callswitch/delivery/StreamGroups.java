@@ -1,0 +1,122 @@
+package io.callswitch.delivery;
+
+import io.callswitch.delivery.filter.EventMatcher;
+import io.callswitch.delivery.filter.FilterIndex;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** The live streams of one loop, grouped by filter, so that equal filters are matched and framed once. */
+final class StreamGroups {
+    private final FilterIndex<Group> index = new FilterIndex<>();
+
+    /** The key is the filter, or the stream's own matcher if the filter follows lineage, which is a stream's state. */
+    private final Map<Object, Group> groups = new LinkedHashMap<>();
+
+    private final List<Group> matchedGroups = new ArrayList<>();
+    private final List<Group> extendedGroups = new ArrayList<>();
+    private final Set<Group> groupsWithClosedCalls = new LinkedHashSet<>();
+
+    /** The events of one round that {@code streams} match. */
+    record Match(List<FeedEvent> events, List<EventStream> streams) {}
+
+    private static final class Group {
+        final EventMatcher matcher;
+        final List<EventStream> streams = new ArrayList<>(1);
+        Runnable removeFromIndex = () -> {};
+        List<FeedEvent> matches = new ArrayList<>();
+        long lastVisitedOffset;
+
+        Group(EventMatcher matcher) {
+            this.matcher = matcher;
+        }
+    }
+
+    boolean isEmpty() {
+        return groups.isEmpty();
+    }
+
+    List<EventStream> copyStreams() {
+        return groups.values().stream().flatMap(group -> group.streams.stream()).toList();
+    }
+
+    void addStream(EventStream stream) {
+        Group group = groups.computeIfAbsent(getKey(stream), _ -> new Group(stream.getMatcher()));
+        if (group.streams.isEmpty()) {
+            indexGroup(group);
+        }
+        group.streams.add(stream);
+    }
+
+    void removeStream(EventStream stream) {
+        Group group = Objects.requireNonNull(groups.get(getKey(stream)));
+        group.streams.remove(stream);
+        if (group.streams.isEmpty()) {
+            groups.remove(getKey(stream));
+            groupsWithClosedCalls.remove(group);
+            group.removeFromIndex.run();
+        }
+    }
+
+    /** Matches the next round. The streams that missed the previous round must have been removed. */
+    List<Match> matchPages(List<EventPage> pages) {
+        forgetClosedCalls();
+        for (EventPage page : pages) {
+            for (FeedEvent event : page.getEvents()) {
+                index.visitCandidates(event.getEvent(), group -> matchEvent(group, event));
+                while (!extendedGroups.isEmpty()) {
+                    indexGroup(extendedGroups.removeLast());
+                }
+            }
+        }
+        List<Match> matches = new ArrayList<>(matchedGroups.size());
+        for (Group group : matchedGroups) {
+            matches.add(new Match(group.matches, group.streams));
+            group.matches = new ArrayList<>();
+        }
+        matchedGroups.clear();
+        return matches;
+    }
+
+    private void matchEvent(Group group, FeedEvent event) {
+        if (group.lastVisitedOffset == event.getOffset()) {
+            return;
+        }
+        group.lastVisitedOffset = event.getOffset();
+        if (group.matcher.followEvent(event.getEvent())) {
+            extendedGroups.add(group);
+        }
+        if (group.matcher.followsLineage() && group.matcher.hasClosedCalls()) {
+            groupsWithClosedCalls.add(group);
+        }
+        if (group.matcher.matchesEvent(event.getEvent())) {
+            if (group.matches.isEmpty()) {
+                matchedGroups.add(group);
+            }
+            group.matches.add(event);
+        }
+    }
+
+    /** Deferred by a round, because a stream that misses a round matches its events again. */
+    private void forgetClosedCalls() {
+        for (Group group : groupsWithClosedCalls) {
+            group.matcher.forgetClosedCalls();
+            indexGroup(group);
+        }
+        groupsWithClosedCalls.clear();
+    }
+
+    private void indexGroup(Group group) {
+        group.removeFromIndex.run();
+        group.removeFromIndex = index.addFilter(group.matcher, group);
+    }
+
+    private static Object getKey(EventStream stream) {
+        EventMatcher matcher = stream.getMatcher();
+        return matcher.followsLineage() ? matcher : matcher.getFilter();
+    }
+}

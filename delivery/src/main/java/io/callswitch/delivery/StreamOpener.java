@@ -1,0 +1,209 @@
+package io.callswitch.delivery;
+
+import io.callswitch.feed.Feed;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * The steps between a stream's request and its {@code ready} message. An {@code after_offset} that may be invalid is
+ * checked before the connect, so that a rejected request does not supersede the running consumer. Every offset is also
+ * checked after the connect, because the previous consumer can acknowledge until then.
+ */
+final class StreamOpener {
+    private final DeliveryLoop loop;
+    private final FeedClient feedClient;
+    private final StreamRegistry registry;
+    private final EventStream stream;
+    private final StreamRequest request;
+    private final StreamSink sink;
+
+    /** The offsets that a stream may start after. */
+    private record Bounds(long floorOffset, long endOffset) {
+        static Bounds of(Feed feed) {
+            return new Bounds(feed.getFloorOffset(), feed.getEndOffset());
+        }
+    }
+
+    /** A linearizable view of a subscription, which this stream has taken if {@code connected}. */
+    private record SubscriptionView(Subscription subscription, Bounds bounds, boolean connected) {}
+
+    StreamOpener(
+            DeliveryLoop loop, StreamRegistry registry, EventStream stream, StreamRequest request, StreamSink sink) {
+        this.loop = loop;
+        this.feedClient = loop.getContext().feedClient();
+        this.registry = registry;
+        this.stream = stream;
+        this.request = request;
+        this.sink = sink;
+    }
+
+    void start() {
+        switch (request.source()) {
+            case StreamRequest.Ephemeral(Filter filter) ->
+                this.<Bounds>callFeed(this::readBounds, bounds -> startEphemeral(filter, bounds));
+            case StreamRequest.Durable durable ->
+                this.<SubscriptionView>callFeed(
+                        (feed, callback) -> connectOrRead(feed, durable, callback), view -> checkCursor(durable, view));
+        }
+    }
+
+    private void startEphemeral(Filter filter, Bounds bounds) {
+        long afterOffset = request.afterOffset().orElse(bounds.endOffset());
+        if (checkBounds(afterOffset, bounds)) {
+            startStream(filter, 0, afterOffset);
+        }
+    }
+
+    private void checkCursor(StreamRequest.Durable durable, SubscriptionView view) {
+        if (stream.isClosed()) {
+            loop.unregisterStream(durable.key(), stream);
+            return;
+        }
+        Subscription subscription = view.subscription();
+        stream.setAckedOffsets(AckedOffsets.of(subscription));
+        long cursor = subscription.ackedOffset();
+        long afterOffset = request.afterOffset().orElse(cursor);
+        if (!checkBounds(afterOffset, view.bounds())) {
+            return;
+        }
+        if (afterOffset >= cursor) {
+            acceptOffset(durable, view, afterOffset);
+            return;
+        }
+        LongConsumer onScanned = unmatchedThrough -> {
+            if (unmatchedThrough == cursor) {
+                acceptOffset(durable, view, cursor);
+            } else {
+                loop.getContext().metrics().cursorConflicts.increment();
+                refuseStream(new Problem(
+                        ErrorCode.CURSOR_CONFLICT,
+                        "The offset %d is below the cursor %d, and the event at offset %d is already acknowledged. Omit the offset, or seek."
+                                .formatted(afterOffset, cursor, unmatchedThrough + 1)));
+            }
+        };
+        var processed = new AckedOffsets(afterOffset, LongList.of());
+        feedClient.createMatcher(
+                subscription.filter(),
+                afterOffset,
+                matcher -> loop.getCatchUp()
+                        .addReader(new MatchSearch(matcher, processed, cursor, onScanned, this::refuseStream)),
+                this::refuseStream);
+    }
+
+    private void acceptOffset(StreamRequest.Durable durable, SubscriptionView view, long afterOffset) {
+        long epoch = view.subscription().consumerEpoch();
+        if (view.connected()) {
+            startStream(view.subscription().filter(), epoch, afterOffset);
+        } else if (!stream.isClosed()) {
+            this.<SubscriptionView>callFeed(
+                    (feed, callback) -> connectAtEpoch(feed, durable, epoch, callback),
+                    connected -> checkCursor(durable, connected));
+        }
+    }
+
+    private boolean checkBounds(long afterOffset, Bounds bounds) {
+        if (afterOffset > bounds.endOffset()) {
+            refuseStream(new Problem(
+                    ErrorCode.INVALID_REQUEST,
+                    "The offset %d is past the end of the feed, which is %d."
+                            .formatted(afterOffset, bounds.endOffset())));
+        } else if (afterOffset < bounds.floorOffset()) {
+            refuseStream(new Problem(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "The offset %d has expired: retention has removed the events up to offset %d."
+                            .formatted(afterOffset, bounds.floorOffset())));
+        }
+        return !stream.isClosed();
+    }
+
+    private void startStream(Filter filter, long consumerEpoch, long afterOffset) {
+        feedClient.createMatcher(
+                filter, afterOffset, matcher -> stream.start(matcher, consumerEpoch, afterOffset), this::refuseStream);
+    }
+
+    /** A connect with an unknown outcome is safe to repeat, and an {@code EventSource} retries only a refusal. */
+    private void refuseStream(Problem problem) {
+        stream.closeWithProblem(
+                problem.code() == ErrorCode.OUTCOME_UNKNOWN
+                        ? new Problem(ErrorCode.UNAVAILABLE, problem.detail())
+                        : problem);
+    }
+
+    private <T> void callFeed(BiConsumer<Feed, Consumer<Result<T>>> operation, Consumer<T> onSuccess) {
+        feedClient.callFeed(
+                (feed, callback) -> {
+                    Problem refusal = registry.findRefusal();
+                    if (refusal == null) {
+                        operation.accept(feed, callback);
+                    } else {
+                        callback.accept(new Result.Failure<>(refusal));
+                    }
+                },
+                onSuccess,
+                this::refuseStream);
+    }
+
+    // The methods below run on the core thread.
+
+    private void readBounds(Feed feed, Consumer<Result<Bounds>> callback) {
+        if (request.afterOffset().orElse(Long.MAX_VALUE) <= feed.getEndOffset()) {
+            callback.accept(Result.of(Bounds.of(feed)));
+        } else {
+            feed.readEndOffset(result -> callback.accept(result.map(_ -> Bounds.of(feed))));
+        }
+    }
+
+    private void connectOrRead(Feed feed, StreamRequest.Durable durable, Consumer<Result<SubscriptionView>> callback) {
+        Subscription local = feed.getSubscriptions().findLocal(durable.key());
+        if (local != null && isOffsetValidLocally(feed, local)) {
+            connectAtEpoch(feed, durable, local.consumerEpoch(), callback);
+            return;
+        }
+        feed.getSubscriptions().get(durable.key(), result -> {
+            if (local != null && hasOtherEpoch(feed, durable.key(), local.consumerEpoch())) {
+                callback.accept(createEpochRefusal());
+            } else {
+                callback.accept(result.map(subscription -> new SubscriptionView(subscription, Bounds.of(feed), false)));
+            }
+        });
+    }
+
+    private boolean isOffsetValidLocally(Feed feed, Subscription local) {
+        long afterOffset = request.afterOffset().orElse(local.ackedOffset());
+        return afterOffset >= Math.max(local.ackedOffset(), feed.getFloorOffset())
+                && afterOffset <= feed.getEndOffset();
+    }
+
+    private void connectAtEpoch(
+            Feed feed, StreamRequest.Durable durable, long expectedEpoch, Consumer<Result<SubscriptionView>> callback) {
+        if (hasOtherEpoch(feed, durable.key(), expectedEpoch)) {
+            callback.accept(createEpochRefusal());
+            return;
+        }
+        feed.getSubscriptions()
+                .connect(durable.key(), durable.instanceId(), durable.attempt(), () -> !sink.isConnected(), result -> {
+                    callback.accept(
+                            result.map(subscription -> new SubscriptionView(subscription, Bounds.of(feed), true)));
+                    if (result instanceof Result.Success<Subscription>(Subscription subscription)) {
+                        registry.addStream(subscription, stream);
+                    }
+                });
+    }
+
+    private static boolean hasOtherEpoch(Feed feed, SubscriptionKey key, long expectedEpoch) {
+        Subscription local = feed.getSubscriptions().findLocal(key);
+        return local != null && local.consumerEpoch() != expectedEpoch;
+    }
+
+    private static Result<SubscriptionView> createEpochRefusal() {
+        return Result.ofError(ErrorCode.UNAVAILABLE, "The consumer_epoch changed while this stream was connecting.");
+    }
+}

@@ -1,0 +1,33 @@
+package io.callswitch.delivery;
+
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.proto.Filter;
+import java.util.OptionalLong;
+
+/**
+ * What a consumer asks for when it connects.
+ *
+ * @param afterOffset the offset to resume after; if empty, the subscription's cursor or the end of the feed
+ * @param heartbeatMicros how long the stream may be silent before it sends a heartbeat
+ */
+public record StreamRequest(Source source, OptionalLong afterOffset, long heartbeatMicros) {
+    public static final long DEFAULT_HEARTBEAT_MICROS = 1_000_000;
+
+    public StreamRequest(Source source, OptionalLong afterOffset) {
+        this(source, afterOffset, DEFAULT_HEARTBEAT_MICROS);
+    }
+
+    /** Where a stream's filter comes from. */
+    public sealed interface Source {}
+
+    /** A stream with no stored cursor. */
+    public record Ephemeral(Filter filter) implements Source {}
+
+    /**
+     * The stream of a subscription.
+     *
+     * @param instanceId identifies one consumer process, or is empty
+     * @param attempt orders the connections of that process
+     */
+    public record Durable(SubscriptionKey key, String instanceId, long attempt) implements Source {}
+}

@@ -1,0 +1,38 @@
+package io.callswitch.delivery;
+
+import io.callswitch.feed.FeedListener;
+import io.callswitch.protocol.Problem;
+import java.util.List;
+
+/**
+ * The transport of one stream, called on the scheduler of its {@link DeliveryLoop}. The first message is {@link
+ * #sendReady} or {@link #refuseStream}. No method may call back into the loop or the stream before it returns.
+ */
+public interface StreamSink {
+    /** Returns whether the consumer is still connected. The core thread calls this too. */
+    boolean isConnected();
+
+    /** Returns false while the transport's buffer is full. It later calls {@link EventStream#onWritable}. */
+    boolean isWritable();
+
+    /** Ends a stream that never started. */
+    void refuseStream(Problem problem);
+
+    /** Starts the stream. {@code consumerEpoch} is 0 without a subscription. */
+    void sendReady(long consumerEpoch, long afterOffset);
+
+    /**
+     * Sends events in offset order. The list never changes. Streams with the same events get the same instance, one
+     * after the other and in one cycle, so that a transport can frame it once.
+     */
+    void sendEvents(List<FeedEvent> events);
+
+    /** Reports that every matching event up to {@code scannedOffset} was sent or acknowledged. */
+    void sendHeartbeat(long scannedOffset);
+
+    /** Ends the stream because it lost its subscription. The consumer must not reconnect. */
+    void closeAsSuperseded(FeedListener.Cause cause);
+
+    /** Ends the stream. If the problem is temporary, the consumer should reconnect. */
+    void closeWithProblem(Problem problem);
+}

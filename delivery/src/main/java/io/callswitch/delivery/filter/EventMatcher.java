@@ -1,0 +1,170 @@
+package io.callswitch.delivery.filter;
+
+import io.callswitch.calls.Calls;
+import io.callswitch.calls.json.EnumNames;
+import io.callswitch.feed.Descendants;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Matches one filter against the feed. If the filter follows lineage, {@link #followEvent} must see each event before
+ * {@link #matchesEvent} does. Events may be repeated, back to the last {@link #forgetClosedCalls}, with equal results.
+ */
+public final class EventMatcher {
+    private final Filter filter;
+    private final boolean empty;
+    private final boolean followsLineage;
+    private final Set<EventType> types = EnumSet.noneOf(EventType.class);
+    private final Set<String> agentIds;
+    private final Set<String> queues;
+    private final Set<String> interactionIds;
+    private final Set<String> callDescendants;
+    private final Set<String> interactionDescendants;
+    private final Set<String> closedCallIds = new HashSet<>();
+
+    /** {@code descendants} are the calls that {@code filter} follows at the offset where matching starts. */
+    public EventMatcher(Filter filter, Descendants descendants) {
+        this.filter = filter;
+        empty = Filters.isEmpty(filter);
+        followsLineage = Filters.followsLineage(filter);
+        for (String name : filter.getTypesList()) {
+            types.add(Objects.requireNonNullElse(EnumNames.EVENT_TYPES.findConstant(name), EventType.UNRECOGNIZED));
+        }
+        agentIds = Set.copyOf(filter.getAgentIdsList());
+        queues = Set.copyOf(filter.getQueuesList());
+        interactionIds = Set.copyOf(filter.getInteractionIdsList());
+        callDescendants = new HashSet<>(descendants.ofCallIds());
+        callDescendants.addAll(filter.getCallIdsList());
+        interactionDescendants = new HashSet<>(descendants.ofInteractionIds());
+    }
+
+    /** Creates a matcher for the start of the feed, or for any offset if {@code filter} does not follow lineage. */
+    public EventMatcher(Filter filter) {
+        this(filter, new Descendants(Set.of(), Set.of()));
+    }
+
+    public Filter getFilter() {
+        return filter;
+    }
+
+    public boolean matchesAll() {
+        return empty;
+    }
+
+    public boolean followsLineage() {
+        return followsLineage;
+    }
+
+    /** Follows a join or split into its targets. Returns whether that added a call. */
+    public boolean followEvent(Event event) {
+        if (!followsLineage) {
+            return false;
+        }
+        if (event.getType() == EventType.CALL_ENDED) {
+            markClosed(event.getCallId());
+        }
+        boolean added = false;
+        for (int index = 0; index < event.getSourcesCount(); index++) {
+            RelatedCall source = event.getSources(index);
+            if (callDescendants.contains(source.getCallId())) {
+                added |= addTargets(callDescendants, event);
+            }
+            if (followsInteraction(source.getCallId(), source.getInteractionId())) {
+                added |= addTargets(interactionDescendants, event);
+            }
+            markClosed(source.getCallId());
+        }
+        return added;
+    }
+
+    public boolean matchesEvent(Event event) {
+        if (empty) {
+            return true;
+        }
+        if (!types.isEmpty() && !types.contains(event.getType())) {
+            return false;
+        }
+        return matchesValues(event.getCallId(), event.getInteractionId(), event.getAgentIdsList(), event.getQueue())
+                || matchesAny(event.getSourcesList())
+                || matchesAny(event.getTargetsList());
+    }
+
+    /** Matches a live call, to which {@code types} does not apply. */
+    public boolean matchesCall(CallState call) {
+        List<String> callAgentIds = agentIds.isEmpty() ? List.of() : Calls.getAgentIds(call);
+        return matchesValues(call.getCallId(), call.getInteractionId(), callAgentIds, call.getQueue());
+    }
+
+    public boolean hasClosedCalls() {
+        return !closedCallIds.isEmpty();
+    }
+
+    /** Stops following the calls whose last event was seen, which bounds the memory of a long lineage. */
+    public void forgetClosedCalls() {
+        callDescendants.removeAll(closedCallIds);
+        interactionDescendants.removeAll(closedCallIds);
+        closedCallIds.clear();
+    }
+
+    Set<EventType> getTypes() {
+        return types;
+    }
+
+    Set<String> getFollowedCallIds() {
+        Set<String> callIds = new HashSet<>(callDescendants);
+        callIds.addAll(interactionDescendants);
+        return callIds;
+    }
+
+    private void markClosed(String callId) {
+        if (callDescendants.contains(callId) || interactionDescendants.contains(callId)) {
+            closedCallIds.add(callId);
+        }
+    }
+
+    private static boolean addTargets(Set<String> descendants, Event event) {
+        boolean added = false;
+        for (RelatedCall target : event.getTargetsList()) {
+            added |= descendants.add(target.getCallId());
+        }
+        return added;
+    }
+
+    private boolean matchesAny(List<RelatedCall> calls) {
+        for (int index = 0; index < calls.size(); index++) {
+            RelatedCall call = calls.get(index);
+            if (matchesValues(call.getCallId(), call.getInteractionId(), call.getAgentIdsList(), call.getQueue())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean matchesValues(String callId, String interactionId, List<String> callAgentIds, String queue) {
+        return (queues.isEmpty() || queues.contains(queue))
+                && (agentIds.isEmpty() || containsAgent(callAgentIds))
+                && (filter.getCallIdsCount() == 0 || callDescendants.contains(callId))
+                && (interactionIds.isEmpty() || followsInteraction(callId, interactionId));
+    }
+
+    private boolean followsInteraction(String callId, String interactionId) {
+        return interactionIds.contains(interactionId) || interactionDescendants.contains(callId);
+    }
+
+    private boolean containsAgent(List<String> callAgentIds) {
+        for (int index = 0; index < callAgentIds.size(); index++) {
+            if (agentIds.contains(callAgentIds.get(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,101 @@
+package io.callswitch.delivery.filter;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Finds the filters that an event may match, in time that does not depend on the other filters. Each filter is indexed
+ * by its most selective field. One that follows lineage is indexed by the calls that it follows, whatever its other
+ * fields are, so that it is a candidate for every join and split that extends them.
+ *
+ * @param <T> the value that is stored with a filter
+ */
+public final class FilterIndex<T> {
+    private final PostingLists<String, T> byCallId = new PostingLists<>();
+    private final PostingLists<String, T> byInteractionId = new PostingLists<>();
+    private final PostingLists<String, T> byAgentId = new PostingLists<>();
+    private final PostingLists<String, T> byQueue = new PostingLists<>();
+    private final PostingLists<EventType, T> byType = new PostingLists<>();
+
+    /** Indexes {@code value} by the calls that {@code matcher} follows now. Returns the action that removes it. */
+    public Runnable addFilter(EventMatcher matcher, T value) {
+        Filter filter = matcher.getFilter();
+        if (matcher.followsLineage()) {
+            Runnable removeCallIds = byCallId.addValue(matcher.getFollowedCallIds(), value);
+            Runnable removeInteractionIds = byInteractionId.addValue(filter.getInteractionIdsList(), value);
+            return () -> {
+                removeCallIds.run();
+                removeInteractionIds.run();
+            };
+        }
+        if (filter.getAgentIdsCount() > 0) {
+            return byAgentId.addValue(filter.getAgentIdsList(), value);
+        }
+        if (filter.getQueuesCount() > 0) {
+            return byQueue.addValue(filter.getQueuesList(), value);
+        }
+        return byType.addValue(matcher.matchesAll() ? EnumSet.allOf(EventType.class) : matcher.getTypes(), value);
+    }
+
+    /** Visits the value of every filter that {@code event} may match, some of them more than once. */
+    public void visitCandidates(Event event, Consumer<T> visitor) {
+        byType.visitValues(event.getType(), visitor);
+        visitCall(event.getCallId(), event.getInteractionId(), event.getAgentIdsList(), event.getQueue(), visitor);
+        visitRelatedCalls(event.getSourcesList(), visitor);
+        visitRelatedCalls(event.getTargetsList(), visitor);
+    }
+
+    private void visitRelatedCalls(List<RelatedCall> calls, Consumer<T> visitor) {
+        for (int index = 0; index < calls.size(); index++) {
+            RelatedCall call = calls.get(index);
+            visitCall(call.getCallId(), call.getInteractionId(), call.getAgentIdsList(), call.getQueue(), visitor);
+        }
+    }
+
+    private void visitCall(
+            String callId, String interactionId, List<String> agentIds, String queue, Consumer<T> visitor) {
+        byCallId.visitValues(callId, visitor);
+        byInteractionId.visitValues(interactionId, visitor);
+        byQueue.visitValues(queue, visitor);
+        for (int index = 0; index < agentIds.size(); index++) {
+            byAgentId.visitValues(agentIds.get(index), visitor);
+        }
+    }
+
+    private static final class PostingLists<K, T> {
+        private final Map<K, List<T>> valuesByKey = new HashMap<>();
+
+        Runnable addValue(Collection<K> keys, T value) {
+            keys.forEach(key ->
+                    valuesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(value));
+            return () -> keys.forEach(key -> removeValue(key, value));
+        }
+
+        void visitValues(K key, Consumer<T> visitor) {
+            List<T> values = valuesByKey.isEmpty() ? null : valuesByKey.get(key);
+            if (values != null) {
+                for (int index = 0; index < values.size(); index++) {
+                    visitor.accept(values.get(index));
+                }
+            }
+        }
+
+        private void removeValue(K key, T value) {
+            List<T> values = Objects.requireNonNull(valuesByKey.get(key));
+            values.remove(value);
+            if (values.isEmpty()) {
+                valuesByKey.remove(key);
+            }
+        }
+    }
+}

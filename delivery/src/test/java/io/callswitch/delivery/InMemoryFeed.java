@@ -1,0 +1,277 @@
+package io.callswitch.delivery;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.feed.Descendants;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.Feed;
+import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.JournalPage;
+import io.callswitch.feed.LiveCallsSnapshot;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.proto.FeedSnapshot;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.feed.subscription.SubscriptionTable;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** A feed replica that a test controls. Its subscriptions use the production table. */
+final class InMemoryFeed implements Feed, Subscriptions {
+    private static final long DELAY_MICROS = 500;
+
+    final List<Event> events = new ArrayList<>();
+    final List<LiveCall> liveCalls = new ArrayList<>();
+    long floorOffset;
+
+    private final Scheduler core;
+    private final List<FeedListener> listeners = new ArrayList<>();
+    private final SubscriptionTable table;
+    private final Queue<Runnable> unappliedEntries = new ArrayDeque<>();
+    private boolean available = true;
+
+    InMemoryFeed(Scheduler core) {
+        this.core = core;
+        table = new SubscriptionTable(FeedSnapshot.getDefaultInstance(), new FeedListener() {
+            @Override
+            public void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {
+                listeners.forEach(listener -> listener.onSuperseded(key, consumerEpoch, cause));
+            }
+
+            @Override
+            public void onAcknowledged(SubscriptionKey key) {
+                listeners.forEach(listener -> listener.onAcknowledged(key));
+            }
+        });
+    }
+
+    void appendEvents(List<Event> appended) {
+        var batch = new EventBatch(
+                events.size() + 1L, appended.stream().map(Event::toByteString).toList());
+        events.addAll(appended);
+        listeners.forEach(listener -> listener.onEvents(batch));
+    }
+
+    void setAvailable(boolean available) {
+        this.available = available;
+        listeners.forEach(listener -> listener.onAvailabilityChanged(available));
+    }
+
+    /** Models a lagging replica: {@code entry} is committed, but is applied only before the next operation. */
+    void commitWithoutApplying(Runnable entry) {
+        unappliedEntries.add(entry);
+    }
+
+    Result<Subscription> applyOperation(SubscriptionKey key, Operation.Builder operation) {
+        operation.setApplication(key.application()).setName(key.name());
+        return table.applyOperation(operation.build(), floorOffset, getEndOffset())
+                .map(this::describeSubscription);
+    }
+
+    @Override
+    public void addListener(FeedListener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public boolean isAvailable() {
+        return available;
+    }
+
+    @Override
+    public long getEndOffset() {
+        return events.size();
+    }
+
+    @Override
+    public long getFloorOffset() {
+        return floorOffset;
+    }
+
+    @Override
+    public void readEndOffset(Consumer<Result<Long>> callback) {
+        completeLater(callback, () -> Result.of(getEndOffset()));
+    }
+
+    @Override
+    public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
+        completeLater(callback, () -> {
+            if (afterOffset < floorOffset) {
+                return Result.ofError(ErrorCode.CURSOR_EXPIRED, "Below the floor");
+            }
+            List<ByteString> encoded = new ArrayList<>();
+            int byteCount = 0;
+            for (int index = (int) afterOffset; index < events.size() && byteCount < maxBytes; index++) {
+                encoded.add(events.get(index).toByteString());
+                byteCount += encoded.getLast().size();
+            }
+            return Result.of(new EventBatch(afterOffset + 1, encoded));
+        });
+    }
+
+    @Override
+    public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback) {
+        List<JournalPage.Entry> entries = findOffsets(
+                        event -> event.getCallId().equals(callId) && event.getSequence() > afterSequence)
+                .mapToObj(offset -> new JournalPage.Entry(
+                        offset, events.get((int) offset - 1).toByteString()))
+                .toList();
+        completeLater(
+                callback,
+                () -> Result.of(new JournalPage(
+                        entries.stream().limit(maxEvents).toList(), entries.size() > maxEvents, List.of())));
+    }
+
+    @Override
+    public void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback) {
+        completeLater(
+                callback,
+                () -> Result.of(ReferenceFilter.findDescendants(filter, events.subList(0, (int) afterOffset))));
+    }
+
+    @Override
+    public void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
+        completeLater(
+                callback,
+                () -> Result.of(new LiveCallsSnapshot(
+                        getEndOffset(), List.copyOf(liveCalls), ReferenceFilter.findDescendants(filter, events))));
+    }
+
+    @Override
+    public Subscriptions getSubscriptions() {
+        return this;
+    }
+
+    @Override
+    public @Nullable Subscription findLocal(SubscriptionKey key) {
+        return applyOperation(key, Operation.newBuilder()) instanceof Result.Success<Subscription>(Subscription found)
+                ? found
+                : null;
+    }
+
+    @Override
+    public void put(
+            SubscriptionKey key,
+            Filter filter,
+            boolean startEarliest,
+            int quota,
+            Consumer<Result<Subscription>> callback) {
+        var put = Operation.Put.newBuilder()
+                .setFilter(filter)
+                .setStartEarliest(startEarliest)
+                .setApplicationQuota(quota)
+                .setClusterQuota(quota);
+        submitOperation(key, Operation.newBuilder().setPut(put), callback);
+    }
+
+    @Override
+    public void get(SubscriptionKey key, Consumer<Result<Subscription>> callback) {
+        submitOperation(key, Operation.newBuilder(), callback);
+    }
+
+    @Override
+    public void list(@Nullable String application, Consumer<Result<List<Subscription>>> callback) {
+        throw new UnsupportedOperationException("Delivery does not list subscriptions");
+    }
+
+    @Override
+    public void delete(SubscriptionKey key, Consumer<Result<Subscription>> callback) {
+        submitOperation(key, Operation.newBuilder().setDelete(true), callback);
+    }
+
+    @Override
+    public void seek(SubscriptionKey key, long offset, Consumer<Result<Subscription>> callback) {
+        submitOperation(key, Operation.newBuilder().setSeekOffset(offset), callback);
+    }
+
+    @Override
+    public void connect(
+            SubscriptionKey key,
+            String instanceId,
+            long attempt,
+            BooleanSupplier isClosed,
+            Consumer<Result<Subscription>> callback) {
+        if (isClosed.getAsBoolean()) {
+            callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "The socket has closed"));
+            return;
+        }
+        var connect = Operation.Connect.newBuilder()
+                .setExpectedEpoch(table.getConsumerEpoch(key))
+                .setInstanceId(instanceId)
+                .setAttempt(attempt);
+        submitOperation(key, Operation.newBuilder().setConnect(connect), callback);
+    }
+
+    @Override
+    public void acknowledge(
+            SubscriptionKey key,
+            long consumerEpoch,
+            long throughOffset,
+            LongList offsets,
+            Consumer<Result<Subscription>> callback) {
+        var acknowledge = Operation.Acknowledge.newBuilder()
+                .setConsumerEpoch(consumerEpoch)
+                .setThroughOffset(throughOffset)
+                .addAllOffsets(offsets)
+                .setMaxAckedOffsets(Integer.MAX_VALUE);
+        submitOperation(key, Operation.newBuilder().setAcknowledge(acknowledge), callback);
+    }
+
+    @Override
+    public void acknowledgeCalls(
+            SubscriptionKey key,
+            long consumerEpoch,
+            Map<String, Long> sequences,
+            Consumer<Result<Subscription>> callback) {
+        LongStream offsets = findOffsets(event -> event.getSequence() <= sequences.getOrDefault(event.getCallId(), 0L));
+        acknowledge(key, consumerEpoch, 0, LongArrayList.toList(offsets), callback);
+    }
+
+    private LongStream findOffsets(Predicate<Event> condition) {
+        return LongStream.rangeClosed(1, events.size()).filter(offset -> condition.test(events.get((int) offset - 1)));
+    }
+
+    private void submitOperation(
+            SubscriptionKey key, Operation.Builder operation, Consumer<Result<Subscription>> callback) {
+        completeLater(callback, () -> applyOperation(key, operation));
+    }
+
+    private <T> void completeLater(Consumer<Result<T>> callback, Supplier<Result<T>> operation) {
+        core.schedule(DELAY_MICROS, () -> {
+            while (!unappliedEntries.isEmpty()) {
+                unappliedEntries.remove().run();
+            }
+            callback.accept(available ? operation.get() : Result.ofError(ErrorCode.UNAVAILABLE, "No leader"));
+        });
+    }
+
+    private Subscription describeSubscription(SubscriptionState state) {
+        return new Subscription(
+                new SubscriptionKey(state.getApplication(), state.getName()),
+                state.getFilter(),
+                state.getConsumerEpoch(),
+                state.getAckedOffset(),
+                new LongArrayList(state.getAckedOffsetsAboveCursorList()),
+                getEndOffset() - state.getAckedOffset(),
+                0,
+                state.getAckedOffset() < floorOffset);
+    }
+}

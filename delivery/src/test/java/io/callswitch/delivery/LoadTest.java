@@ -1,0 +1,143 @@
+package io.callswitch.delivery;
+
+import static io.callswitch.delivery.TestGateway.ALL;
+import static io.callswitch.delivery.TestGateway.SALES;
+import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
+import static io.callswitch.delivery.TestGateway.listOffsets;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.Event;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LoadTest {
+    private static final DeliverySettings SETTINGS = DeliverySettings.createSmall();
+
+    private final TestGateway node = new TestGateway(1, SETTINGS);
+
+    @Test
+    void givesStreamsWithEqualFiltersTheSameList() {
+        List<RecordingSink> sinks = startStreams(3, SALES, Long.MAX_VALUE);
+        node.runBriefly();
+        node.publishEvents("sales", 5);
+
+        List<FeedEvent> events = sinks.getFirst().writes.getFirst();
+        assertThat(events).hasSize(5);
+        assertThat(sinks.get(2).writes.getFirst()).isSameAs(events);
+        assertThat(sinks.get(1).writes.getFirst().getFirst().getJson())
+                .as("JSON on the other loop")
+                .isSameAs(events.getFirst().getJson());
+    }
+
+    @Test
+    void keepsWritesWithinTheirRateUnderLoad() {
+        List<RecordingSink> sinks = startStreams(10, ALL, Long.MAX_VALUE);
+        node.runBriefly();
+        for (int index = 0; index < 5000; index++) {
+            node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 1)));
+            node.simulation.runFor(SECOND_MICROS / 5000);
+        }
+        node.runBriefly();
+
+        assertThat(node.getMetric("writes")).isLessThan(SETTINGS.writesPerSecond() * 1.05);
+        assertThat(sinks).allSatisfy(sink -> assertThat(sink.offsets).isEqualTo(listOffsets(1, 5000)));
+    }
+
+    @Test
+    void servesLiveStreamsFirstAndCatchUpReadersEqually() {
+        node.publishEvents("sales", 20_000);
+        RecordingSink live = node.streamEvents(ALL, 20_000);
+        List<RecordingSink> readers = LongStream.range(0, 12)
+                .mapToObj(index -> node.startStream(
+                        new StreamRequest(new StreamRequest.Ephemeral(ALL), OptionalLong.of(index * 1500)),
+                        Long.MAX_VALUE))
+                .toList();
+        node.runUntil(() -> readers.stream().anyMatch(reader -> reader.offsets.size() >= 1000));
+        node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 1)));
+        node.runUntil(() -> !live.offsets.isEmpty());
+
+        assertThat(readers)
+                .allSatisfy(reader -> assertThat(reader.offsets.size()).isBetween(500, 1500));
+    }
+
+    @Test
+    void admitsAReconnectStormUpToTheLimitAndReadsItsBacklogOncePerLoop() {
+        node.publishEvents("sales", 300);
+        long pageCount =
+                node.feed.events.stream().mapToLong(Event::getSerializedSize).sum() / SETTINGS.pageBytes() + 1;
+        List<RecordingSink> sinks = startStreams(100, ALL, Long.MAX_VALUE);
+        node.runUntil(() -> sinks.stream().allMatch(sink -> sink.hasEnded() || sink.position == 300));
+
+        assertThat(sinks).filteredOn(sink -> sink.ready).hasSize(SETTINGS.maxStartingStreams());
+        assertThat(sinks).filteredOn(sink -> !sink.ready).allMatch(sink -> sink.refusal.code() == ErrorCode.OVERLOADED);
+        assertThat(node.getMetric("page_reads")).isLessThanOrEqualTo(2.0 * pageCount);
+        assertThat(node.streamEvents(ALL, 0).offsets).hasSize(300);
+    }
+
+    @Test
+    void refusesStreamsPastTheLimit() {
+        for (int index = 0; index < SETTINGS.maxStreams(); index++) {
+            assertThat(node.streamEvents(ALL, 0).ready).isTrue();
+        }
+
+        assertThat(node.streamEvents(ALL, 0).refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void losesNothingWhenALoopFallsBehindTheFeed() {
+        RecordingSink sink = node.streamEvents(ALL, 0);
+        node.publishEvents("sales", 2000);
+
+        assertThat(node.getMetric("live_overflows")).isPositive();
+        assertThat(sink.offsets).isEqualTo(listOffsets(1, 2000));
+    }
+
+    @Test
+    void retainsNoEventsForConsumersThatNeverRead() {
+        int bufferCapacity = 4096;
+        List<RecordingSink> blocked = startStreams(20, ALL, bufferCapacity);
+        RecordingSink observer = node.streamEvents(ALL, 0);
+        List<WeakReference<FeedEvent>> references = new ArrayList<>();
+        for (int round = 0; round < 1000; round++) {
+            node.publishEvents("sales", 20);
+            observer.writes.forEach(events -> events.forEach(event -> references.add(new WeakReference<>(event))));
+            observer.writes.clear();
+        }
+        System.gc();
+
+        assertThat(references).hasSize(20_000);
+        assertThat(references.stream()
+                        .filter(reference -> !reference.refersTo(null))
+                        .count())
+                .isLessThan(200);
+        assertThat(blocked).allSatisfy(sink -> assertThat(sink.bufferedBytes).isLessThan(2L * bufferCapacity));
+        assertThat(blocked).allSatisfy(sink -> assertThat(sink.heartbeats).isEmpty());
+        assertThat(node.getMetric("blocked_streams")).isEqualTo(20);
+        assertThat(node.getMetric("page_reads")).isZero();
+    }
+
+    @Test
+    void freesCachedPagesAfterACatchUp() {
+        node.publishEvents("sales", 3000);
+        RecordingSink sink = node.streamEvents(ALL, 0);
+        node.runUntil(() -> sink.position == 3000);
+        assertThat(node.getMetric("cached_bytes")).isBetween(1.0, (double) SETTINGS.pageCacheBytes());
+
+        node.simulation.runFor(5 * SECOND_MICROS);
+        assertThat(node.getMetric("cached_bytes")).isZero();
+    }
+
+    private List<RecordingSink> startStreams(int count, Filter filter, long bufferCapacity) {
+        var request = new StreamRequest(new StreamRequest.Ephemeral(filter), OptionalLong.of(0));
+        return IntStream.range(0, count)
+                .mapToObj(_ -> node.startStream(request, bufferCapacity))
+                .toList();
+    }
+}

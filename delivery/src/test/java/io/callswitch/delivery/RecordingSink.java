@@ -1,0 +1,123 @@
+package io.callswitch.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.FeedListener;
+import io.callswitch.protocol.Problem;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records a stream's messages, and checks their order as they arrive. */
+final class RecordingSink implements StreamSink {
+    final List<Long> offsets = new ArrayList<>();
+    final List<List<FeedEvent>> writes = new ArrayList<>();
+    final List<Heartbeat> heartbeats = new ArrayList<>();
+    boolean ready;
+    long consumerEpoch;
+    long afterOffset;
+
+    /** The offset that a client would resume after. */
+    long position;
+
+    long bufferedBytes;
+    Problem refusal;
+    Problem closingProblem;
+    FeedListener.Cause supersededCause;
+
+    private final Scheduler scheduler;
+    private EventStream stream;
+    private long bufferCapacity;
+    private boolean connected = true;
+
+    /** A heartbeat that followed {@code eventCount} events. */
+    record Heartbeat(long scannedOffset, int eventCount) {}
+
+    RecordingSink(DeliveryLoop loop, StreamRequest request, long bufferCapacity) {
+        this.scheduler = loop.getScheduler();
+        this.bufferCapacity = bufferCapacity;
+        scheduler.execute(() -> stream = loop.openStream(request, this));
+    }
+
+    /** Empties the buffer, which then accepts {@code capacity} bytes and is not read again. */
+    void drainBuffer(long capacity) {
+        scheduler.execute(() -> {
+            boolean wasWritable = isWritable();
+            bufferedBytes = 0;
+            bufferCapacity = capacity;
+            if (!wasWritable && isWritable()) {
+                stream.onWritable();
+            }
+        });
+    }
+
+    void disconnect() {
+        connected = false;
+        scheduler.execute(() -> stream.close());
+    }
+
+    boolean hasEnded() {
+        return refusal != null || closingProblem != null || supersededCause != null;
+    }
+
+    @Override
+    public boolean isConnected() {
+        return connected;
+    }
+
+    @Override
+    public boolean isWritable() {
+        return bufferedBytes < bufferCapacity;
+    }
+
+    @Override
+    public void refuseStream(Problem problem) {
+        assertThat(ready || hasEnded()).as("a message preceded the refusal").isFalse();
+        refusal = problem;
+    }
+
+    @Override
+    public void sendReady(long consumerEpoch, long afterOffset) {
+        assertThat(ready || hasEnded()).as("a message preceded ready").isFalse();
+        ready = true;
+        this.consumerEpoch = consumerEpoch;
+        this.afterOffset = afterOffset;
+        position = afterOffset;
+    }
+
+    @Override
+    public void sendEvents(List<FeedEvent> events) {
+        assertOpen();
+        writes.add(events);
+        for (FeedEvent event : events) {
+            assertThat(event.getOffset()).isGreaterThan(position);
+            position = event.getOffset();
+            offsets.add(position);
+            bufferedBytes += event.getJson().length;
+        }
+    }
+
+    @Override
+    public void sendHeartbeat(long scannedOffset) {
+        assertOpen();
+        assertThat(scannedOffset).isGreaterThanOrEqualTo(position);
+        position = scannedOffset;
+        heartbeats.add(new Heartbeat(scannedOffset, offsets.size()));
+    }
+
+    @Override
+    public void closeAsSuperseded(FeedListener.Cause cause) {
+        assertOpen();
+        supersededCause = cause;
+    }
+
+    @Override
+    public void closeWithProblem(Problem problem) {
+        assertOpen();
+        closingProblem = problem;
+    }
+
+    private void assertOpen() {
+        assertThat(ready && !hasEnded()).as("the stream is open").isTrue();
+    }
+}

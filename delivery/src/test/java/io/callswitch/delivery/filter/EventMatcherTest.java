@@ -1,0 +1,79 @@
+package io.callswitch.delivery.filter;
+
+import static io.callswitch.delivery.TestEvents.createCall;
+import static io.callswitch.delivery.TestEvents.createEvent;
+import static io.callswitch.delivery.TestEvents.createJoin;
+import static io.callswitch.delivery.TestEvents.createSplit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class EventMatcherTest {
+    @Test
+    void matchesTheEventsThatBringACallToAnAgentAndTakeItAway() {
+        var matcher = new EventMatcher(Filter.newBuilder().addAgentIds("a1").build());
+        RelatedCall withAgent = createCall("c2", "", "a1");
+        RelatedCall transferred = createCall("c5", "", "a2");
+
+        assertThat(matcher.matchesEvent(createSplit(createCall("c1", ""), 4, withAgent, createCall("c3", ""))))
+                .isTrue();
+        assertThat(matcher.matchesEvent(createJoin(withAgent, createCall("c4", ""), transferred)))
+                .isTrue();
+        assertThat(matcher.matchesEvent(createEvent(transferred, 2, EventType.LEG_HELD)))
+                .isFalse();
+    }
+
+    @Test
+    void combinesFieldsByAndAndValuesByOr() {
+        var matcher = new EventMatcher(Filter.newBuilder()
+                .addQueues("sales")
+                .addQueues("billing")
+                .addTypes("leg.hangup")
+                .build());
+
+        assertThat(matcher.matchesEvent(createEvent(createCall("c1", "billing"), 2, EventType.LEG_HANGUP)))
+                .isTrue();
+        assertThat(matcher.matchesEvent(createEvent(createCall("c1", "billing"), 2, EventType.LEG_HELD)))
+                .isFalse();
+        assertThat(matcher.matchesEvent(createEvent(createCall("c1", "support"), 2, EventType.LEG_HANGUP)))
+                .isFalse();
+    }
+
+    @Test
+    void keepsOnlyTheLiveCallsOfALongLineage() {
+        var matcher = new EventMatcher(Filter.newBuilder().addCallIds("c0").build());
+        for (int index = 0; index < 1000; index++) {
+            matcher.followEvent(createJoin(
+                    createCall("c" + index, ""), createCall("other" + index, ""), createCall("c" + (index + 1), "")));
+        }
+        matcher.forgetClosedCalls();
+
+        assertThat(matcher.getFollowedCallIds()).containsExactly("c1000");
+    }
+
+    @Test
+    void indexVisitsOnlyTheFiltersOfAnEventsAgents() {
+        var index = new FilterIndex<Integer>();
+        List<Runnable> removals = IntStream.range(0, 7000)
+                .mapToObj(agent -> index.addFilter(
+                        new EventMatcher(Filter.newBuilder()
+                                .addAgentIds("a" + agent)
+                                .addQueues("sales")
+                                .build()),
+                        agent))
+                .toList();
+        removals.get(18).run();
+        List<Integer> visited = new ArrayList<>();
+
+        index.visitCandidates(
+                createEvent(createCall("c1", "sales", "a17", "a18", "a19"), 2, EventType.LEG_HELD), visited::add);
+
+        assertThat(visited).containsExactly(17, 19);
+    }
+}

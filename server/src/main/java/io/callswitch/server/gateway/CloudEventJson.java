@@ -1,0 +1,45 @@
+package io.callswitch.server.gateway;
+
+import io.callswitch.calls.json.EnumNames;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.delivery.FeedEvent;
+import java.time.Instant;
+import io.callswitch.server.http.Json;
+import tools.jackson.core.JsonGenerator;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import java.time.temporal.ChronoUnit;
+
+/** Wraps events in the structured JSON format of CloudEvents 1.0, with the whole event as {@code data}. */
+final class CloudEventJson {
+    private static final byte[] DATA_PROPERTY = ",\"data\":".getBytes(StandardCharsets.US_ASCII);
+    private static final int SEQUENCE_DIGITS = 19;
+
+    private CloudEventJson() {}
+
+    static byte[] renderCloudEvent(FeedEvent event) {
+        byte[] attributes = Json.write(generator -> writeAttributes(generator, event.getOffset(), event.getEvent()));
+        int closingBraceIndex = attributes.length - 1;
+        return ByteBuffer.allocate(attributes.length + DATA_PROPERTY.length + event.getJson().length)
+                .put(attributes, 0, closingBraceIndex)
+                .put(DATA_PROPERTY)
+                .put(event.getJson())
+                .put(attributes[closingBraceIndex])
+                .array();
+    }
+
+    private static void writeAttributes(JsonGenerator generator, long offset, Event event) {
+        generator.writeStartObject();
+        generator.writeStringProperty("specversion", "1.0");
+        generator.writeStringProperty("id", event.getCallId() + ":" + event.getSequence());
+        generator.writeStringProperty("source", "/callswitch");
+        generator.writeStringProperty("type", "io.callswitch." + EnumNames.EVENT_TYPES.getName(event.getType()));
+        generator.writeStringProperty("subject", event.getCallId());
+        generator.writeStringProperty("time", Instant.EPOCH.plus(event.getTimeMicros(), ChronoUnit.MICROS).toString());
+        // The sequence extension orders its values as strings.
+        String digits = Long.toString(offset);
+        generator.writeStringProperty("sequence", "0".repeat(SEQUENCE_DIGITS - digits.length()) + digits);
+        generator.writeStringProperty("datacontenttype", "application/json");
+        generator.writeEndObject();
+    }
+}

@@ -1,0 +1,172 @@
+package io.callswitch.server.gateway;
+
+import java.util.function.Consumer;
+import io.callswitch.delivery.DeliveryLoop;
+import java.time.Duration;
+import io.callswitch.delivery.EventStream;
+import io.callswitch.server.http.Exchange;
+import io.callswitch.delivery.FeedEvent;
+import io.callswitch.feed.FeedListener;
+import io.callswitch.server.http.Json;
+import tools.jackson.core.JsonGenerator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Result;
+import io.callswitch.server.http.StreamConnection;
+import io.callswitch.server.http.StreamListener;
+import io.callswitch.delivery.StreamRequest;
+import io.callswitch.delivery.StreamSink;
+import io.callswitch.feed.Subscription;
+/** Connects one {@link EventStream} to its socket. */
+final class ConsumerConnection implements StreamSink, StreamListener {
+    /** An {@code EventSource} cannot be told to stop reconnecting, only to wait. */
+    private static final Duration SUPERSEDED_RETRY = Duration.ofDays(7);
+
+    private static final int MAX_PENDING_ACKNOWLEDGMENTS = 256;
+    private static final long MIN_RETRY_MILLIS = 50;
+    private static final long MAX_RETRY_MILLIS = 500;
+
+    private final Exchange exchange;
+    private final StreamRequest request;
+    private final StreamFormat format;
+    private final DeliveryLoop loop;
+    private final FrameCache frameCache;
+    private @Nullable EventStream stream;
+    private @Nullable StreamConnection connection;
+    private int pendingAcknowledgmentCount;
+
+    ConsumerConnection(Exchange exchange, StreamRequest request, StreamFormat format, DeliveryLoop loop, FrameCache frameCache) {
+        this.exchange = exchange;
+        this.request = request;
+        this.format = format;
+        this.loop = loop;
+        this.frameCache = frameCache;
+    }
+
+    void open() {
+        stream = loop.openStream(request, this);
+    }
+
+    @Override
+    public boolean isConnected() {
+        return exchange.isOpen();
+    }
+
+    @Override
+    public boolean isWritable() {
+        return getConnection().isWritable();
+    }
+
+    @Override
+    public void refuseStream(Problem problem) {
+        exchange.respondProblem(problem);
+    }
+
+    @Override
+    public void sendReady(long consumerEpoch, long afterOffset) {
+        connection = format.webSocket() ? exchange.acceptWebSocket(this) : exchange.startEventStream(this);
+        // The id lets an EventSource that disconnects before its first event resume with no gap.
+        sendControl("ready", formatRetryField(createRetryMillis()) + formatIdField(afterOffset), generator -> {
+            generator.writeNumberProperty("consumer_epoch", consumerEpoch);
+            generator.writeNumberProperty("after_offset", afterOffset);
+        });
+    }
+
+    @Override
+    public void sendEvents(List<FeedEvent> events) {
+        getConnection().write(frameCache.getFrames(getConnection().getAllocator(), format, events));
+    }
+
+    @Override
+    public void sendHeartbeat(long scannedOffset) {
+        sendControl("heartbeat", formatIdField(scannedOffset), generator -> generator.writeNumberProperty("scanned_offset", scannedOffset));
+    }
+
+    @Override
+    public void closeAsSuperseded(FeedListener.Cause cause) {
+        sendControl("superseded", formatRetryField(SUPERSEDED_RETRY.toMillis()), generator -> generator.writeStringProperty("reason", Json.formatEnum(cause)));
+        getConnection().close();
+    }
+
+    @Override
+    public void closeWithProblem(Problem problem) {
+        long retryMillis = createRetryMillis();
+        sendControl("closing", formatRetryField(retryMillis), generator -> {
+            generator.writeStringProperty("reason", problem.detail());
+            generator.writeStringProperty("code", Json.formatEnum(problem.code()));
+            generator.writeNumberProperty("retry_ms", retryMillis);
+        });
+        getConnection().close();
+    }
+
+    @Override
+    public void onTextMessage(byte[] message) {
+        pendingAcknowledgmentCount++;
+        try {
+            if (!(request.source() instanceof StreamRequest.Durable durable)) {
+                throw Inputs.createInvalidRequest("/v1/events has no cursor to acknowledge. Use a subscription.");
+            }
+            loop.acknowledge(durable.key(), SubscriptionJson.parseAcknowledgment(Json.readObject(message)), this::finishAcknowledgment);
+            updateReading();
+        } catch (ProblemException exception) {
+            finishAcknowledgment(new Result.Failure<>(exception.getProblem()));
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        updateReading();
+        Objects.requireNonNull(stream).onWritable();
+    }
+
+    @Override
+    public void onClosed() {
+        Objects.requireNonNull(stream).close();
+    }
+
+    private void finishAcknowledgment(Result<Subscription> result) {
+        pendingAcknowledgmentCount--;
+        switch (result) {
+            case Result.Success<Subscription>(Subscription subscription) ->
+                sendControl("acked", "", generator -> generator.writeNumberProperty("acked_offset", subscription.ackedOffset()));
+            case Result.Failure<Subscription>(Problem problem) ->
+                sendControl("error", "", generator -> {
+                    generator.writeNumberProperty("status", problem.code().getStatus());
+                    generator.writeStringProperty("code", Json.formatEnum(problem.code()));
+                    generator.writeStringProperty("detail", problem.detail());
+                });
+        }
+        updateReading();
+    }
+
+    /** Bounds both the running acknowledgments and the replies to a client that does not read. */
+    private void updateReading() {
+        if (format.webSocket()) {
+            getConnection().setReading(pendingAcknowledgmentCount < MAX_PENDING_ACKNOWLEDGMENTS && isWritable());
+        }
+    }
+
+    private void sendControl(String type, String eventStreamFields, Consumer<JsonGenerator> propertyWriter) {
+        getConnection().write(format.frameControl(getConnection().getAllocator(), type, eventStreamFields, propertyWriter));
+    }
+
+    /** The jitter spreads the consumers of a failed gateway over time. */
+    private long createRetryMillis() {
+        return loop.getScheduler().getRandom().nextLong(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+    }
+
+    private static String formatIdField(long offset) {
+        return "id: " + offset + "\n";
+    }
+
+    private static String formatRetryField(long retryMillis) {
+        return "retry: " + retryMillis + "\n";
+    }
+
+    private StreamConnection getConnection() {
+        return Objects.requireNonNull(connection, "The stream has not started");
+    }
+}

@@ -1,0 +1,56 @@
+package io.callswitch.server.gateway;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.delivery.filter.Filters;
+import io.callswitch.server.http.Json;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+
+/** Reads and writes filters, whose public field names are those of the {@link Filter} message. */
+final class FilterJson {
+    private static final List<FieldDescriptor> FIELDS = Filter.getDescriptor().getFields();
+    private static final List<String> FIELD_NAMES = FIELDS.stream().map(FieldDescriptor::getName).toList();
+
+    private FilterJson() {}
+
+    /** Parses query parameters, each of which may be repeated and may hold comma-separated values. */
+    static Filter parseQuery(Map<String, List<String>> parameters) {
+        Filter.Builder filter = Filter.newBuilder();
+        for (FieldDescriptor field : FIELDS) {
+            String singular = field.getName().substring(0, field.getName().length() - 1);
+            if (parameters.containsKey(singular)) {
+                throw Inputs.createInvalidRequest("The filter parameter is \"%s\", not \"%s\".".formatted(field.getName(), singular));
+            }
+            for (String values : parameters.getOrDefault(field.getName(), List.of())) {
+                for (String value : values.split(",", -1)) {
+                    filter.addRepeatedField(field, value);
+                }
+            }
+        }
+        return Filters.normalizeFilter(filter.build());
+    }
+
+    static Filter parseObject(JsonNode object) {
+        Inputs.requireObject("\"filter\"", object, FIELD_NAMES);
+        Filter.Builder filter = Filter.newBuilder();
+        for (FieldDescriptor field : FIELDS) {
+            if (object.hasNonNull(field.getName())) {
+                JsonNode values = object.path(field.getName());
+                if (!values.isArray() || !values.valueStream().allMatch(JsonNode::isString)) {
+                    throw Inputs.createInvalidRequest("\"filter." + field.getName() + "\" must be an array of strings.");
+                }
+                values.forEach(value -> filter.addRepeatedField(field, value.asString()));
+            }
+        }
+        return Filters.normalizeFilter(filter.build());
+    }
+
+    static void writeFilter(JsonGenerator generator, Filter filter) {
+        generator.writeObjectPropertyStart("filter");
+        filter.getAllFields().forEach((field, values) -> Json.writeStrings(generator, field.getName(), ((List<?>) values).stream().map(String.class::cast).toList()));
+        generator.writeEndObject();
+    }
+}

@@ -1,0 +1,37 @@
+package io.callswitch.server.gateway;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.delivery.FeedEvent;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.callswitch.runtime.Scheduler;
+/** Keeps the frames of the latest list of events until the end of the cycle, so that its streams share one buffer. */
+final class FrameCache {
+    private final Map<StreamFormat, ByteBuf> framesByFormat = HashMap.newHashMap(2);
+    private final CycleEndTask releaseTask;
+    private List<FeedEvent> framedEvents = List.of();
+
+    FrameCache(Scheduler scheduler) {
+        releaseTask = new CycleEndTask(scheduler, this::releaseFrames);
+    }
+
+    /** Returns a buffer that the caller must release and must not modify. */
+    @SuppressWarnings("ReferenceEquality") // Streams with the same events receive the same list.
+    ByteBuf getFrames(ByteBufAllocator allocator, StreamFormat format, List<FeedEvent> events) {
+        if (events != framedEvents) {
+            releaseFrames();
+            framedEvents = events;
+            releaseTask.requestRun();
+        }
+        return framesByFormat.computeIfAbsent(format, _ -> format.frameEvents(allocator, events)).retainedDuplicate();
+    }
+
+    private void releaseFrames() {
+        framesByFormat.values().forEach(ByteBuf::release);
+        framesByFormat.clear();
+        framedEvents = List.of();
+    }
+}

@@ -1,0 +1,77 @@
+package io.callswitch.server.gateway;
+
+import io.callswitch.server.http.Exchange;
+import io.callswitch.delivery.filter.Filters;
+import io.callswitch.delivery.Gateway;
+import java.util.HashMap;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import io.callswitch.server.http.Router;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.delivery.StreamRequest;
+import java.util.concurrent.TimeUnit;
+/** The routes that only a gateway serves. */
+public final class GatewayRoutes {
+    private static final long MIN_HEARTBEAT_MILLIS = 100;
+    private static final long MAX_HEARTBEAT_MILLIS = 60_000;
+    private static final int MAX_INSTANCE_ID_LENGTH = 128;
+
+    private final Gateway gateway;
+    private final Map<Scheduler, FrameCache> frameCaches = new HashMap<>();
+
+    /** The loops of {@code gateway} must run on the schedulers that serve HTTP connections. */
+    public GatewayRoutes(Gateway gateway) {
+        this.gateway = gateway;
+        gateway.getLoops().forEach(loop -> frameCaches.put(loop.getScheduler(), new FrameCache(loop.getScheduler())));
+    }
+
+    public void register(Router router) {
+        router.addRoute(HttpMethod.GET, "/v1/events", Scope.EVENTS, this::streamEvents);
+        router.addRoute(HttpMethod.GET, "/v1/subscriptions/{name}/events", Scope.EVENTS, this::streamSubscription);
+        new SubscriptionRoutes(gateway).register(router);
+        new QueryRoutes(gateway.getQueries()).register(router);
+    }
+
+    private void streamEvents(Exchange exchange) {
+        openStream(exchange, new StreamRequest.Ephemeral(FilterJson.parseQuery(exchange.getQueryParameters())));
+    }
+
+    private void streamSubscription(Exchange exchange) {
+        if (!Filters.isEmpty(FilterJson.parseQuery(exchange.getQueryParameters()))) {
+            throw Inputs.createInvalidRequest("A subscription has the filter that it was created with. Remove the filter parameters, or use /v1/events.");
+        }
+        String instanceId = Objects.requireNonNullElse(exchange.getQueryParameter("instance_id"), "");
+        if (instanceId.length() > MAX_INSTANCE_ID_LENGTH) {
+            throw Inputs.createInvalidRequest("\"instance_id\" must have at most " + MAX_INSTANCE_ID_LENGTH + " characters.");
+        }
+        long attempt = Inputs.parseQueryInteger(exchange, "attempt", 0, Long.MAX_VALUE).orElse(0);
+        openStream(exchange, new StreamRequest.Durable(SubscriptionRoutes.parseKey(exchange), instanceId, attempt));
+    }
+
+    private void openStream(Exchange exchange, StreamRequest.Source source) {
+        long heartbeatMillis = Inputs.parseQueryInteger(exchange, "heartbeat_ms", MIN_HEARTBEAT_MILLIS, MAX_HEARTBEAT_MILLIS)
+                .orElse(TimeUnit.MICROSECONDS.toMillis(StreamRequest.DEFAULT_HEARTBEAT_MICROS));
+        var request = new StreamRequest(source, parseAfterOffset(exchange), TimeUnit.MILLISECONDS.toMicros(heartbeatMillis));
+        Scheduler scheduler = exchange.getScheduler();
+        new ConsumerConnection(exchange, request, parseFormat(exchange), gateway.getLoop(scheduler), Objects.requireNonNull(frameCaches.get(scheduler))).open();
+    }
+
+    /** The header wins, because an {@code EventSource} reconnects with its original URL. */
+    private static OptionalLong parseAfterOffset(Exchange exchange) {
+        String lastEventId = exchange.getHeader("Last-Event-ID");
+        return lastEventId == null || lastEventId.isEmpty()
+                ? Inputs.parseQueryInteger(exchange, "after_offset", 0, Long.MAX_VALUE)
+                : OptionalLong.of(Inputs.parseInteger("Last-Event-ID", lastEventId, 0, Long.MAX_VALUE));
+    }
+
+    private static StreamFormat parseFormat(Exchange exchange) {
+        String format = Objects.requireNonNullElse(exchange.getQueryParameter("format"), "json");
+        if (!format.equals("json") && !format.equals("cloudevents")) {
+            throw Inputs.createInvalidRequest("\"format\" must be \"json\" or \"cloudevents\".");
+        }
+        return new StreamFormat(exchange.isWebSocketUpgrade(), format.equals("cloudevents"));
+    }
+}

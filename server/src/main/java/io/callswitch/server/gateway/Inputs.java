@@ -1,0 +1,49 @@
+package io.callswitch.server.gateway;
+
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.server.http.Exchange;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import io.callswitch.protocol.ProblemException;
+/** Validates request parameters and body fields. Each method throws a {@link ProblemException} that names the input. */
+final class Inputs {
+    private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
+
+    private Inputs() {}
+
+    static ProblemException createInvalidRequest(String detail) {
+        return new ProblemException(ErrorCode.INVALID_REQUEST, detail);
+    }
+
+    static OptionalLong parseQueryInteger(Exchange exchange, String name, long min, long max) {
+        String text = exchange.getQueryParameter(name);
+        return text == null ? OptionalLong.empty() : OptionalLong.of(parseInteger(name, text, min, max));
+    }
+
+    static long parseInteger(String name, String text, long min, long max) {
+        long value = DIGITS.matcher(text).matches() ? Long.parseLong(text) : -1;
+        if (value < min || value > max) {
+            String range = max == Long.MAX_VALUE ? "of at least " + min : "from " + min + " to " + max;
+            throw createInvalidRequest("\"" + name + "\" must be an integer " + range + ".");
+        }
+        return value;
+    }
+
+    static long readNonNegativeInteger(String name, JsonNode value) {
+        return parseInteger(name, value.isIntegralNumber() ? value.asString() : "", 0, Long.MAX_VALUE);
+    }
+
+    /** Rejects unknown fields, because a misspelled filter field would otherwise select every event. */
+    static void requireObject(String description, JsonNode value, List<String> knownFields) {
+        if (!value.isObject()) {
+            throw createInvalidRequest(description + " must be a JSON object.");
+        }
+        for (String field : value.propertyNames()) {
+            if (!knownFields.contains(field)) {
+                throw createInvalidRequest("%s has the unknown field \"%s\". Its fields are %s.".formatted(description, field, String.join(", ", knownFields)));
+            }
+        }
+    }
+}

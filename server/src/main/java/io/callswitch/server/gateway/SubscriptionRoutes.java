@@ -1,0 +1,129 @@
+package io.callswitch.server.gateway;
+
+import io.callswitch.delivery.Acknowledgment;
+import java.util.function.Consumer;
+import io.callswitch.server.http.Exchange;
+import io.callswitch.feed.proto.Filter;
+import java.util.function.Function;
+import io.callswitch.delivery.Gateway;
+import io.netty.handler.codec.http.HttpMethod;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import io.callswitch.protocol.Result;
+import io.callswitch.server.http.Router;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import java.util.TreeMap;
+/** Creates, reads, acknowledges, moves and deletes subscriptions. */
+record SubscriptionRoutes(Gateway gateway) {
+    private static final int MAX_SUBSCRIPTIONS_PER_APPLICATION = 10_000;
+    private static final int MAX_PAGE_SIZE = 1000;
+    private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._:@~-]{0,127}");
+
+    void register(Router router) {
+        router.addAuthenticatedRoute(HttpMethod.GET, "/v1/subscriptions", this::listSubscriptions);
+        router.addRoute(HttpMethod.PUT, "/v1/subscriptions/{name}", Scope.EVENTS, this::putSubscription);
+        router.addAuthenticatedRoute(HttpMethod.GET, "/v1/subscriptions/{name}", this::getSubscription);
+        router.addAuthenticatedRoute(HttpMethod.DELETE, "/v1/subscriptions/{name}", this::deleteSubscription);
+        router.addAuthenticatedRoute(HttpMethod.POST, "/v1/subscriptions/{name}/seek", this::seekSubscription);
+        router.addRoute(HttpMethod.POST, "/v1/subscriptions/{name}/acks", Scope.EVENTS, this::acknowledgeEvents);
+    }
+
+    /** Returns the key of the sender's own subscription. */
+    static SubscriptionKey parseKey(Exchange exchange) {
+        return new SubscriptionKey(exchange.getPrincipal().application(), parseName(exchange));
+    }
+
+    private static SubscriptionKey parseManagedKey(Exchange exchange) {
+        return new SubscriptionKey(authorizeApplication(exchange), parseName(exchange));
+    }
+
+    /** Returns the sender's application, or the one that an operator names in the parameter {@code application}. */
+    private static String authorizeApplication(Exchange exchange) {
+        String application = exchange.getQueryParameter("application");
+        exchange.getPrincipal().requireScope(application == null ? Scope.EVENTS : Scope.ADMIN);
+        return application == null ? exchange.getPrincipal().application() : application;
+    }
+
+    private static String parseName(Exchange exchange) {
+        String name = exchange.getPathParameter("name");
+        if (!NAME_SYNTAX.matcher(name).matches()) {
+            throw Inputs.createInvalidRequest("A subscription name must match " + NAME_SYNTAX.pattern() + ".");
+        }
+        return name;
+    }
+
+    private void listSubscriptions(Exchange exchange) {
+        String application = authorizeApplication(exchange);
+        boolean listsAll = "*".equals(exchange.getQueryParameter("application"));
+        String after = Objects.requireNonNullElse(exchange.getQueryParameter("after"), "");
+        int limit = (int) Inputs.parseQueryInteger(exchange, "limit", 1, MAX_PAGE_SIZE).orElse(MAX_PAGE_SIZE);
+        Function<List<Subscription>, byte[]> renderer = all -> {
+            NavigableMap<String, Subscription> sorted = new TreeMap<>();
+            all.forEach(subscription -> sorted.put(SubscriptionJson.formatListPosition(subscription), subscription));
+            return SubscriptionJson.renderPage(List.copyOf(sorted.tailMap(after, false).values()), limit);
+        };
+        gateway.callSubscriptions(subscriptions -> subscriptions.list(listsAll ? null : application, createResponder(exchange, renderer)));
+    }
+
+    private void putSubscription(Exchange exchange) {
+        SubscriptionKey key = parseKey(exchange);
+        JsonNode body = exchange.readJsonObject();
+        Inputs.requireObject("A subscription", body, List.of("filter", "start"));
+        Filter filter = body.hasNonNull("filter") ? FilterJson.parseObject(body.path("filter")) : Filter.getDefaultInstance();
+        boolean earliest = body.hasNonNull("start") && isEarliest(body);
+        int quota = exchange.getPrincipal().hasQuota() ? MAX_SUBSCRIPTIONS_PER_APPLICATION : Integer.MAX_VALUE;
+        gateway.callSubscriptions(subscriptions -> subscriptions.put(key, filter, earliest, quota, createResponder(exchange)));
+    }
+
+    private void getSubscription(Exchange exchange) {
+        SubscriptionKey key = parseManagedKey(exchange);
+        gateway.callSubscriptions(subscriptions -> subscriptions.get(key, createResponder(exchange)));
+    }
+
+    private void deleteSubscription(Exchange exchange) {
+        SubscriptionKey key = parseManagedKey(exchange);
+        gateway.callSubscriptions(subscriptions -> subscriptions.delete(key, createResponder(exchange)));
+    }
+
+    private void seekSubscription(Exchange exchange) {
+        SubscriptionKey key = parseManagedKey(exchange);
+        JsonNode body = exchange.readJsonObject();
+        Inputs.requireObject("A seek", body, List.of("offset", "start"));
+        if (body.hasNonNull("offset") == body.hasNonNull("start")) {
+            throw Inputs.createInvalidRequest("A seek must have either \"offset\" or \"start\".");
+        }
+        if (body.hasNonNull("start")) {
+            gateway.seekToBoundary(key, isEarliest(body), createResponder(exchange));
+        } else {
+            long offset = Inputs.readNonNegativeInteger("offset", body.path("offset"));
+            gateway.callSubscriptions(subscriptions -> subscriptions.seek(key, offset, createResponder(exchange)));
+        }
+    }
+
+    private void acknowledgeEvents(Exchange exchange) {
+        Acknowledgment acknowledgment = SubscriptionJson.parseAcknowledgment(exchange.readJsonObject());
+        gateway.getLoop(exchange.getScheduler()).acknowledge(parseKey(exchange), acknowledgment, createResponder(exchange));
+    }
+
+    private static boolean isEarliest(JsonNode body) {
+        return switch (body.path("start").asString("")) {
+            case "earliest" -> true;
+            case "latest" -> false;
+            default -> throw Inputs.createInvalidRequest("\"start\" must be \"latest\" or \"earliest\".");
+        };
+    }
+
+    private static Consumer<Result<Subscription>> createResponder(Exchange exchange) {
+        return createResponder(exchange, SubscriptionJson::renderSubscription);
+    }
+
+    /** Renders on the connection's scheduler, which keeps that work off the core thread. */
+    private static <T> Consumer<Result<T>> createResponder(Exchange exchange, Function<T, byte[]> renderer) {
+        return result -> exchange.getScheduler().execute(() -> exchange.respond(result.map(renderer)));
+    }
+}
