@@ -28,7 +28,8 @@ final class CallContentRules {
     private void applyLegEvent(CallModel call, Event event) {
         String legId = event.legId();
         if (!call.legIds.contains(legId) && (call.complete || legs.hasEnded(legId))) {
-            findings.report(Rule.LEG_NOT_IN_CALL, event + " names leg " + legId + ", which has hung up or is elsewhere");
+            findings.report(
+                    Rule.LEG_NOT_IN_CALL, event + " names leg " + legId + ", which has hung up or is elsewhere");
             return;
         }
         if (event.type().equals("leg.hangup")) {
@@ -66,7 +67,8 @@ final class CallContentRules {
         if (split.pendingTargetIds().isEmpty() && !split.unclaimedActivities().isEmpty()) {
             findings.report(
                     Rule.ACTIVITY_NOT_CLOSED,
-                    event + " completes a split that drops " + split.unclaimedActivities().keySet());
+                    event + " completes a split that drops "
+                            + split.unclaimedActivities().keySet());
         }
     }
 

@@ -52,7 +52,8 @@ final class CallLedger {
 
     private CallModel createCall(Event event) {
         boolean isCreation = event.type().equals("call.created");
-        boolean isSplitTarget = isCreation && SPLIT_REASONS.contains(event.data().reason());
+        boolean isSplitTarget =
+                isCreation && SPLIT_REASONS.contains(event.data().reason());
         var call = new CallModel(createLineage(event, List.of()), isCreation && !isSplitTarget);
         if (!window.isComplete()) {
             call.sequence = isCreation ? 0 : event.sequence() - 1;
@@ -88,19 +89,25 @@ final class CallLedger {
             subjects.add(new Subject(source.lineage, related.agentIds(), related.queue()));
         }
         var target = new CallModel(
-                createLineage(event, sources.stream().map(source -> source.lineage).toList()),
+                createLineage(
+                        event, sources.stream().map(source -> source.lineage).toList()),
                 sources.stream().allMatch(source -> source.complete));
         for (CallModel source : sources) {
             target.legIds.addAll(source.legIds);
             target.activities.putAll(source.activities);
         }
         List<RelatedCall> targets = event.data().targets();
-        if (sources.size() < 2 || targets.size() != 1 || !targets.getFirst().callId().equals(event.callId())) {
+        if (sources.size() < 2
+                || targets.size() != 1
+                || !targets.getFirst().callId().equals(event.callId())) {
             throw new IllegalArgumentException("a join needs two sources, and its own call as the one target");
         }
         checkLegsPreserved(target, event);
         target.legIds.addAll(targets.getFirst().legIds());
-        subjects.add(new Subject(target.lineage, targets.getFirst().agentIds(), targets.getFirst().queue()));
+        subjects.add(new Subject(
+                target.lineage,
+                targets.getFirst().agentIds(),
+                targets.getFirst().queue()));
         return target;
     }
 
@@ -110,7 +117,10 @@ final class CallLedger {
             throw new IllegalArgumentException("a split needs its own call as the one source");
         }
         supersedeSource(sources.getFirst(), event);
-        subjects.add(new Subject(source.lineage, sources.getFirst().agentIds(), sources.getFirst().queue()));
+        subjects.add(new Subject(
+                source.lineage,
+                sources.getFirst().agentIds(),
+                sources.getFirst().queue()));
         checkLegsPreserved(source, event);
         var split = new CallModel.Split(source.activities, new HashSet<>());
         for (RelatedCall related : event.data().targets()) {

@@ -106,11 +106,13 @@ final class CommandLedger {
     void finish() {
         pendingCommands.forEach((requestId, command) -> {
             if (command.response != null) {
-                findings.report(Rule.RESULT_MISSING, "request " + requestId + " got " + command.response + ", but no event");
+                findings.report(
+                        Rule.RESULT_MISSING, "request " + requestId + " got " + command.response + ", but no event");
             } else if (command.result != null && command.refusalCount == command.attemptCount) {
                 findings.report(
                         Rule.FAILED_COMMAND_APPLIED,
-                        "every attempt of request " + requestId + " was refused, but it has the result " + command.result);
+                        "every attempt of request " + requestId + " was refused, but it has the result "
+                                + command.result);
             }
         });
     }
@@ -121,7 +123,8 @@ final class CommandLedger {
         } else if (originalFingerprint != response.fingerprint()) {
             String original = originalFingerprint > 0 ? "success" : "rejection";
             findings.report(
-                    Rule.OUTCOME_CHANGED, "request " + requestId + " got " + response + " after a different " + original);
+                    Rule.OUTCOME_CHANGED,
+                    "request " + requestId + " got " + response + " after a different " + original);
         }
     }
 

@@ -34,7 +34,8 @@ public final class HistoryFile {
     public static Verdict check(InputStream input, CheckerSettings settings) {
         var file = new HistoryFile(settings);
         long lineNumber = 1;
-        try (MappingIterator<Observation> lines = MAPPER.readerFor(Observation.class).readValues(input)) {
+        try (MappingIterator<Observation> lines =
+                MAPPER.readerFor(Observation.class).readValues(input)) {
             if (!lines.hasNext() || !Observation.Header.CURRENT.equals(lines.next())) {
                 throw new IllegalArgumentException("expected " + MAPPER.writeValueAsString(Observation.Header.CURRENT));
             }
@@ -57,7 +58,8 @@ public final class HistoryFile {
         switch (observation) {
             case Observation.Command line -> checker.recordCommand(line.requestId(), line.type());
             case Observation.Response line ->
-                checker.recordResponse(line.requestId(), line.status(), line.body().getBytes(UTF_8));
+                checker.recordResponse(
+                        line.requestId(), line.status(), line.body().getBytes(UTF_8));
             case Observation.Signal line ->
                 checker.recordSignal(line.legId(), line.signalSequence(), line.type(), line.occurredAtMicros());
             case Observation.SignalConfirmation line ->
@@ -101,7 +103,8 @@ public final class HistoryFile {
 
     private ConsumerRecorder getConsumer(int id) {
         if (id < 0 || id >= consumers.size()) {
-            throw new IllegalArgumentException("consumer " + id + " is not among the " + consumers.size() + " declared");
+            throw new IllegalArgumentException(
+                    "consumer " + id + " is not among the " + consumers.size() + " declared");
         }
         return consumers.get(id);
     }

@@ -41,7 +41,8 @@ final class LegLedger {
 
     boolean hasMissingEvents() {
         return !phonesAwaitingHangup.isEmpty()
-                || liveLegs.values().stream().anyMatch(leg -> lacksCreation(leg) || leg.getSignals().hasMissingEvents());
+                || liveLegs.values().stream()
+                        .anyMatch(leg -> lacksCreation(leg) || leg.getSignals().hasMissingEvents());
     }
 
     void createLeg(Event event) {

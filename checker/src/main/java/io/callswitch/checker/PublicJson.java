@@ -40,7 +40,8 @@ final class PublicJson {
     /** Returns the offset with which an event starts, or 0 if it starts otherwise. */
     static long parseOffset(byte[] json, int start, int length) {
         int index = start + OFFSET_PREFIX.length;
-        if (length < OFFSET_PREFIX.length || !Arrays.equals(json, start, index, OFFSET_PREFIX, 0, OFFSET_PREFIX.length)) {
+        if (length < OFFSET_PREFIX.length
+                || !Arrays.equals(json, start, index, OFFSET_PREFIX, 0, OFFSET_PREFIX.length)) {
             return 0;
         }
         int end = Math.min(start + length, index + MAX_OFFSET_DIGITS);

@@ -65,7 +65,8 @@ final class SignalTracker {
             return;
         }
         if (sequence <= lastAppliedSequence) {
-            findings.report(Rule.SIGNAL_REPEATED, event + " applies signal " + sequence + " after " + lastAppliedSequence);
+            findings.report(
+                    Rule.SIGNAL_REPEATED, event + " applies signal " + sequence + " after " + lastAppliedSequence);
         }
         while (!pendingSignals.isEmpty() && pendingSignals.firstKey() <= sequence) {
             Observation.Signal signal = pendingSignals.pollFirstEntry().getValue().signal;
@@ -92,7 +93,8 @@ final class SignalTracker {
 
     boolean hasMissingEvents() {
         return pendingSignals.values().stream()
-                .anyMatch(pending -> pending.commandCountAtConfirmation != UNCONFIRMED && requiresEvent(pending.signal));
+                .anyMatch(
+                        pending -> pending.commandCountAtConfirmation != UNCONFIRMED && requiresEvent(pending.signal));
     }
 
     private void checkOmission(Observation.Signal signal) {

@@ -34,7 +34,12 @@ class CallRulesTest extends CheckerFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"playback.started,playback_id", "gather.started,gather_id", "recording.started,recording_id", "call.enqueued,stay_id"})
+    @CsvSource({
+        "playback.started,playback_id",
+        "gather.started,gather_id",
+        "recording.started,recording_id",
+        "call.enqueued,stay_id"
+    })
     void detectsActivityThatOutlivesItsCall(String type, String idField) {
         history.addEvent("F 2 " + type + " {'data':{'" + idField + "':'x'}}");
         history.addEvent("F 3 leg.hangup {'leg_id':'f','data':{'ended_at':'START'}}");

@@ -21,14 +21,19 @@ abstract class CheckerFixture {
     final Verdict finishHistory() {
         deliverEvents();
         Verdict verdict = checker.finish();
-        Verdict replayed = HistoryFile.check(new ByteArrayInputStream(file.toByteArray()), CheckerSettings.createDefault());
-        assertThat(replayed).usingRecursiveComparison().ignoringCollectionOrder().isEqualTo(verdict);
+        Verdict replayed =
+                HistoryFile.check(new ByteArrayInputStream(file.toByteArray()), CheckerSettings.createDefault());
+        assertThat(replayed)
+                .usingRecursiveComparison()
+                .ignoringCollectionOrder()
+                .isEqualTo(verdict);
         return verdict;
     }
 
     final void assertViolatedRules(Rule... expectedRules) {
         Verdict verdict = finishHistory();
-        List<Rule> rules = verdict.examples().stream().map(Violation::rule).distinct().toList();
+        List<Rule> rules =
+                verdict.examples().stream().map(Violation::rule).distinct().toList();
         assertThat(rules).as(verdict.formatReport()).containsExactlyInAnyOrder(expectedRules);
         assertThat(verdict.isValid()).isEqualTo(expectedRules.length == 0);
     }

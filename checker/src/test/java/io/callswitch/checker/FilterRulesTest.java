@@ -7,7 +7,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class FilterRulesTest extends CheckerFixture {
-    private static final EventFilter AGENT = new EventFilter(List.of(), List.of("ann"), List.of(), List.of(), List.of());
+    private static final EventFilter AGENT =
+            new EventFilter(List.of(), List.of("ann"), List.of(), List.of(), List.of());
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -27,7 +28,8 @@ class FilterRulesTest extends CheckerFixture {
                 splitValues(queues),
                 splitValues(callIds),
                 splitValues(interactionIds));
-        int[] expectedOffsets = splitValues(offsets).stream().mapToInt(Integer::parseInt).toArray();
+        int[] expectedOffsets =
+                splitValues(offsets).stream().mapToInt(Integer::parseInt).toArray();
         history.deliver(checker.addConsumer("early", filter, 0), expectedOffsets);
         deliverEvents();
         history.deliver(checker.addConsumer("late", filter, 0), expectedOffsets);

@@ -69,7 +69,8 @@ class PhoneRulesTest extends CheckerFixture {
     @ParameterizedTest
     @ValueSource(strings = {"p\np", "p\nother", ""})
     void detectsRepeatedUnknownOrUnheardPlayback(String heardIds) {
-        checker.recordPhone(new PhoneRecord("a", ANSWER_MICROS, END_MICROS, heardIds.lines().toList()));
+        checker.recordPhone(
+                new PhoneRecord("a", ANSWER_MICROS, END_MICROS, heardIds.lines().toList()));
         assertViolatedRules(Rule.PLAYBACK_MISMATCH);
     }
 

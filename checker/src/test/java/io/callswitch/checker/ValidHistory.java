@@ -16,8 +16,7 @@ final class ValidHistory {
 
     private static final JsonMapper MAPPER = new JsonMapper();
     /** The call id, the sequence, the type and the other fields of each event. The row number is the offset. */
-    private static final String ROWS =
-            """
+    private static final String ROWS = """
             A 1 call.created {'leg_id':'a','request_id':'r1','queue':'sales','data':{'reason':'originate'}}
             A 2 leg.ringing {'leg_id':'a','signal_sequence':1,'queue':'sales','data':{'occurred_at':'START'}}
             A 3 leg.answered {'leg_id':'a','signal_sequence':2,'queue':'sales','data':{'occurred_at':'ANSWER'}}
@@ -67,7 +66,8 @@ final class ValidHistory {
     }
 
     byte[] renderEvent(int offset) {
-        return MAPPER.writeValueAsBytes(MAPPER.createObjectNode().put("offset", offset).setAll(events.get(offset - 1)));
+        return MAPPER.writeValueAsBytes(
+                MAPPER.createObjectNode().put("offset", offset).setAll(events.get(offset - 1)));
     }
 
     void deliver(ConsumerRecorder consumer, int... offsets) {

@@ -20,7 +20,6 @@ final class DataDirectory {
     static final long FIRST_SEGMENT_NUMBER = 1;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-    private static final List<String> NON_DATA_NAMES = List.of(QUARANTINE, "lock", "lost+found");
     private static final Pattern SEGMENT_NAME = Pattern.compile("0{7}[01][0-9a-f]{8}");
     private static final int MAGIC = 0x4353574c;
     private static final int FORMAT_VERSION = 1;
@@ -122,7 +121,7 @@ final class DataDirectory {
 
     private static List<String> listDataNames(Disk disk) {
         return disk.listDirectory("").stream()
-                .filter(name -> !NON_DATA_NAMES.contains(name))
+                .filter(name -> !name.equals(QUARANTINE))
                 .toList();
     }
 }

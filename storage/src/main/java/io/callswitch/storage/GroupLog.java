@@ -213,5 +213,6 @@ final class GroupLog implements GroupStore {
     record Services(
             Scheduler scheduler, WalWriter writer, EntryCache cache, EntryReader reader, SnapshotFiles snapshotFiles) {}
 
-    private record RequestedEntry(EntryPointer pointer, @Nullable LogEntry cachedEntry) {}
+    private record RequestedEntry(
+            EntryPointer pointer, @Nullable LogEntry cachedEntry) {}
 }

@@ -66,7 +66,9 @@ final class MetadataTracker {
     }
 
     BatchMetadata takeCheckpoint(long bootCount) {
-        return takeMetadata(groups.values(), values.keySet()).setBootCount(bootCount).build();
+        return takeMetadata(groups.values(), values.keySet())
+                .setBootCount(bootCount)
+                .build();
     }
 
     private BatchMetadata.Builder takeMetadata(Collection<GroupLog> includedGroups, Set<String> includedKeys) {

@@ -95,7 +95,8 @@ final class Recovery {
     }
 
     private List<Segment> locateEntries(List<Long> segmentNumbers) {
-        long maxEntryCount = segmentNumbers.stream().mapToLong(this::getFileBytes).sum() / EntryRecord.HEADER_BYTES;
+        long maxEntryCount =
+                segmentNumbers.stream().mapToLong(this::getFileBytes).sum() / EntryRecord.HEADER_BYTES;
         groups.values().forEach(group -> group.allocateRange(maxEntryCount));
         List<Segment> segments = new ArrayList<>();
         long expectedBatchNumber = -1;

@@ -35,7 +35,8 @@ final class SegmentReclaimer {
 
     void reclaimSegments() {
         Segment oldest = segments.getOldest();
-        if (running || oldest.number >= Locations.getSegmentNumber(services.writer().getSyncedLocation())) {
+        if (running
+                || oldest.number >= Locations.getSegmentNumber(services.writer().getSyncedLocation())) {
             return;
         }
         if (oldest.liveBytes == 0) {

@@ -172,7 +172,8 @@ public final class WalStorage implements Storage {
 
     private void leaveRecoveredState(State newState) {
         if (state != State.RECOVERED) {
-            throw new IllegalStateException("storage " + getStorageId() + " cannot go from " + state + " to " + newState);
+            throw new IllegalStateException(
+                    "storage " + getStorageId() + " cannot go from " + state + " to " + newState);
         }
         state = newState;
     }
@@ -197,7 +198,9 @@ public final class WalStorage implements Storage {
     private void restoreState(Recovery.Result recovered) {
         metadata.getGroups().forEach(group -> group.restoreState(new RecoveredGroup(group.getGroupId())));
         segments.restoreSegments(recovered.segments());
-        recovered.groups().forEach(group -> openGroupLog(group.getMetadata().getGroupId()).restoreState(group));
+        recovered
+                .groups()
+                .forEach(group -> openGroupLog(group.getMetadata().getGroupId()).restoreState(group));
         metadata.restoreValues(recovered.valueChanges());
         writer.restorePosition(recovered.storageId(), recovered.position());
         recoveredPosition = recovered.position();

@@ -47,8 +47,7 @@ final class WalWriter {
     private long syncMicros;
     private long writtenBytes;
 
-    WalWriter(
-            Scheduler scheduler, Disk disk, StorageSettings settings, SegmentSet segments, MetadataTracker metadata) {
+    WalWriter(Scheduler scheduler, Disk disk, StorageSettings settings, SegmentSet segments, MetadataTracker metadata) {
         this.scheduler = scheduler;
         this.settings = settings;
         this.segments = segments;

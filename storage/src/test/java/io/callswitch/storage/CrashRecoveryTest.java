@@ -14,7 +14,10 @@ class CrashRecoveryTest {
     void recoversPrefixThatIncludesEveryConfirmedChange() {
         Map<String, Double> counters = new TreeMap<>();
         for (int seed = 0; seed < SEED_COUNT; seed++) {
-            runScenario(seed).simulation.getCounterTotals().forEach((name, value) -> counters.merge(name, value, Double::sum));
+            runScenario(seed)
+                    .simulation
+                    .getCounterTotals()
+                    .forEach((name, value) -> counters.merge(name, value, Double::sum));
         }
         for (String name : List.of("wal_copied_entries", "wal_recycled_segments", "wal_read_entries")) {
             assertThat(counters.get(name)).as(name).isGreaterThan(SEED_COUNT);
@@ -23,7 +26,8 @@ class CrashRecoveryTest {
 
     @Test
     void replaysSeedExactly() {
-        assertThat(runScenario(1).simulation.getTraceHash()).isEqualTo(runScenario(1).simulation.getTraceHash());
+        assertThat(runScenario(1).simulation.getTraceHash())
+                .isEqualTo(runScenario(1).simulation.getTraceHash());
     }
 
     private static StorageFixture runScenario(long seed) {

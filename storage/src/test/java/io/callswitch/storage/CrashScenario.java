@@ -86,7 +86,8 @@ final class CrashScenario {
         for (int slot = 0; slot < GROUP_COUNT; slot++) {
             GroupStore store = getStore(slot);
             ByteString content = fixture.awaitResult(store::readSnapshot);
-            groups.add(new GroupModel(store.getHardState(), store.getSnapshotHeader(), content, fixture.readLog(store)));
+            groups.add(
+                    new GroupModel(store.getHardState(), store.getSnapshotHeader(), content, fixture.readLog(store)));
         }
         var recovered = new Model(groups, new TreeMap<>(fixture.storage.getValues()));
         assertThat(history.lastIndexOf(recovered)).isGreaterThanOrEqualTo(confirmedHistoryIndex);
@@ -185,7 +186,8 @@ final class CrashScenario {
         long index = before.header.index() + random.nextInt(before.entries.size() + 1);
         assertThat(store.getTerm(index)).isEqualTo(before.getTerm(index));
         if (index == before.header.index()) {
-            store.readSnapshot(content -> assertThat(content.equals(before.content)).isTrue());
+            store.readSnapshot(
+                    content -> assertThat(content.equals(before.content)).isTrue());
             return;
         }
         LogEntry expectedEntry = before.getEntriesFrom(index).getFirst();
@@ -227,7 +229,9 @@ final class CrashScenario {
         }
 
         long getTerm(long index) {
-            return index == header.index() ? header.term() : getEntriesFrom(index).getFirst().getTerm();
+            return index == header.index()
+                    ? header.term()
+                    : getEntriesFrom(index).getFirst().getTerm();
         }
 
         List<LogEntry> getEntriesFrom(long index) {

@@ -27,12 +27,16 @@ final class StorageFixture {
     }
 
     static LogEntry createEntry(long term, String payload) {
-        return LogEntry.newBuilder().setTerm(term).setPayload(ByteString.copyFromUtf8(payload)).build();
+        return LogEntry.newBuilder()
+                .setTerm(term)
+                .setPayload(ByteString.copyFromUtf8(payload))
+                .build();
     }
 
     /** Starts a process, and returns false if it stopped during recovery. */
     boolean tryRecover() {
-        storage = machine.tryStart(environment -> WalStorage.open(environment, SETTINGS)).orElse(null);
+        storage = machine.tryStart(environment -> WalStorage.open(environment, SETTINGS))
+                .orElse(null);
         return storage != null;
     }
 

@@ -185,7 +185,10 @@ final class DirectoryTree {
     private record Entry(Inode directory, String name) {}
 
     /** A creation (no source directory), a deletion (no target) or a rename. */
-    private record Change(Inode inode, @Nullable Inode sourceDirectory, @Nullable Entry target) {
+    private record Change(
+            Inode inode,
+            @Nullable Inode sourceDirectory,
+            @Nullable Entry target) {
         boolean affects(Inode directory) {
             return directory.equals(sourceDirectory) || (target != null && directory.equals(target.directory()));
         }

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** An in-memory disk that tracks what is durable, with injectable faults. */
@@ -79,7 +80,9 @@ public final class SimulatedDisk implements Disk {
     }
 
     public long getUsedBytes() {
-        return tree.listFiles().values().stream().mapToLong(FileContent::getSize).sum();
+        return tree.listFiles().values().stream()
+                .mapToLong(FileContent::getSize)
+                .sum();
     }
 
     /** Returns the sorted paths of all files. */
@@ -168,11 +171,11 @@ public final class SimulatedDisk implements Disk {
     }
 
     /** Runs {@code task} of a stopping process up to a random disk operation. */
-    void runPartially(Runnable task) {
+    void runPartially(Supplier<?> task) {
         long savedCount = operationsUntilPowerLoss;
         operationsUntilPowerLoss = (long) (random.nextExponential() * MEAN_PARTIAL_OPERATION_COUNT);
         try {
-            task.run();
+            var _ = task.get();
         } catch (PowerLossError | RuntimeException _) {
             // The process has already stopped, so a failure of this task has no further effect.
         } finally {

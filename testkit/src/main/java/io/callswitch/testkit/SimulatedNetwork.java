@@ -11,7 +11,8 @@ import java.util.random.RandomGenerator;
 
 /** The links between all machines, and their faults. A blocked link drops messages and notifies nobody. */
 public final class SimulatedNetwork {
-    private static final LinkConditions LOOPBACK = LinkConditions.createDefault().withDelay(0, 0);
+    private static final LinkConditions LOOPBACK =
+            LinkConditions.createDefault().withDelay(0, 0);
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -158,7 +159,8 @@ public final class SimulatedNetwork {
     /** Empties {@code outbox}. The in-order messages for one receiver arrive together, as one socket write does. */
     void transmitMessages(String senderId, Queue<Envelope> outbox) {
         for (Envelope envelope = outbox.poll(); envelope != null; envelope = outbox.poll()) {
-            simulation.addToTrace(envelope.receiverId().hashCode() * 31L + envelope.channelId().getNumber());
+            simulation.addToTrace(envelope.receiverId().hashCode() * 31L
+                    + envelope.channelId().getNumber());
             if (contentTraced) {
                 simulation.addToTrace(envelope.message().toByteString().hashCode());
             }
@@ -202,7 +204,8 @@ public final class SimulatedNetwork {
     }
 
     private void scheduleLateArrival(Link link, Envelope envelope, LinkConditions conditions) {
-        long delayMicros = conditions.delay().drawMicros(random) + conditions.extraDelay().drawMicros(random);
+        long delayMicros =
+                conditions.delay().drawMicros(random) + conditions.extraDelay().drawMicros(random);
         scheduleArrival(link, List.of(envelope), delayMicros);
     }
 

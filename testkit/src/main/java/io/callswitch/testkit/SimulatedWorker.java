@@ -43,7 +43,7 @@ final class SimulatedWorker implements Worker {
         Supplier<Runnable> task = tasks.poll();
         tasks.clear();
         if (task != null) {
-            process.getMachine().getDisk().runPartially(task::get);
+            process.getMachine().getDisk().runPartially(task);
         }
     }
 
