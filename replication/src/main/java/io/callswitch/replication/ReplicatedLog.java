@@ -37,7 +37,10 @@ public interface ReplicatedLog {
     /** Reads about {@code maxBytes} of applied entries from {@code firstIndex}; none if that index is compacted. */
     void readAppliedEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
-    /** Starts to hand the leadership to a voter. Proposals pause until that succeeds or times out. */
+    /**
+     * Starts to hand the leadership to a reachable voter. Proposals pause until that succeeds or times out. After a
+     * timeout, the same target is ignored for three times as long.
+     */
     void transferLeadership(String nodeId);
 
     /**
@@ -49,7 +52,7 @@ public interface ReplicatedLog {
     /** Returns the latest members. */
     List<MemberStatus> getMembers();
 
-    /** Returns whether this replica has the role that is desired for it, knows a leader and has caught up with it. */
+    /** Returns whether this replica is a voter or a desired learner, knows a leader and has caught up with it. */
     boolean isCaughtUp();
 
     /**

@@ -186,8 +186,9 @@ final class Follower {
     }
 
     private void sendReply(Session current, AppendReply.Builder reply) {
-        boolean ready =
-                isCaughtUp() && (replica.isVoter() || replica.getStateMachine().isReadyForPromotion());
+        boolean ready = isCaughtUp()
+                && replica.getStateMachine().canAcceptEntries()
+                && (replica.isVoter() || replica.getStateMachine().isReadyForPromotion());
         reply.setReadRound(current.readRound)
                 .setCommitIndex(log.getCommitIndex())
                 .setLagging(!ready);

@@ -15,6 +15,10 @@ final class InFlightWindow {
         this.maxBytes = maxBytes;
     }
 
+    boolean isEmpty() {
+        return appends.isEmpty();
+    }
+
     boolean isFull() {
         return totalBytes >= maxBytes;
     }

@@ -3,6 +3,8 @@ package io.callswitch.replication.group;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.TimeoutNow;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  * log and the leader has applied it, so no proposal ends with an unknown outcome.
  */
 final class LeadershipTransfer {
+    /** Without a backoff, repeated transfers to a target that cannot campaign would pause proposals forever. */
+    private static final int BACKOFF_TIMEOUTS = 3;
+
     private final Replica replica;
     private final Leader leader;
+    private final Map<String, Long> retryMicrosByNodeId = new HashMap<>();
     private @Nullable Replicator target;
     private int remainingTicks;
     private boolean requestSent;
@@ -25,8 +31,11 @@ final class LeadershipTransfer {
         return target != null;
     }
 
-    /** Has no effect during another transfer, or unless {@code nodeId} is another voter and reachable. */
+    /** Has no effect during another transfer, or unless {@code nodeId} is a reachable voter that has not just failed one. */
     void start(String nodeId) {
+        if (replica.node.scheduler.getMonotonicMicros() < retryMicrosByNodeId.getOrDefault(nodeId, Long.MIN_VALUE)) {
+            return;
+        }
         GroupMember member = replica.log.getMembers().findMember(nodeId, replica.node.getReachableStorageId(nodeId));
         if (target == null && member != null && member.getVoter() && !replica.node.isLocal(member)) {
             target = leader.findReplicator(member.getStorageId());
@@ -56,6 +65,10 @@ final class LeadershipTransfer {
         }
         requestSent = false;
         if (--remainingTicks <= 0 || !target.isReachable()) {
+            long backoffMicros =
+                    BACKOFF_TIMEOUTS * replica.node.settings.timing().getFailureMicros();
+            retryMicrosByNodeId.put(
+                    target.getPeer().getNodeId(), replica.node.scheduler.getMonotonicMicros() + backoffMicros);
             target = null;
             replica.node.incrementCounter(Counter.LEADERSHIP_TRANSFER_TIMEOUTS);
         }

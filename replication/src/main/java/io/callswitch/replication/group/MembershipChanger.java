@@ -79,7 +79,7 @@ final class MembershipChanger {
         switch (new MembershipPlanner(members, node.nodeId, node::getReachableStorageId, leader::isCaughtUp)
                 .planStep()) {
             case Change change -> proposeMembers(change.members());
-            case Transfer transfer -> leader.transfer.start(transfer.nodeId());
+            case Transfer transfer -> transfer.candidateIds().forEach(leader.transfer::start);
             case Idle idle -> done = idle == Idle.DONE;
         }
     }

@@ -22,7 +22,7 @@ record MembershipPlanner(
     record Change(Members members) implements Step {}
 
     /** The leader itself has to leave the voters, which its successor will do. */
-    record Transfer(String nodeId) implements Step {}
+    record Transfer(List<String> candidateIds) implements Step {}
 
     enum Idle implements Step {
         /** Nothing changes until the goal or a node's reachability does. */
@@ -95,11 +95,10 @@ record MembershipPlanner(
             return null;
         }
         if (voter.getNodeId().equals(leaderId)) {
-            return desiredVoters.stream()
+            return new Transfer(desiredVoters.stream()
                     .filter(caughtUp)
-                    .findFirst()
-                    .map(member -> new Transfer(member.getNodeId()))
-                    .orElse(null);
+                    .map(GroupMember::getNodeId)
+                    .toList());
         }
         boolean staysLearner = members.isDesiredLearner(voter.getNodeId());
         return planReplacement(

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * reject the next, or the empty probe that follows a quiet tick, and the replicator then rewinds.
  */
 final class Replicator {
+    /** One small append may be in flight on a congested connection, so that bulk traffic cannot starve a group. */
+    private static final int CONGESTED_APPEND_BYTES = 4096;
+
     private final Replica replica;
     private final NodeContext node;
     private final RaftLog log;
@@ -198,11 +201,12 @@ final class Replicator {
 
     private void sendPendingEntries() {
         while (sentIndex < getSendLimit() && !window.isFull() && !reading) {
-            if (!node.outbox.isWritable(peer)) {
+            boolean congested = !node.outbox.isWritable(peer);
+            if (congested && !window.isEmpty()) {
                 replica.work.requestRetry();
                 return;
             }
-            if (!sendEntries(cache)) {
+            if (!sendEntries(cache, congested)) {
                 reading = true;
                 node.catchUpReads.submitJob(this::sendEntriesFromDisk);
             }
@@ -224,17 +228,18 @@ final class Replicator {
         log.getStore().readEntries(firstIndex, node.settings.flow().maxAppendBytes(), entries -> {
             if (isReachable() && firstIndex == sentIndex + 1 && !entries.isEmpty()) {
                 sendEntries(
-                        index -> index - firstIndex < entries.size() ? entries.get((int) (index - firstIndex)) : null);
+                        index -> index - firstIndex < entries.size() ? entries.get((int) (index - firstIndex)) : null,
+                        !node.outbox.isWritable(peer));
             }
             finish.run();
         });
     }
 
     /** Sends one append with the next entries that {@code source} has, and returns whether it had any. */
-    private boolean sendEntries(LongFunction<@Nullable LogEntry> source) {
+    private boolean sendEntries(LongFunction<@Nullable LogEntry> source, boolean congested) {
         Append.Builder append = createAppend();
         long limit = getSendLimit();
-        int maxBytes = node.settings.flow().maxAppendBytes();
+        int maxBytes = congested ? CONGESTED_APPEND_BYTES : node.settings.flow().maxAppendBytes();
         int bytes = 0;
         while (sentIndex < limit && bytes < maxBytes) {
             LogEntry entry = source.apply(sentIndex + 1);

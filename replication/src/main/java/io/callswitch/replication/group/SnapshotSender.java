@@ -90,7 +90,7 @@ final class SnapshotSender {
     }
 
     private void sendChunk(int maxBytes) {
-        if (content == null || !replicator.isReachable() || !node.outbox.isWritable(replicator.getPeer())) {
+        if (content == null || !replicator.isReachable()) {
             return;
         }
         int length = Math.min(maxBytes, content.size() - confirmedBytes);

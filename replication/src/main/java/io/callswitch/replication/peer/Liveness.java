@@ -8,6 +8,8 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
 import java.util.Collection;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Node-level heartbeats and failure detection. Voters of a common group exchange a heartbeat on every tick, and all
@@ -15,6 +17,8 @@ import java.util.List;
  * ticks, so a local pause of any length counts as one tick.
  */
 public final class Liveness implements Network.ConnectionListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Liveness.class);
+
     /** The slow interval grows with the cluster, which keeps the cost of an idle node constant. */
     private static final int MAX_SLOW_HEARTBEATS_PER_TICK = 8;
 
@@ -106,6 +110,11 @@ public final class Liveness implements Network.ConnectionListener {
             int timeoutTicks = Math.max(timing.failureTicks(), MISSED_HEARTBEAT_LIMIT * peer.intervalTicks + 1);
             if (peer.heard && ++peer.silentTicks >= timeoutTicks) {
                 timeoutCount++;
+                LOGGER.warn(
+                        "{} has received no heartbeat from {} for {} ticks",
+                        localNodeId,
+                        peer.getNodeId(),
+                        timeoutTicks);
                 markSilent(peer);
             }
             if (peer.intervalTicks > 0 && --peer.ticksUntilHeartbeat <= 0) {

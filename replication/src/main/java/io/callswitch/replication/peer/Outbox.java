@@ -76,6 +76,7 @@ public final class Outbox {
                 headerFactory.apply(peer).addAllMessages(peer.queuedMessages).build();
         peer.heartbeatQueued = false;
         discardMessages(peer);
+        batchCount++;
         network.send(peer.getNodeId(), PeerExchange.CHANNEL, batch);
     }
 }

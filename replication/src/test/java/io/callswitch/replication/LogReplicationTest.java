@@ -1,0 +1,130 @@
+package io.callswitch.replication;
+
+import static io.callswitch.replication.Scenario.GROUP;
+import static io.callswitch.replication.Scenario.SECOND;
+import static io.callswitch.replication.Scenario.VOTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogReplicationTest {
+    private final Scenario scenario = Scenario.startGroup(2);
+    private final List<Boolean> readResults = new ArrayList<>();
+
+    @Test
+    void commitsOnlyAfterMajorityHasSynced() {
+        scenario.getMachine("a").getDisk().setStalled(true);
+        scenario.getMachine("b").getDisk().setStalled(true);
+        long index = scenario.proposeEntry("a");
+        scenario.simulation.runFor(SECOND);
+        assertThat(scenario.getLog("a").getAppliedIndex()).isLessThan(index);
+
+        scenario.getMachine("b").getDisk().setStalled(false);
+        scenario.simulation.runFor(10_000);
+
+        assertThat(scenario.getLog("a").getAppliedIndex()).isEqualTo(index);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void keepsEntryWhenPowerFailsAtItsCommit(int voterCount) {
+        List<String> nodeIds = VOTERS.subList(0, voterCount);
+        var group = new Scenario(3, nodeIds);
+        group.cluster.createGroup(GROUP, nodeIds, List.of(), null);
+        group.cluster.startNodes();
+        for (int i = 0; i < 20; i++) {
+            long index = group.commitEntries(1);
+            nodeIds.forEach(nodeId -> group.getMachine(nodeId).losePower());
+            group.cluster.startNodes();
+
+            assertThat(group.getStateMachine(group.waitForLeader()).lastIndex).isEqualTo(index);
+        }
+    }
+
+    @Test
+    void servesNoReadBeforeCommittingInItsTerm() {
+        long index = scenario.commitEntries(1);
+        var filter = scenario.dropMessages((_, message) -> message.getAppend().getEntriesCount() > 0);
+        scenario.getMachine("a").crash();
+        scenario.simulation.runFor(500_000);
+        String leaderId = scenario.getReplication("d").getLeaderId(GROUP);
+        scenario.getLog(leaderId).confirmLeadership(readResults::add);
+        scenario.simulation.runFor(SECOND);
+        assertThat(scenario.getLog(leaderId).isLeader()).isFalse();
+        assertThat(readResults).isEmpty();
+
+        scenario.network.removeInterceptor(filter);
+        scenario.waitUntil(() -> !readResults.isEmpty());
+
+        assertThat(readResults).containsExactly(true);
+        assertThat(scenario.getStateMachine(leaderId).lastIndex).isEqualTo(index);
+    }
+
+    @Test
+    void failsReadOnIsolatedLeader() {
+        scenario.network.isolate("a", "d");
+        scenario.getLog("a").confirmLeadership(readResults::add);
+        scenario.waitUntil(() -> !readResults.isEmpty());
+
+        assertThat(readResults).containsExactly(false);
+    }
+
+    @Test
+    void neverExposesDivergentSuffixOfDeposedLeader() {
+        long commonIndex = scenario.commitEntries(1);
+        scenario.network.isolate("a");
+        ByteString divergent = ByteString.copyFromUtf8("divergent");
+        IntStream.range(0, 5).forEach(_ -> scenario.getStateMachine("a").proposePayload(divergent));
+        scenario.waitForLeaderOtherThan("a");
+        long lastIndex = scenario.commitEntries(8);
+
+        scenario.network.heal();
+        List<LogEntry> exposed = new ArrayList<>();
+        for (int i = 0; i < 2_000; i++) {
+            scenario.getLog("a").readAppliedEntries(commonIndex, 1 << 20, exposed::addAll);
+            scenario.simulation.runFor(200);
+        }
+
+        assertThat(scenario.getStateMachine("a").lastIndex).isEqualTo(lastIndex);
+        assertThat(exposed).isNotEmpty().noneMatch(entry -> entry.getPayload().equals(divergent));
+        assertThat(scenario.getCount("log_truncations")).isEqualTo(1);
+    }
+
+    @Test
+    void boundsProposalsAndBytesInFlightWhileFollowersStall() {
+        var flow = ReplicationSettings.createSmall().flow();
+        scenario.getMachine("b").getDisk().setStalled(true);
+        scenario.getMachine("c").getDisk().setStalled(true);
+        while (scenario.getLog("a").canPropose()) {
+            scenario.proposeEntry("a");
+        }
+        scenario.simulation.runFor(SECOND);
+        assertThat(scenario.getLog("a").getLogBytes()).isLessThan(2L * flow.maxUnappliedBytes());
+        assertThat(scenario.getLog("b").getLogBytes())
+                .isBetween((long) flow.maxInFlightBytes(), 2L * flow.maxInFlightBytes());
+
+        scenario.getMachine("b").getDisk().setStalled(false);
+        scenario.simulation.runFor(SECOND);
+
+        assertThat(scenario.getStateMachine("a").resumeCount).isEqualTo(1);
+    }
+
+    @Test
+    void appliesCommittedEntriesAfterRestartWithoutLeader() {
+        long index = scenario.commitEntries(3);
+        scenario.simulation.runFor(SECOND);
+        VOTERS.forEach(nodeId -> scenario.getMachine(nodeId).crash());
+        scenario.restartNode("d");
+        scenario.simulation.runFor(2 * SECOND);
+
+        assertThat(scenario.getLog("d").getAppliedIndex()).isEqualTo(index);
+        assertThat(scenario.getReplication("d").isReady()).isFalse();
+    }
+}

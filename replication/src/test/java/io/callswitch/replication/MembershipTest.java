@@ -1,0 +1,108 @@
+package io.callswitch.replication;
+
+import static io.callswitch.replication.Scenario.GROUP;
+import static io.callswitch.replication.Scenario.SECOND;
+import static io.callswitch.replication.Scenario.VOTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.callswitch.replication.ReplicatedLog.MemberStatus;
+import io.callswitch.testkit.Envelope;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private final Scenario scenario = Scenario.startGroup(4);
+
+    @Test
+    void movesGroupAwayFromItsLeader() {
+        scenario.commitEntries(3);
+        scenario.getLog("a").setDesiredMembers(List.of("d", "b", "c"), List.of());
+        scenario.waitUntil(() -> scenario.getLog("a") == null);
+
+        assertThat(scenario.getVoterIds()).containsExactly("b", "c", "d");
+        assertThat(scenario.getStateMachine("a").removed).isTrue();
+        assertThat(scenario.getStore("a").getLastIndex()).isZero();
+        assertThat(scenario.getCount("elections")).isEqualTo(1);
+    }
+
+    @Test
+    void triesAnotherSuccessorWhenTransferTimesOut() {
+        scenario.dropMessages((envelope, message) ->
+                message.hasTimeoutNow() && envelope.receiverId().equals("b"));
+        scenario.getLog("a").setDesiredMembers(List.of("b", "c", "d"), List.of());
+        scenario.waitUntil(() -> scenario.getLog("a") == null);
+
+        assertThat(scenario.waitForLeader()).isEqualTo("c");
+        assertThat(scenario.getCount("leadership_transfer_timeouts")).isEqualTo(1);
+    }
+
+    @Test
+    void promotesLearnerOnlyWhenItsStateMachineIsReady() {
+        scenario.getStateMachine("d").readyForPromotion = false;
+        scenario.commitEntries(1);
+        scenario.simulation.runFor(SECOND);
+        scenario.getLog("a").setDesiredMembers(List.of("a", "b", "d"), List.of("c"));
+        scenario.simulation.runFor(2 * SECOND);
+        assertThat(scenario.getVoterIds()).isEqualTo(VOTERS);
+
+        scenario.getStateMachine("d").readyForPromotion = true;
+        scenario.simulation.runFor(2 * SECOND);
+
+        assertThat(scenario.getVoterIds()).containsExactly("a", "b", "d");
+    }
+
+    @Test
+    void learnerVotesWithoutKnowingOfItsPromotion() {
+        scenario.getLog("a").setDesiredMembers(List.of("a", "b", "c", "d"), List.of());
+        scenario.waitUntil(() -> scenario.getVoterIds().contains("d"));
+        scenario.network.isolate("d");
+        long index = scenario.commitEntries(1);
+        scenario.getMachine("a").crash();
+        scenario.simulation.runFor(3 * SECOND);
+        assertThat(scenario.cluster.findLeader(GROUP)).isEmpty();
+        assertThat(scenario.getLog("d").getMembers())
+                .filteredOn(MemberStatus::voter)
+                .hasSize(3);
+
+        scenario.network.heal();
+
+        assertThat(scenario.getStateMachine(scenario.waitForLeader()).lastIndex).isEqualTo(index);
+    }
+
+    @Test
+    void dropsReplicaThatWasRemovedWhileDown() {
+        scenario.getMachine("c").crash();
+        scenario.getLog("a").setDesiredMembers(List.of("a", "b", "d"), List.of());
+        scenario.simulation.runFor(2 * SECOND);
+        scenario.restartNode("a");
+        scenario.waitForLeader();
+
+        scenario.cluster.startNode("c");
+        scenario.waitUntil(() -> scenario.getStateMachine("c").removed);
+
+        assertThat(scenario.getLog("c")).isNull();
+    }
+
+    @Test
+    void ignoresDelayedRemovalAfterRejoining() {
+        List<Envelope> removals = new ArrayList<>();
+        scenario.dropMessages((envelope, message) -> message.hasRemoval() && !removals.add(envelope));
+        scenario.getLog("a").setDesiredMembers(List.of("a", "b", "d"), List.of());
+        scenario.waitUntil(() -> scenario.getLog("c") == null);
+        scenario.getLog("a").setDesiredMembers(VOTERS, List.of("d"));
+        scenario.waitUntil(() -> scenario.getVoterIds().equals(VOTERS));
+
+        scenario.network.injectMessage(removals.getFirst(), 0);
+        scenario.simulation.runFor(SECOND);
+
+        assertThat(scenario.getCount("replicas_removed")).isEqualTo(1);
+    }
+
+    @Test
+    void rejectsGoalWithoutVoters() {
+        assertThatThrownBy(() -> scenario.getLog("a").setDesiredMembers(List.of(), VOTERS))
+                .hasMessage("voterNodeIds of group 0 is empty");
+    }
+}
