@@ -38,6 +38,9 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private @Nullable StreamConnection connection;
     private int pendingAcknowledgmentCount;
 
+    /** The replies that were written since the socket's buffer became full. */
+    private int bufferedReplyCount;
+
     ConsumerConnection(Exchange exchange, StreamRequest request, StreamFormat format, DeliveryLoop loop, FrameCache frameCache) {
         this.exchange = exchange;
         this.request = request;
@@ -118,6 +121,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void onWritable() {
+        bufferedReplyCount = 0;
         updateReading();
         Objects.requireNonNull(stream).onWritable();
     }
@@ -129,6 +133,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     private void finishAcknowledgment(Result<Subscription> result) {
         pendingAcknowledgmentCount--;
+        bufferedReplyCount = isWritable() ? 0 : bufferedReplyCount + 1;
         switch (result) {
             case Result.Success<Subscription>(Subscription subscription) ->
                 sendControl("acked", "", generator -> generator.writeNumberProperty("acked_offset", subscription.ackedOffset()));
@@ -145,7 +150,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     /** Bounds both the running acknowledgments and the replies to a client that does not read. */
     private void updateReading() {
         if (format.webSocket()) {
-            getConnection().setReading(pendingAcknowledgmentCount < MAX_PENDING_ACKNOWLEDGMENTS && isWritable());
+            getConnection().setReading(pendingAcknowledgmentCount + bufferedReplyCount < MAX_PENDING_ACKNOWLEDGMENTS);
         }
     }
 
