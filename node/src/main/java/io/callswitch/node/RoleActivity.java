@@ -1,0 +1,34 @@
+package io.callswitch.node;
+
+import io.callswitch.controller.NodeActivity;
+import io.callswitch.delivery.Gateway;
+import io.callswitch.feed.FeedReplica;
+import io.callswitch.shard.ShardHost;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The figures of whichever roles a node has. */
+record RoleActivity(
+        @Nullable ShardHost shards,
+        @Nullable FeedReplica feed,
+        @Nullable Gateway gateway) implements NodeActivity {
+    @Override
+    public long getCallCount() {
+        return shards == null ? 0 : shards.getOwnedCallCount();
+    }
+
+    @Override
+    public int getConsumerCount() {
+        return gateway == null ? 0 : gateway.getStreamCount();
+    }
+
+    @Override
+    public long getFeedOffset() {
+        return feed == null ? 0 : feed.getEndOffset();
+    }
+
+    @Override
+    public List<String> getWarnings() {
+        return feed == null ? List.of() : feed.getWarnings();
+    }
+}
