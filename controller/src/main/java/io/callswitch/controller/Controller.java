@@ -223,6 +223,7 @@ public final class Controller implements ClusterView {
                 .setReady(!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas())
                 .build();
         if (!availability.equals(previous)) {
+            replication.setAvoidLeadership(isDraining());
             changeListeners.forEach(Runnable::run);
         }
         peers.announceAvailability(availability, nowMicros);

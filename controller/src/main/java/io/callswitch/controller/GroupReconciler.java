@@ -10,6 +10,7 @@ import io.callswitch.replication.Replication;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Moves the members and the leadership of each group that this node leads toward the group's placement. */
@@ -54,7 +55,8 @@ final class GroupReconciler {
                 moveCount++;
             }
             if (!PeerAvailability.canServe(availability, log.getGroupId())) {
-                transferLeadership(log, findSuccessor(log, goal));
+                // The log takes the first target that has not recently failed, and ignores the others.
+                findSuccessors(log, goal).forEach(log::transferLeadership);
             } else if (transferCount < MAX_BALANCING_TRANSFERS_PER_TICK
                     && transferLeadership(log, findPreferredLeader(log, goal))) {
                 transferCount++;
@@ -79,7 +81,7 @@ final class GroupReconciler {
     boolean hasTransferableLeadership() {
         for (ReplicatedLog log : replication.getLogs()) {
             Goal goal = goals.get(log.getGroupId());
-            if (log.isLeader() && goal != null && findSuccessor(log, goal) != null) {
+            if (log.isLeader() && goal != null && !findSuccessors(log, goal).isEmpty()) {
                 return true;
             }
         }
@@ -91,7 +93,7 @@ final class GroupReconciler {
         if (goal.reachedTerm == log.getTerm()) {
             return false;
         }
-        log.setDesiredMembers(goal.voterIds.stream().sorted().toList(), goal.learnerIds);
+        log.setDesiredMembers(goal.voterIds, goal.learnerIds);
         List<String> voterIds = log.getMembers().stream()
                 .filter(MemberStatus::voter)
                 .map(MemberStatus::nodeId)
@@ -104,13 +106,11 @@ final class GroupReconciler {
         return goal.voterIds.stream().anyMatch(id -> !voterIds.contains(id) && replication.isReachable(id));
     }
 
-    private @Nullable String findSuccessor(ReplicatedLog log, Goal goal) {
+    private List<String> findSuccessors(ReplicatedLog log, Goal goal) {
         List<String> candidateIds = findCandidates(log);
-        return goal.voterIds.stream()
-                .filter(candidateIds::contains)
-                .findFirst()
-                .or(() -> candidateIds.stream().findFirst())
-                .orElse(null);
+        return Stream.concat(goal.voterIds.stream().filter(candidateIds::contains), candidateIds.stream())
+                .distinct()
+                .toList();
     }
 
     private @Nullable String findPreferredLeader(ReplicatedLog log, Goal goal) {
