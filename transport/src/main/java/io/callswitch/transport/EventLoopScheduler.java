@@ -5,6 +5,7 @@ import io.callswitch.runtime.Worker;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
@@ -21,7 +22,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.security.SecureRandom;
 
 /**
  * A {@link Scheduler} on one thread that also serves sockets. Each cycle reads the ready sockets, runs the due timers

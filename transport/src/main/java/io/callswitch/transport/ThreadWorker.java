@@ -13,7 +13,8 @@ final class ThreadWorker implements Worker, AutoCloseable {
 
     ThreadWorker(String name, EventLoopScheduler scheduler) {
         this.scheduler = scheduler;
-        this.executor = Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+        this.executor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
     }
 
     @Override

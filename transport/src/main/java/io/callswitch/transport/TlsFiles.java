@@ -18,11 +18,13 @@ import java.util.function.Supplier;
 public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
     /** Returns these files with relative paths resolved against {@code directory}. */
     public TlsFiles resolveAgainst(Path directory) {
-        return new TlsFiles(directory.resolve(caCertificate), directory.resolve(certificate), directory.resolve(privateKey));
+        return new TlsFiles(
+                directory.resolve(caCertificate), directory.resolve(certificate), directory.resolve(privateKey));
     }
 
     public SslContext createServerContext(ClientAuth clientAuth) {
-        return createContext(() -> SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile()).clientAuth(clientAuth));
+        return createContext(() -> SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
+                .clientAuth(clientAuth));
     }
 
     /** Returns a context that presents this identity and verifies the server's host name. */
@@ -34,7 +36,8 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
         try {
             return builder.get().trustManager(caCertificate.toFile()).build();
         } catch (IOException | IllegalArgumentException exception) {
-            throw new UncheckedIOException("Cannot load the TLS files: " + exception.getMessage(), new IOException(exception));
+            throw new UncheckedIOException(
+                    "Cannot load the TLS files: " + exception.getMessage(), new IOException(exception));
         }
     }
 }

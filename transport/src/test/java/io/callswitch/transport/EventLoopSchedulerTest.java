@@ -51,19 +51,24 @@ class EventLoopSchedulerTest {
 
     @Test
     void runsWorkerCallbacksOnTheScheduler() {
-        scheduler.createWorker("disk").submit(
-                () -> Thread.currentThread().getName(),
-                name -> steps.add(name + " then " + Thread.currentThread().getName()));
+        scheduler
+                .createWorker("disk")
+                .submit(
+                        () -> Thread.currentThread().getName(),
+                        name -> steps.add(
+                                name + " then " + Thread.currentThread().getName()));
         waitForSteps("disk then core");
     }
 
     @Test
     void reportsAFailedWorkerTaskAsFatalAndSkipsItsCallback() {
-        scheduler.createWorker("disk").execute(
-                () -> {
-                    throw new IllegalStateException("sync");
-                },
-                () -> steps.add("callback"));
+        scheduler
+                .createWorker("disk")
+                .execute(
+                        () -> {
+                            throw new IllegalStateException("sync");
+                        },
+                        () -> steps.add("callback"));
         waitForSteps("fatal sync");
     }
 

@@ -26,15 +26,16 @@ public final class Tickets {
     public static final String QUERY_PARAMETER = "ticket";
 
     /** The parameters that change when a client resumes, which the signature does not cover. */
-    private static final Set<String> UNSIGNED_PARAMETERS = Set.of(QUERY_PARAMETER, "after_offset", "instance_id", "attempt");
+    private static final Set<String> UNSIGNED_PARAMETERS =
+            Set.of(QUERY_PARAMETER, "after_offset", "instance_id", "attempt");
 
     private static final Pattern SYNTAX = Pattern.compile("v1\\.(\\d{1,12})\\.(.+)\\.[\\w-]+");
 
     private final String clusterSecret;
-    private final TokenTable tokens;
+    private final TokenAuthenticator tokens;
     private final InstantSource clock;
 
-    public Tickets(String clusterSecret, TokenTable tokens, InstantSource clock) {
+    public Tickets(String clusterSecret, TokenAuthenticator tokens, InstantSource clock) {
         this.clusterSecret = clusterSecret;
         this.tokens = tokens;
         this.clock = clock;
@@ -56,11 +57,13 @@ public final class Tickets {
     public Principal authenticateTicket(String ticket, String path, Map<String, List<String>> query) {
         Matcher matcher = SYNTAX.matcher(ticket);
         if (!matcher.matches()) {
-            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket is malformed. Get one from POST /v1/tickets.");
+            throw new ProblemException(
+                    ErrorCode.UNAUTHORIZED, "The ticket is malformed. Get one from POST /v1/tickets.");
         }
         Instant expiry = Instant.ofEpochSecond(Long.parseLong(matcher.group(1)));
         String expected = createTicket(matcher.group(2), expiry, path, query);
-        if (!MessageDigest.isEqual(expected.getBytes(StandardCharsets.UTF_8), ticket.getBytes(StandardCharsets.UTF_8))) {
+        if (!MessageDigest.isEqual(
+                expected.getBytes(StandardCharsets.UTF_8), ticket.getBytes(StandardCharsets.UTF_8))) {
             throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket was not issued for this path and query.");
         }
         if (clock.instant().isAfter(expiry)) {

@@ -1,14 +1,14 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.calls.json.EnumNames;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.delivery.FeedEvent;
-import java.time.Instant;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.server.http.Json;
-import tools.jackson.core.JsonGenerator;
-import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import tools.jackson.core.JsonGenerator;
 
 /** Wraps events in the structured JSON format of CloudEvents 1.0, with the whole event as {@code data}. */
 final class CloudEventJson {
@@ -35,7 +35,9 @@ final class CloudEventJson {
         generator.writeStringProperty("source", "/callswitch");
         generator.writeStringProperty("type", "io.callswitch." + EnumNames.EVENT_TYPES.getName(event.getType()));
         generator.writeStringProperty("subject", event.getCallId());
-        generator.writeStringProperty("time", Instant.EPOCH.plus(event.getTimeMicros(), ChronoUnit.MICROS).toString());
+        generator.writeStringProperty(
+                "time",
+                Instant.EPOCH.plus(event.getTimeMicros(), ChronoUnit.MICROS).toString());
         // The sequence extension orders its values as strings.
         String digits = Long.toString(offset);
         generator.writeStringProperty("sequence", "0".repeat(SEQUENCE_DIGITS - digits.length()) + digits);

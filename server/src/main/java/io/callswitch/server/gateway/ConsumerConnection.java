@@ -1,25 +1,27 @@
 package io.callswitch.server.gateway;
 
-import java.util.function.Consumer;
+import io.callswitch.calls.json.RequestJson;
 import io.callswitch.delivery.DeliveryLoop;
-import java.time.Duration;
 import io.callswitch.delivery.EventStream;
-import io.callswitch.server.http.Exchange;
 import io.callswitch.delivery.FeedEvent;
+import io.callswitch.delivery.StreamRequest;
+import io.callswitch.delivery.StreamSink;
 import io.callswitch.feed.FeedListener;
-import io.callswitch.server.http.Json;
-import tools.jackson.core.JsonGenerator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.callswitch.feed.Subscription;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
+import io.callswitch.server.http.Exchange;
+import io.callswitch.server.http.Json;
 import io.callswitch.server.http.StreamConnection;
 import io.callswitch.server.http.StreamListener;
-import io.callswitch.delivery.StreamRequest;
-import io.callswitch.delivery.StreamSink;
-import io.callswitch.feed.Subscription;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
 /** Connects one {@link EventStream} to its socket. */
 final class ConsumerConnection implements StreamSink, StreamListener {
     /** An {@code EventSource} cannot be told to stop reconnecting, only to wait. */
@@ -41,7 +43,8 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     /** The replies that were written since the socket's buffer became full. */
     private int bufferedReplyCount;
 
-    ConsumerConnection(Exchange exchange, StreamRequest request, StreamFormat format, DeliveryLoop loop, FrameCache frameCache) {
+    ConsumerConnection(
+            Exchange exchange, StreamRequest request, StreamFormat format, DeliveryLoop loop, FrameCache frameCache) {
         this.exchange = exchange;
         this.request = request;
         this.format = format;
@@ -85,12 +88,18 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void sendHeartbeat(long scannedOffset) {
-        sendControl("heartbeat", formatIdField(scannedOffset), generator -> generator.writeNumberProperty("scanned_offset", scannedOffset));
+        sendControl(
+                "heartbeat",
+                formatIdField(scannedOffset),
+                generator -> generator.writeNumberProperty("scanned_offset", scannedOffset));
     }
 
     @Override
     public void closeAsSuperseded(FeedListener.Cause cause) {
-        sendControl("superseded", formatRetryField(SUPERSEDED_RETRY.toMillis()), generator -> generator.writeStringProperty("reason", Json.formatEnum(cause)));
+        sendControl(
+                "superseded",
+                formatRetryField(SUPERSEDED_RETRY.toMillis()),
+                generator -> generator.writeStringProperty("reason", Json.formatEnum(cause)));
         getConnection().close();
     }
 
@@ -112,7 +121,10 @@ final class ConsumerConnection implements StreamSink, StreamListener {
             if (!(request.source() instanceof StreamRequest.Durable durable)) {
                 throw Inputs.createInvalidRequest("/v1/events has no cursor to acknowledge. Use a subscription.");
             }
-            loop.acknowledge(durable.key(), SubscriptionJson.parseAcknowledgment(Json.readObject(message)), this::finishAcknowledgment);
+            loop.acknowledge(
+                    durable.key(),
+                    SubscriptionJson.parseAcknowledgment(RequestJson.parseObject(message)),
+                    this::finishAcknowledgment);
             updateReading();
         } catch (ProblemException exception) {
             finishAcknowledgment(new Result.Failure<>(exception.getProblem()));
@@ -136,7 +148,10 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         bufferedReplyCount = isWritable() ? 0 : bufferedReplyCount + 1;
         switch (result) {
             case Result.Success<Subscription>(Subscription subscription) ->
-                sendControl("acked", "", generator -> generator.writeNumberProperty("acked_offset", subscription.ackedOffset()));
+                sendControl(
+                        "acked",
+                        "",
+                        generator -> generator.writeNumberProperty("acked_offset", subscription.ackedOffset()));
             case Result.Failure<Subscription>(Problem problem) ->
                 sendControl("error", "", generator -> {
                     generator.writeNumberProperty("status", problem.code().getStatus());
@@ -155,7 +170,8 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     }
 
     private void sendControl(String type, String eventStreamFields, Consumer<JsonGenerator> propertyWriter) {
-        getConnection().write(format.frameControl(getConnection().getAllocator(), type, eventStreamFields, propertyWriter));
+        getConnection()
+                .write(format.frameControl(getConnection().getAllocator(), type, eventStreamFields, propertyWriter));
     }
 
     /** The jitter spreads the consumers of a failed gateway over time. */

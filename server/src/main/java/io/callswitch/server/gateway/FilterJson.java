@@ -1,18 +1,19 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.feed.proto.Filter;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.callswitch.delivery.filter.Filters;
+import io.callswitch.feed.proto.Filter;
 import io.callswitch.server.http.Json;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
-import com.google.protobuf.Descriptors.FieldDescriptor;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 
 /** Reads and writes filters, whose public field names are those of the {@link Filter} message. */
 final class FilterJson {
     private static final List<FieldDescriptor> FIELDS = Filter.getDescriptor().getFields();
-    private static final List<String> FIELD_NAMES = FIELDS.stream().map(FieldDescriptor::getName).toList();
+    private static final List<String> FIELD_NAMES =
+            FIELDS.stream().map(FieldDescriptor::getName).toList();
 
     private FilterJson() {}
 
@@ -22,7 +23,8 @@ final class FilterJson {
         for (FieldDescriptor field : FIELDS) {
             String singular = field.getName().substring(0, field.getName().length() - 1);
             if (parameters.containsKey(singular)) {
-                throw Inputs.createInvalidRequest("The filter parameter is \"%s\", not \"%s\".".formatted(field.getName(), singular));
+                throw Inputs.createInvalidRequest(
+                        "The filter parameter is \"%s\", not \"%s\".".formatted(field.getName(), singular));
             }
             for (String values : parameters.getOrDefault(field.getName(), List.of())) {
                 for (String value : values.split(",", -1)) {
@@ -40,7 +42,8 @@ final class FilterJson {
             if (object.hasNonNull(field.getName())) {
                 JsonNode values = object.path(field.getName());
                 if (!values.isArray() || !values.valueStream().allMatch(JsonNode::isString)) {
-                    throw Inputs.createInvalidRequest("\"filter." + field.getName() + "\" must be an array of strings.");
+                    throw Inputs.createInvalidRequest(
+                            "\"filter." + field.getName() + "\" must be an array of strings.");
                 }
                 values.forEach(value -> filter.addRepeatedField(field, value.asString()));
             }
@@ -50,7 +53,11 @@ final class FilterJson {
 
     static void writeFilter(JsonGenerator generator, Filter filter) {
         generator.writeObjectPropertyStart("filter");
-        filter.getAllFields().forEach((field, values) -> Json.writeStrings(generator, field.getName(), ((List<?>) values).stream().map(String.class::cast).toList()));
+        filter.getAllFields()
+                .forEach((field, values) -> Json.writeStrings(
+                        generator,
+                        field.getName(),
+                        ((List<?>) values).stream().map(String.class::cast).toList()));
         generator.writeEndObject();
     }
 }

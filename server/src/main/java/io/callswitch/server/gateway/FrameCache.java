@@ -1,13 +1,14 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.delivery.FeedEvent;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.callswitch.runtime.CycleEndTask;
-import io.callswitch.delivery.FeedEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.callswitch.runtime.Scheduler;
+
 /** Keeps the frames of the latest list of events until the end of the cycle, so that its streams share one buffer. */
 final class FrameCache {
     private final Map<StreamFormat, ByteBuf> framesByFormat = HashMap.newHashMap(2);
@@ -26,7 +27,9 @@ final class FrameCache {
             framedEvents = events;
             releaseTask.requestRun();
         }
-        return framesByFormat.computeIfAbsent(format, _ -> format.frameEvents(allocator, events)).retainedDuplicate();
+        return framesByFormat
+                .computeIfAbsent(format, _ -> format.frameEvents(allocator, events))
+                .retainedDuplicate();
     }
 
     private void releaseFrames() {

@@ -1,18 +1,19 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.server.http.Exchange;
-import io.callswitch.delivery.filter.Filters;
 import io.callswitch.delivery.Gateway;
-import java.util.HashMap;
+import io.callswitch.delivery.StreamRequest;
+import io.callswitch.delivery.filter.Filters;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.server.http.Exchange;
+import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import io.callswitch.server.http.Router;
-import io.callswitch.runtime.Scheduler;
-import io.callswitch.protocol.proto.Scope;
-import io.callswitch.delivery.StreamRequest;
 import java.util.concurrent.TimeUnit;
+
 /** The routes that only a gateway serves. */
 public final class GatewayRoutes {
     private static final long MIN_HEARTBEAT_MILLIS = 100;
@@ -41,22 +42,33 @@ public final class GatewayRoutes {
 
     private void streamSubscription(Exchange exchange) {
         if (!Filters.isEmpty(FilterJson.parseQuery(exchange.getQueryParameters()))) {
-            throw Inputs.createInvalidRequest("A subscription has the filter that it was created with. Remove the filter parameters, or use /v1/events.");
+            throw Inputs.createInvalidRequest(
+                    "A subscription has the filter that it was created with. Remove the filter parameters, or use /v1/events.");
         }
         String instanceId = Objects.requireNonNullElse(exchange.getQueryParameter("instance_id"), "");
         if (instanceId.length() > MAX_INSTANCE_ID_LENGTH) {
-            throw Inputs.createInvalidRequest("\"instance_id\" must have at most " + MAX_INSTANCE_ID_LENGTH + " characters.");
+            throw Inputs.createInvalidRequest(
+                    "\"instance_id\" must have at most " + MAX_INSTANCE_ID_LENGTH + " characters.");
         }
-        long attempt = Inputs.parseQueryInteger(exchange, "attempt", 0, Long.MAX_VALUE).orElse(0);
+        long attempt =
+                Inputs.parseQueryInteger(exchange, "attempt", 0, Long.MAX_VALUE).orElse(0);
         openStream(exchange, new StreamRequest.Durable(SubscriptionRoutes.parseKey(exchange), instanceId, attempt));
     }
 
     private void openStream(Exchange exchange, StreamRequest.Source source) {
-        long heartbeatMillis = Inputs.parseQueryInteger(exchange, "heartbeat_ms", MIN_HEARTBEAT_MILLIS, MAX_HEARTBEAT_MILLIS)
+        long heartbeatMillis = Inputs.parseQueryInteger(
+                        exchange, "heartbeat_ms", MIN_HEARTBEAT_MILLIS, MAX_HEARTBEAT_MILLIS)
                 .orElse(TimeUnit.MICROSECONDS.toMillis(StreamRequest.DEFAULT_HEARTBEAT_MICROS));
-        var request = new StreamRequest(source, parseAfterOffset(exchange), TimeUnit.MILLISECONDS.toMicros(heartbeatMillis));
+        var request =
+                new StreamRequest(source, parseAfterOffset(exchange), TimeUnit.MILLISECONDS.toMicros(heartbeatMillis));
         Scheduler scheduler = exchange.getScheduler();
-        new ConsumerConnection(exchange, request, parseFormat(exchange), gateway.getLoop(scheduler), Objects.requireNonNull(frameCaches.get(scheduler))).open();
+        new ConsumerConnection(
+                        exchange,
+                        request,
+                        parseFormat(exchange),
+                        gateway.getLoop(scheduler),
+                        Objects.requireNonNull(frameCaches.get(scheduler)))
+                .open();
     }
 
     /** The header wins, because an {@code EventSource} reconnects with its original URL. */

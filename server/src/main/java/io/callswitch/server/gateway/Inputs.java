@@ -1,12 +1,13 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
 import io.callswitch.server.http.Exchange;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
-import io.callswitch.protocol.ProblemException;
+import tools.jackson.databind.JsonNode;
+
 /** Validates request parameters and body fields. Each method throws a {@link ProblemException} that names the input. */
 final class Inputs {
     private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
@@ -42,7 +43,8 @@ final class Inputs {
         }
         for (String field : value.propertyNames()) {
             if (!knownFields.contains(field)) {
-                throw createInvalidRequest("%s has the unknown field \"%s\". Its fields are %s.".formatted(description, field, String.join(", ", knownFields)));
+                throw createInvalidRequest("%s has the unknown field \"%s\". Its fields are %s."
+                        .formatted(description, field, String.join(", ", knownFields)));
             }
         }
     }

@@ -1,14 +1,15 @@
 package io.callswitch.server.gateway;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import java.util.function.Consumer;
 import io.callswitch.delivery.FeedEvent;
 import io.callswitch.server.http.Json;
-import tools.jackson.core.JsonGenerator;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
 import io.callswitch.server.http.WebSocketFrames;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
 /** Frames the messages of a stream, as WebSocket text frames or as server-sent events. */
 record StreamFormat(boolean webSocket, boolean cloudEvents) {
     /** Covers either transport's framing of one event. */
@@ -40,7 +41,8 @@ record StreamFormat(boolean webSocket, boolean cloudEvents) {
      * @param eventStreamFields whole {@code id} or {@code retry} lines, which only server-sent events have
      * @param propertyWriter writes the properties after {@code type}
      */
-    ByteBuf frameControl(ByteBufAllocator allocator, String type, String eventStreamFields, Consumer<JsonGenerator> propertyWriter) {
+    ByteBuf frameControl(
+            ByteBufAllocator allocator, String type, String eventStreamFields, Consumer<JsonGenerator> propertyWriter) {
         byte[] json = Json.write(generator -> {
             generator.writeStartObject();
             generator.writeStringProperty("type", type);
@@ -62,6 +64,8 @@ record StreamFormat(boolean webSocket, boolean cloudEvents) {
     }
 
     private static void writeServerSentEvent(ByteBuf target, String prefix, byte[] json) {
-        target.writeBytes(prefix.getBytes(StandardCharsets.ISO_8859_1)).writeBytes(json).writeBytes(MESSAGE_END);
+        target.writeBytes(prefix.getBytes(StandardCharsets.ISO_8859_1))
+                .writeBytes(json)
+                .writeBytes(MESSAGE_END);
     }
 }

@@ -1,14 +1,15 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.delivery.Acknowledgment;
+import io.callswitch.feed.Subscription;
 import io.callswitch.server.http.Json;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.callswitch.feed.Subscription;
 import java.util.concurrent.TimeUnit;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
 /** The JSON of subscriptions and acknowledgments. */
 final class SubscriptionJson {
     private static final List<String> ACKNOWLEDGMENT_FIELDS = List.of("type", "consumer_epoch", "offset", "calls");
@@ -25,13 +26,16 @@ final class SubscriptionJson {
             throw Inputs.createInvalidRequest("An acknowledgment must have either \"offset\" or \"calls\".");
         }
         if (body.hasNonNull("offset")) {
-            return new Acknowledgment.ThroughOffset(consumerEpoch, Inputs.readNonNegativeInteger("offset", body.path("offset")));
+            return new Acknowledgment.ThroughOffset(
+                    consumerEpoch, Inputs.readNonNegativeInteger("offset", body.path("offset")));
         }
         if (!body.path("calls").isObject()) {
             throw Inputs.createInvalidRequest("\"calls\" must be an object that maps call ids to sequences.");
         }
         Map<String, Long> sequences = new LinkedHashMap<>();
-        body.path("calls").forEachEntry((callId, sequence) -> sequences.put(callId, Inputs.readNonNegativeInteger("calls." + callId, sequence)));
+        body.path("calls")
+                .forEachEntry((callId, sequence) ->
+                        sequences.put(callId, Inputs.readNonNegativeInteger("calls." + callId, sequence)));
         return new Acknowledgment.OfCalls(consumerEpoch, sequences);
     }
 
@@ -66,7 +70,8 @@ final class SubscriptionJson {
         FilterJson.writeFilter(generator, subscription.filter());
         generator.writeNumberProperty("consumer_epoch", subscription.consumerEpoch());
         generator.writeNumberProperty("acked_offset", subscription.ackedOffset());
-        generator.writeNumberProperty("acked_above_cursor", subscription.ackedOffsetsAboveCursor().size());
+        generator.writeNumberProperty(
+                "acked_above_cursor", subscription.ackedOffsetsAboveCursor().size());
         generator.writeNumberProperty("lag_events", subscription.lagEvents());
         generator.writeNumberProperty("lag_seconds", TimeUnit.MICROSECONDS.toMillis(subscription.lagMicros()) / 1000.0);
         generator.writeBooleanProperty("expired", subscription.expired());

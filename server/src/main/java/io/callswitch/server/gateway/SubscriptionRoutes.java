@@ -1,23 +1,24 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.delivery.Acknowledgment;
-import java.util.function.Consumer;
-import io.callswitch.server.http.Exchange;
-import io.callswitch.feed.proto.Filter;
-import java.util.function.Function;
 import io.callswitch.delivery.Gateway;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.server.http.Exchange;
+import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
-import tools.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.regex.Pattern;
-import io.callswitch.protocol.Result;
-import io.callswitch.server.http.Router;
-import io.callswitch.protocol.proto.Scope;
-import io.callswitch.feed.Subscription;
-import io.callswitch.feed.SubscriptionKey;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+
 /** Creates, reads, acknowledges, moves and deletes subscriptions. */
 record SubscriptionRoutes(Gateway gateway) {
     private static final int MAX_SUBSCRIPTIONS_PER_APPLICATION = 10_000;
@@ -61,23 +62,28 @@ record SubscriptionRoutes(Gateway gateway) {
         String application = authorizeApplication(exchange);
         boolean listsAll = "*".equals(exchange.getQueryParameter("application"));
         String after = Objects.requireNonNullElse(exchange.getQueryParameter("after"), "");
-        int limit = (int) Inputs.parseQueryInteger(exchange, "limit", 1, MAX_PAGE_SIZE).orElse(MAX_PAGE_SIZE);
+        int limit = (int)
+                Inputs.parseQueryInteger(exchange, "limit", 1, MAX_PAGE_SIZE).orElse(MAX_PAGE_SIZE);
         Function<List<Subscription>, byte[]> renderer = all -> {
             NavigableMap<String, Subscription> sorted = new TreeMap<>();
             all.forEach(subscription -> sorted.put(SubscriptionJson.formatListPosition(subscription), subscription));
-            return SubscriptionJson.renderPage(List.copyOf(sorted.tailMap(after, false).values()), limit);
+            return SubscriptionJson.renderPage(
+                    List.copyOf(sorted.tailMap(after, false).values()), limit);
         };
-        gateway.callSubscriptions(subscriptions -> subscriptions.list(listsAll ? null : application, createResponder(exchange, renderer)));
+        gateway.callSubscriptions(subscriptions ->
+                subscriptions.list(listsAll ? null : application, createResponder(exchange, renderer)));
     }
 
     private void putSubscription(Exchange exchange) {
         SubscriptionKey key = parseKey(exchange);
         JsonNode body = exchange.readJsonObject();
         Inputs.requireObject("A subscription", body, List.of("filter", "start"));
-        Filter filter = body.hasNonNull("filter") ? FilterJson.parseObject(body.path("filter")) : Filter.getDefaultInstance();
+        Filter filter =
+                body.hasNonNull("filter") ? FilterJson.parseObject(body.path("filter")) : Filter.getDefaultInstance();
         boolean earliest = body.hasNonNull("start") && isEarliest(body);
         int quota = exchange.getPrincipal().hasQuota() ? MAX_SUBSCRIPTIONS_PER_APPLICATION : Integer.MAX_VALUE;
-        gateway.callSubscriptions(subscriptions -> subscriptions.put(key, filter, earliest, quota, createResponder(exchange)));
+        gateway.callSubscriptions(
+                subscriptions -> subscriptions.put(key, filter, earliest, quota, createResponder(exchange)));
     }
 
     private void getSubscription(Exchange exchange) {
@@ -107,7 +113,8 @@ record SubscriptionRoutes(Gateway gateway) {
 
     private void acknowledgeEvents(Exchange exchange) {
         Acknowledgment acknowledgment = SubscriptionJson.parseAcknowledgment(exchange.readJsonObject());
-        gateway.getLoop(exchange.getScheduler()).acknowledge(parseKey(exchange), acknowledgment, createResponder(exchange));
+        gateway.getLoop(exchange.getScheduler())
+                .acknowledge(parseKey(exchange), acknowledgment, createResponder(exchange));
     }
 
     private static boolean isEarliest(JsonNode body) {

@@ -1,5 +1,6 @@
 package io.callswitch.server.http;
 
+import io.callswitch.calls.json.RequestJson;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
@@ -61,7 +62,7 @@ public final class Exchange {
 
     /** Parses the body as a JSON object, whatever its {@code Content-Type}. An empty body is an empty object. */
     public JsonNode readJsonObject() {
-        return Json.readObject(request.body().length == 0 ? new byte[] {'{', '}'} : request.body());
+        return RequestJson.parseObject(request.body().length == 0 ? new byte[] {'{', '}'} : request.body());
     }
 
     /** Returns whether the client is still connected. */

@@ -4,7 +4,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.server.auth.Principal;
-import io.callswitch.server.auth.TokenTable;
+import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.transport.EventLoopScheduler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -48,7 +48,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private @Nullable String application;
     private Runnable releaseQuota = () -> {};
 
-    HttpConnection(Channel channel, EventLoopScheduler scheduler, RequestDispatcher dispatcher, RequestTimeouts timeouts) {
+    HttpConnection(
+            Channel channel, EventLoopScheduler scheduler, RequestDispatcher dispatcher, RequestTimeouts timeouts) {
         this.channel = channel;
         this.scheduler = scheduler;
         this.dispatcher = dispatcher;
@@ -126,7 +127,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     void sendResponse(Request request, FullHttpResponse response) {
         response.headers()
-                .set(HttpHeaderNames.CONNECTION, request.keepAlive() ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+                .set(
+                        HttpHeaderNames.CONNECTION,
+                        request.keepAlive() ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
         // The next request starts only once this response is written, so a client that does not read buffers one.
         channel.writeAndFlush(response).addListener(written -> {
             if (written.isSuccess() && request.keepAlive()) {
@@ -151,7 +154,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             pipeline.addLast(new StreamInputHandler(stream, listener, scheduler));
             stream.setReading(true);
         }
-        TokenTable tokens = dispatcher.access().tokens();
+        TokenAuthenticator tokens = dispatcher.access().tokens();
         Runnable onRevoked = () -> scheduler.execute(() -> stream.closeWithStatus(TOKEN_REVOKED));
         tokens.addRevocationListener(principal.tokenId(), onRevoked);
         channel.closeFuture().addListener(_ -> {

@@ -1,5 +1,6 @@
 package io.callswitch.server.http;
 
+import io.callswitch.calls.CallLimits;
 import io.callswitch.server.auth.AccessControl;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts client connections and spreads them over schedulers. Closing a scheduler closes its connections. */
 public final class HttpServer {
-    public static final int MAX_REQUEST_BYTES = 64 * 1024;
+    public static final int MAX_REQUEST_BYTES = CallLimits.MAX_REQUEST_BYTES;
 
     private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
     private static final int MAX_HEADER_BYTES = 16 * 1024;
@@ -58,7 +59,8 @@ public final class HttpServer {
 
     /** Starts listening and returns the bound port. Call it from a thread that is not one of the schedulers. */
     public int listen(HostPort address) {
-        var bootstrap = Sockets.createServerBootstrap(schedulers.getFirst(), _ -> {}).handler(new Acceptor());
+        var bootstrap =
+                Sockets.createServerBootstrap(schedulers.getFirst(), _ -> {}).handler(new Acceptor());
         return ((InetSocketAddress) Sockets.bindListener(bootstrap, address).localAddress()).getPort();
     }
 
@@ -79,7 +81,9 @@ public final class HttpServer {
             pipeline.addLast(options.sslContext().newHandler(channel.alloc()));
         }
         var timeouts = new RequestTimeouts(scheduler, options.requestTimeout());
-        var decoderConfig = new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES);
+        var decoderConfig = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES);
         pipeline.addLast(timeouts, new HttpServerCodec(decoderConfig), new RequestAggregator());
         if (!options.corsOrigins().isEmpty()) {
             pipeline.addLast(new CorsHandler(corsConfig));

@@ -12,7 +12,8 @@ public final class ProblemJson {
         int status = problem.code().getStatus();
         generator.writeStartObject();
         generator.writeStringProperty("type", "about:blank");
-        generator.writeStringProperty("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+        generator.writeStringProperty(
+                "title", HttpResponseStatus.valueOf(status).reasonPhrase());
         generator.writeNumberProperty("status", status);
         generator.writeStringProperty("detail", problem.detail());
         generator.writeStringProperty("code", Json.formatEnum(problem.code()));

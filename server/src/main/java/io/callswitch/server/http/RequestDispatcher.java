@@ -33,7 +33,9 @@ record RequestDispatcher(Router router, AccessControl access) {
     private Principal authenticateRequest(Request request) {
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
         if (authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-            return access.tokens().authenticateToken(authorization.substring(BEARER_PREFIX.length()).strip());
+            return access.tokens()
+                    .authenticateToken(
+                            authorization.substring(BEARER_PREFIX.length()).strip());
         }
         List<String> tickets = request.query().get(Tickets.QUERY_PARAMETER);
         if (tickets != null && request.method().equals(HttpMethod.GET)) {

@@ -47,7 +47,8 @@ final class Responses {
             generator.writeNumberProperty("retry_ms", retryMillis);
             generator.writeEndObject();
         });
-        String body = "retry: " + retryMillis + "\nevent: closing\ndata: " + new String(data, StandardCharsets.UTF_8) + "\n\n";
+        String body = "retry: " + retryMillis + "\nevent: closing\ndata: " + new String(data, StandardCharsets.UTF_8)
+                + "\n\n";
         return createResponse(200, HttpHeaderValues.TEXT_EVENT_STREAM, body.getBytes(StandardCharsets.UTF_8));
     }
 

@@ -40,7 +40,9 @@ public final class Router {
         String path = String.join("/", segments);
         String allowedMethods = getAllowedMethods(segments);
         throw allowedMethods.isEmpty()
-                ? new ProblemException(ErrorCode.NOT_FOUND, "This node has no resource " + path + ".")
+                ? new ProblemException(
+                        ErrorCode.NOT_FOUND,
+                        "This node has no resource " + path + ". Only gateways serve events and subscriptions.")
                 : new ProblemException(
                         ErrorCode.METHOD_NOT_ALLOWED, path + " accepts " + allowedMethods + ", not " + method + ".");
     }

@@ -33,7 +33,8 @@ final class StreamInputHandler extends SimpleChannelInboundHandler<Object> {
         switch (message) {
             case TextWebSocketFrame text -> listener.onTextMessage(ByteBufUtil.getBytes(text.content()));
             // Pongs for a client that does not read would grow the output buffer without bound.
-            case PingWebSocketFrame ping when connection.isWritable() ->
+            case PingWebSocketFrame ping
+            when connection.isWritable() ->
                 context.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
             case CloseWebSocketFrame _ -> connection.close();
             case BinaryWebSocketFrame _ -> connection.closeWithStatus(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);

@@ -104,7 +104,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void rename(String sourcePath, String targetPath) {
         Path source = root.resolve(sourcePath);
-        runUnchecked("rename", source, () -> Files.move(source, root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE));
+        runUnchecked(
+                "rename", source, () -> Files.move(source, root.resolve(targetPath), StandardCopyOption.ATOMIC_MOVE));
     }
 
     @Override

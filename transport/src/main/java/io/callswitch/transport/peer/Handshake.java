@@ -66,7 +66,8 @@ final class Handshake {
             return false;
         }
         byte[] expectedSignature = createProof(!isDialer()).getSignature().toByteArray();
-        if (!MessageDigest.isEqual(expectedSignature, PeerProof.parseFrom(payload).getSignature().toByteArray())) {
+        if (!MessageDigest.isEqual(
+                expectedSignature, PeerProof.parseFrom(payload).getSignature().toByteArray())) {
             throw new ProtocolException(remoteHello.getPeerId() + " has a different secret");
         }
         if (!isDialer()) {
@@ -93,12 +94,15 @@ final class Handshake {
     }
 
     private PeerProof createProof(boolean ofDialer) {
-        List<PeerHello> hellos = isDialer() ? List.of(localHello, getRemoteHello()) : List.of(getRemoteHello(), localHello);
+        List<PeerHello> hellos =
+                isDialer() ? List.of(localHello, getRemoteHello()) : List.of(getRemoteHello(), localHello);
         List<String> fields = new ArrayList<>(List.of(ofDialer ? "dialer" : "listener", credentials.clusterId()));
         hellos.forEach(hello -> fields.addAll(List.of(hello.getPeerId(), hello.getProcessId(), hello.getNonce())));
         String secret = Trunks.isTrunk(hellos.getFirst().getPeerId())
                 ? credentials.trunkSecret()
                 : Objects.requireNonNull(credentials.clusterSecret(), "A node needs the cluster secret");
-        return PeerProof.newBuilder().setSignature(ByteString.copyFrom(Hmac.signFields(secret, fields))).build();
+        return PeerProof.newBuilder()
+                .setSignature(ByteString.copyFrom(Hmac.signFields(secret, fields)))
+                .build();
     }
 }

@@ -39,7 +39,11 @@ final class PeerConnection extends ByteToMessageDecoder {
     }
 
     PeerConnection(
-            Channel socket, EventLoopScheduler scheduler, NetworkSettings settings, Handshake handshake, Listener listener) {
+            Channel socket,
+            EventLoopScheduler scheduler,
+            NetworkSettings settings,
+            Handshake handshake,
+            Listener listener) {
         this.socket = socket;
         this.scheduler = scheduler;
         this.settings = settings;
@@ -146,7 +150,8 @@ final class PeerConnection extends ByteToMessageDecoder {
             return;
         }
         if (++silentIntervals > settings.maxSilentIntervals()) {
-            closeAfterFailure(new SocketTimeoutException("nothing received for " + settings.maxSilentIntervals() + " ping intervals"));
+            closeAfterFailure(new SocketTimeoutException(
+                    "nothing received for " + settings.maxSilentIntervals() + " ping intervals"));
             return;
         }
         if (authenticated && !sentInInterval) {

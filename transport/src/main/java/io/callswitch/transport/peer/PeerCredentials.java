@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param tls the files for mutual TLS; null for plain TCP
  */
 public record PeerCredentials(
-        String peerId, String clusterId, @Nullable String clusterSecret, String trunkSecret, @Nullable TlsFiles tls) {
+        String peerId,
+        String clusterId,
+        @Nullable String clusterSecret,
+        String trunkSecret,
+        @Nullable TlsFiles tls) {
     @Override
     public String toString() {
         return peerId + " of cluster " + clusterId;

@@ -30,7 +30,11 @@ final class PeerDialer {
 
     private boolean stopped;
 
-    PeerDialer(EventLoopScheduler scheduler, HostPort address, BooleanSupplier isConnected, Consumer<Channel> initializer) {
+    PeerDialer(
+            EventLoopScheduler scheduler,
+            HostPort address,
+            BooleanSupplier isConnected,
+            Consumer<Channel> initializer) {
         this.scheduler = scheduler;
         this.address = address;
         this.isConnected = isConnected;
@@ -48,7 +52,10 @@ final class PeerDialer {
     }
 
     void dialIfDisconnected() {
-        if (stopped || attempting || isConnected.getAsBoolean() || scheduler.getEventLoop().isShuttingDown()) {
+        if (stopped
+                || attempting
+                || isConnected.getAsBoolean()
+                || scheduler.getEventLoop().isShuttingDown()) {
             return;
         }
         attempting = true;

@@ -79,7 +79,9 @@ public final class PeerNetwork implements Network {
         metrics.registerCounter("peer_sent_messages", "Messages sent to peers.", () -> sentMessageCount);
         metrics.registerCounter("peer_sent_bytes", "Payload bytes sent to peers.", () -> sentBytes);
         metrics.registerCounter(
-                "peer_dropped_messages", "Messages dropped for a disconnected or slow peer.", () -> droppedMessageCount);
+                "peer_dropped_messages",
+                "Messages dropped for a disconnected or slow peer.",
+                () -> droppedMessageCount);
         metrics.registerCounter("peer_connection_failures", "Peer connections closed by an error.", () -> failureCount);
     }
 
@@ -114,7 +116,8 @@ public final class PeerNetwork implements Network {
     public void addPeer(String nodeId, String address) {
         HostPort target = dialAddresses.getOrDefault(nodeId, HostPort.valueOf(address));
         PeerDialer previous = dialers.get(nodeId);
-        if (nodeId.equals(credentials.peerId()) || (previous != null && previous.getAddress().equals(target))) {
+        if (nodeId.equals(credentials.peerId())
+                || (previous != null && previous.getAddress().equals(target))) {
             return;
         }
         if (previous != null) {
@@ -154,7 +157,8 @@ public final class PeerNetwork implements Network {
 
     @SuppressWarnings("unchecked") // A channel id has one message type.
     private <M extends MessageLite> void deliverLocally(Channel<M> channel, M message) {
-        var registration = (Registration<M>) registrationsByChannel.get(channel.id().getNumber());
+        var registration =
+                (Registration<M>) registrationsByChannel.get(channel.id().getNumber());
         if (registration != null) {
             registration.receiver().onMessage(credentials.peerId(), message);
         }
@@ -214,7 +218,8 @@ public final class PeerNetwork implements Network {
         @Override
         public void onClosed(PeerConnection connection) {
             String peerId = connection.getPeerId();
-            if (!connections.remove(peerId, connection) || scheduler.getEventLoop().isShuttingDown()) {
+            if (!connections.remove(peerId, connection)
+                    || scheduler.getEventLoop().isShuttingDown()) {
                 return;
             }
             LOGGER.info("Disconnected from {}", connection);

@@ -45,8 +45,11 @@ class PeerNetworkTest {
         Peer listener = startPeer("a");
         Peer dialer = startPeer("b");
         dialer.connectTo(listener);
-        List<String> texts = IntStream.of(0, 1, 20_000, 5, 3_000_000, 9).mapToObj("x"::repeat).toList();
-        listener.scheduler.runAndWait(() -> texts.forEach(text -> listener.network.send("b", REQUESTS, StringValue.of(text))));
+        List<String> texts = IntStream.of(0, 1, 20_000, 5, 3_000_000, 9)
+                .mapToObj("x"::repeat)
+                .toList();
+        listener.scheduler.runAndWait(
+                () -> texts.forEach(text -> listener.network.send("b", REQUESTS, StringValue.of(text))));
         dialer.waitForMessages(texts.stream().map(text -> "a:" + text).toList());
     }
 
@@ -62,7 +65,8 @@ class PeerNetworkTest {
 
     @Test
     void connectsEveryPairWhenBothSidesDial() {
-        List<Peer> nodes = IntStream.range(0, 5).mapToObj(index -> startPeer("n" + index)).toList();
+        List<Peer> nodes =
+                IntStream.range(0, 5).mapToObj(index -> startPeer("n" + index)).toList();
         nodes.forEach(node -> nodes.forEach(node::dial));
         await().untilAsserted(() -> {
             nodes.forEach(node -> nodes.forEach(target -> node.sendText(target.id, REQUESTS, "")));
@@ -128,9 +132,11 @@ class PeerNetworkTest {
         Peer paused = startPeer("b");
         node.connectTo(paused);
         paused.scheduler.execute(resumeSignal::join);
-        await().untilAsserted(() -> assertThat(node.getMetric("peer_connections")).isZero());
+        await().untilAsserted(
+                        () -> assertThat(node.getMetric("peer_connections")).isZero());
         resumeSignal.complete(true);
-        await().untilAsserted(() -> assertThat(node.getMetric("peer_connections")).isOne());
+        await().untilAsserted(
+                        () -> assertThat(node.getMetric("peer_connections")).isOne());
     }
 
     @Test

@@ -1,0 +1,102 @@
+package io.callswitch.launcher;
+
+import io.callswitch.server.ProcessLifecycle;
+import io.callswitch.transport.disk.FileOperations;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One run of a node or of the phone simulator. It ends when this process does, even by SIGKILL. */
+final class ChildProcess {
+    private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(15);
+    private static final int LOG_TAIL_BYTES = 4000;
+
+    private final String name;
+    private final Path logFile;
+    private final Process process;
+    private volatile boolean paused;
+
+    ChildProcess(String name, List<String> command, Path logFile) {
+        this.name = name;
+        this.logFile = logFile;
+        var builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        builder.environment().put(ProcessLifecycle.EXIT_WITH_PARENT_VARIABLE, "1");
+        // Each glibc arena retains freed memory, and the default count is 8 per core.
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        this.process = startProcess(builder);
+    }
+
+    ProcessHandle getHandle() {
+        return process.toHandle();
+    }
+
+    void requireAlive() {
+        if (!process.isAlive()) {
+            throw createFailure("has ended");
+        }
+    }
+
+    void setPaused(boolean paused) {
+        String command = "kill -" + (paused ? "STOP " : "CONT ") + process.pid();
+        requireAlive();
+        if (startProcess(new ProcessBuilder("sh", "-c", command))
+                        .onExit()
+                        .join()
+                        .exitValue()
+                != 0) {
+            throw createFailure("did not accept \"" + command + "\"");
+        }
+        this.paused = paused;
+    }
+
+    /** Sends SIGKILL and waits for the exit. */
+    void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    /** Sends SIGTERM, or SIGKILL to a paused process. {@link Process#destroy} would also close standard input. */
+    void requestTermination() {
+        if (paused) {
+            kill();
+        } else {
+            getHandle().destroy();
+        }
+    }
+
+    /** Waits for the exit, and sends SIGKILL after a timeout. */
+    void waitForTermination() {
+        process.onExit()
+                .completeOnTimeout(process, TERMINATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        kill();
+    }
+
+    /** Returns an error that quotes the end of this process's log. */
+    LaunchException createFailure(String problem) {
+        String tail = FileOperations.callUnchecked("read", logFile, () -> {
+            try (var file = new RandomAccessFile(logFile.toFile(), "r")) {
+                long length = file.length();
+                var bytes = new byte[(int) Math.min(length, LOG_TAIL_BYTES)];
+                file.seek(length - bytes.length);
+                file.readFully(bytes);
+                return new String(bytes, StandardCharsets.UTF_8);
+            }
+        });
+        String status = process.isAlive() ? "" : " (exit status " + process.exitValue() + ")";
+        return new LaunchException(name + " " + problem + status + ". " + logFile + " ends with:\n" + tail.strip());
+    }
+
+    private static Process startProcess(ProcessBuilder builder) {
+        try {
+            return builder.start();
+        } catch (IOException exception) {
+            throw new LaunchException(String.valueOf(exception.getMessage()), exception);
+        }
+    }
+}

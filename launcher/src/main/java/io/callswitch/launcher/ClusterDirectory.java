@@ -1,0 +1,66 @@
+package io.callswitch.launcher;
+
+import io.callswitch.transport.TlsFiles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The layout of a cluster's files. Paths inside them are relative, so any subdirectory can move to another machine. */
+public record ClusterDirectory(Path root) {
+    /** The directory and log name of the phone simulator. */
+    static final String PHONES = "phones";
+
+    static final String DATA_DIRECTORY = "data";
+    static final TlsFiles TLS_FILES =
+            new TlsFiles(Path.of("tls/ca.pem"), Path.of("tls/certificate.pem"), Path.of("tls/key.pem"));
+
+    public ClusterDirectory {
+        root = root.toAbsolutePath().normalize();
+    }
+
+    public Path getClusterFile() {
+        return root.resolve("cluster.json");
+    }
+
+    public Path getNodeDirectory(String nodeId) {
+        return root.resolve(nodeId);
+    }
+
+    public Path getConfigFile(String nodeId) {
+        return getNodeDirectory(nodeId).resolve("node.yaml");
+    }
+
+    public Path getDataDirectory(String nodeId) {
+        return getNodeDirectory(nodeId).resolve(DATA_DIRECTORY);
+    }
+
+    public Path getPhonesConfigFile() {
+        return getNodeDirectory(PHONES).resolve("phones.yaml");
+    }
+
+    /** Returns the copy of {@code cluster.json} that stays while a {@link LocalCluster} starts, or if a script deletes it. */
+    Path getBackupClusterFile() {
+        return root.resolve("cluster.backup.json");
+    }
+
+    Optional<ClusterFile> findExistingCluster() {
+        return Stream.of(getClusterFile(), getBackupClusterFile())
+                .filter(Files::exists)
+                .findFirst()
+                .map(ClusterFile::read);
+    }
+
+    /** Returns the file with the settings of one run of a {@link LocalCluster}. */
+    Path getOverridesFile(String nodeId) {
+        return getNodeDirectory(nodeId).resolve("overrides.yaml");
+    }
+
+    Path getLogFile(String nodeId) {
+        return getNodeDirectory(nodeId).resolve("output.log");
+    }
+
+    CertificateAuthority getCertificateAuthority() {
+        return new CertificateAuthority(root.resolve("ca"));
+    }
+}

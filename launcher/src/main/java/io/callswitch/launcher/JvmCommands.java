@@ -1,0 +1,60 @@
+package io.callswitch.launcher;
+
+import io.callswitch.server.NodeMain;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** The command lines of a cluster's processes, on this process's JDK and class path. */
+public final class JvmCommands {
+    private static final String OPTIONS_RESOURCE = "node-jvm.options";
+
+    private JvmCommands() {}
+
+    /** {@code jvmOptions} come last, so they override the defaults. */
+    public static List<String> createNodeCommand(List<String> roles, List<Path> configFiles, List<String> jvmOptions) {
+        List<String> heapOptions = roles.contains("gateway") ? List.of("-Xms192m") : List.of();
+        return createCommand(NodeMain.class, heapOptions, jvmOptions, configFiles);
+    }
+
+    static List<String> createPhonesCommand(List<Path> configFiles) {
+        return createCommand(PhonesMain.class, List.of("-Xms32m"), List.of(), configFiles);
+    }
+
+    private static List<String> createCommand(
+            Class<?> mainClass, List<String> heapOptions, List<String> jvmOptions, List<Path> configFiles) {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(readCommonOptions());
+        command.addAll(heapOptions);
+        command.addAll(jvmOptions);
+        command.addAll(List.of("-cp", getAbsoluteClassPath(), mainClass.getName()));
+        configFiles.forEach(file -> command.add(file.toAbsolutePath().toString()));
+        return command;
+    }
+
+    private static List<String> readCommonOptions() {
+        try (InputStream input = Objects.requireNonNull(JvmCommands.class.getResourceAsStream(OPTIONS_RESOURCE))) {
+            return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static String getAbsoluteClassPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

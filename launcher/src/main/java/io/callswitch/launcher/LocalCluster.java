@@ -1,0 +1,244 @@
+package io.callswitch.launcher;
+
+import io.callswitch.server.config.ConfigFiles;
+import io.callswitch.server.config.NodeConfig;
+import io.callswitch.transport.HostPort;
+import io.callswitch.transport.disk.FileOperations;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A cluster on this machine, with one process per node. A node that dies is not restarted. The methods that inject
+ * faults block until the fault has taken effect, and may be called from any thread.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private final ClusterDirectory directory;
+    private final ClusterFile cluster;
+    private final Options options;
+    private final ReadinessProbe probe;
+    private final LinkRelays relays = new LinkRelays();
+    private final Map<String, HostPort> trunkRelayAddresses;
+    private final Map<String, ChildProcess> processes = new ConcurrentHashMap<>();
+    private final Map<String, Path> dataDirectories = new ConcurrentHashMap<>();
+    private boolean closed;
+
+    /**
+     * How to run the processes.
+     *
+     * @param runPhones whether to run the phone simulator
+     * @param isolatableNodeIds the nodes for {@link #isolateNode}, whose links pass through relays in this process
+     * @param jvmOptions added to each node's command line
+     */
+    public record Options(boolean runPhones, Set<String> isolatableNodeIds, List<String> jvmOptions) {
+        public static Options createDefault() {
+            return new Options(true, Set.of(), List.of());
+        }
+    }
+
+    private LocalCluster(ClusterDirectory directory, ClusterFile cluster, Options options) {
+        this.directory = directory;
+        this.cluster = cluster;
+        this.options = options;
+        this.probe = new ReadinessProbe(cluster);
+        this.trunkRelayAddresses = openRelays(ClusterDirectory.PHONES);
+    }
+
+    /**
+     * Starts the cluster in {@code root}, waits until every node is ready and then writes {@code cluster.json}. If
+     * {@code root} already holds a cluster, that one starts with its own nodes and ports, and only the settings of
+     * {@code plan} apply.
+     */
+    public static LocalCluster start(ClusterPlan plan, Path root, Options options) {
+        var directory = new ClusterDirectory(root);
+        ClusterFile cluster = directory
+                .findExistingCluster()
+                .orElseGet(() -> ClusterInitializer.createFiles(plan.withSettings(Map.of()), directory));
+        var localCluster = new LocalCluster(directory, cluster, options);
+        Runtime.getRuntime().addShutdownHook(new Thread(localCluster::close, "stop-cluster"));
+        try {
+            localCluster.startProcesses(plan.settings());
+            return localCluster;
+        } catch (RuntimeException exception) {
+            localCluster.processes.values().forEach(ChildProcess::kill);
+            localCluster.close();
+            throw exception;
+        }
+    }
+
+    /** Returns the cluster with its current process ids, and with the peer addresses that a trunk must dial. */
+    public ClusterFile getClusterFile() {
+        return cluster.withNodes(describeNodes()
+                .map(node ->
+                        node.withPeerAddress(Objects.toString(trunkRelayAddresses.get(node.id()), node.peerAddress())))
+                .toList());
+    }
+
+    public ProcessHandle getProcess(String nodeId) {
+        return getChild(nodeId).getHandle();
+    }
+
+    public Path getLogFile(String nodeId) {
+        return directory.getLogFile(nodeId);
+    }
+
+    /** Sends SIGKILL. */
+    public void killNode(String nodeId) {
+        getChild(nodeId).kill();
+    }
+
+    /** Sends SIGSTOP. */
+    public void pauseNode(String nodeId) {
+        getChild(nodeId).setPaused(true);
+    }
+
+    /** Sends SIGCONT. */
+    public void resumeNode(String nodeId) {
+        getChild(nodeId).setPaused(false);
+    }
+
+    /** Sends SIGTERM and waits for the exit. */
+    public void terminateNode(String nodeId) {
+        getChild(nodeId).requestTermination();
+        getChild(nodeId).waitForTermination();
+    }
+
+    /** Terminates the node if it is running, and starts it again. It does not wait for readiness. */
+    public void restartNode(String nodeId) {
+        terminateNode(nodeId);
+        startProcess(nodeId, createNodeCommand(cluster.getNode(nodeId)));
+    }
+
+    /** Kills the node if it is running, and deletes its stored data. */
+    public void wipeNode(String nodeId) {
+        killNode(nodeId);
+        Path dataDirectory = Path.of(getClusterFile().getNode(nodeId).dataDir());
+        FileOperations.runUnchecked("delete", dataDirectory, () -> {
+            try (Stream<Path> paths = Files.walk(dataDirectory)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        });
+    }
+
+    /** Cuts the node off from all nodes and trunks. Its HTTP port stays reachable. */
+    public void isolateNode(String nodeId) {
+        if (!options.isolatableNodeIds().contains(nodeId)) {
+            throw new LaunchException(nodeId + " is not in isolatableNodeIds " + options.isolatableNodeIds() + ".");
+        }
+        relays.setIsolated(nodeId, true);
+    }
+
+    public void healNode(String nodeId) {
+        relays.setIsolated(nodeId, false);
+    }
+
+    public void waitUntilReady(String nodeId) {
+        probe.waitUntilReady(cluster.getNode(nodeId), getChild(nodeId), List.of());
+    }
+
+    /** Terminates every process and waits for the exits. The data stays. */
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            processes.values().forEach(ChildProcess::requestTermination);
+            processes.values().forEach(ChildProcess::waitForTermination);
+            probe.close();
+            relays.close();
+        }
+    }
+
+    private void startProcesses(Map<String, String> settings) {
+        for (ClusterFile.Node node : cluster.nodes()) {
+            NodeConfig config = NodeConfig.read(List.of(directory.getConfigFile(node.id())));
+            requireFreePort(node.id(), config.http().listen());
+            requireFreePort(node.id(), config.peer().listen());
+        }
+        for (ClusterFile.Node node : cluster.nodes()) {
+            writeOverrides(node.id(), Map.of("peer", Map.of("dial_addresses", openRelays(node.id()))), settings);
+            dataDirectories.put(
+                    node.id(), NodeConfig.read(getConfigFiles(node.id())).dataDir());
+        }
+        // Scripts wait for cluster.json, so it must not exist until the cluster is ready.
+        cluster.write(directory.getBackupClusterFile());
+        PrivateFiles.deleteFile(directory.getClusterFile());
+
+        cluster.nodes().forEach(node -> startProcess(node.id(), createNodeCommand(node)));
+        if (options.runPhones()) {
+            writeOverrides(ClusterDirectory.PHONES, Map.of("switch_nodes", trunkRelayAddresses), Map.of());
+            List<Path> configFiles =
+                    List.of(directory.getPhonesConfigFile(), directory.getOverridesFile(ClusterDirectory.PHONES));
+            startProcess(ClusterDirectory.PHONES, JvmCommands.createPhonesCommand(configFiles));
+        }
+        cluster.nodes().forEach(node -> probe.waitUntilReady(node, getChild(node.id()), processes.values()));
+        cluster.withNodes(describeNodes().toList()).write(directory.getClusterFile());
+    }
+
+    private synchronized void startProcess(String name, List<String> command) {
+        if (closed) {
+            throw new LaunchException("Cannot start " + name + ", because the cluster has been stopped.");
+        }
+        processes.put(name, new ChildProcess(name, command, getLogFile(name)));
+    }
+
+    private Map<String, HostPort> openRelays(String dialerId) {
+        Map<String, HostPort> addresses = new LinkedHashMap<>();
+        for (ClusterFile.Node node : cluster.nodes()) {
+            if (options.isolatableNodeIds().contains(dialerId)
+                    || options.isolatableNodeIds().contains(node.id())) {
+                addresses.put(node.id(), relays.openRelay(dialerId, node.id(), HostPort.valueOf(node.peerAddress())));
+            }
+        }
+        return addresses;
+    }
+
+    private void writeOverrides(String name, Map<String, Object> addresses, Map<String, String> settings) {
+        ObjectNode overrides = ConfigFiles.toTree(addresses);
+        ConfigFiles.applySettings(overrides, settings);
+        PrivateFiles.writeFile(
+                directory.getOverridesFile(name),
+                "# Each start of the local cluster replaces this file.\n" + ConfigFiles.formatYaml(overrides));
+    }
+
+    private Stream<ClusterFile.Node> describeNodes() {
+        return cluster.nodes().stream()
+                .map(node -> node.withProcess(getProcess(node.id()).pid(), createNodeCommand(node))
+                        .withDataDir(Objects.requireNonNull(dataDirectories.get(node.id()))));
+    }
+
+    private List<String> createNodeCommand(ClusterFile.Node node) {
+        return JvmCommands.createNodeCommand(node.roles(), getConfigFiles(node.id()), options.jvmOptions());
+    }
+
+    private List<Path> getConfigFiles(String nodeId) {
+        return List.of(directory.getConfigFile(nodeId), directory.getOverridesFile(nodeId));
+    }
+
+    private ChildProcess getChild(String nodeId) {
+        return Objects.requireNonNull(processes.get(cluster.getNode(nodeId).id()));
+    }
+
+    /** Without this check, another cluster on the same ports would answer the readiness probe. */
+    private static void requireFreePort(String nodeId, HostPort address) {
+        try (var socket = new ServerSocket()) {
+            socket.bind(address.resolve());
+        } catch (IOException exception) {
+            throw new LaunchException(
+                    nodeId + " cannot listen on " + address + ": " + exception.getMessage()
+                            + ". Stop the process that uses the port, or create the cluster with another base port.",
+                    exception);
+        }
+    }
+}

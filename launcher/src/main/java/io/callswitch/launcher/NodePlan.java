@@ -1,0 +1,63 @@
+package io.callswitch.launcher;
+
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.server.config.NodeConfig;
+import io.callswitch.transport.HostPort;
+import java.util.List;
+
+/**
+ * One node to create.
+ *
+ * @param host the name or address at which clients and other nodes reach it
+ * @param failureDomain the machine, rack or zone; a shard's replicas go to distinct ones
+ */
+public record NodePlan(String id, List<Role> roles, String host, int httpPort, int peerPort, String failureDomain) {
+    public NodePlan {
+        if (!NodeConfig.isValidNodeId(id)) {
+            throw new LaunchException("The node id \"" + id + "\" " + NodeConfig.NODE_ID_RULE + ".");
+        }
+        if (roles.isEmpty()) {
+            throw new LaunchException("Node " + id + " needs at least one role.");
+        }
+        try {
+            for (int port : List.of(httpPort, peerPort)) {
+                var _ = HostPort.valueOf(new HostPort(host, port).toString());
+            }
+        } catch (IllegalArgumentException exception) {
+            throw new LaunchException("Invalid address of node " + id + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    HostPort getHttpAddress() {
+        return new HostPort(host, httpPort);
+    }
+
+    HostPort getPeerAddress() {
+        return new HostPort(host, peerPort);
+    }
+
+    /** Returns the host, or the node's own id on a loopback address, where all nodes share one machine. */
+    public static String getDefaultFailureDomain(String id, String host) {
+        return isLoopbackHost(host) ? id : host;
+    }
+
+    boolean isLoopback() {
+        return isLoopbackHost(host);
+    }
+
+    /** Decides by spelling, because a machine's own name often resolves to a loopback address only on that machine. */
+    private static boolean isLoopbackHost(String host) {
+        return host.matches("localhost|::1|127(\\.\\d+){3}");
+    }
+
+    ClusterNode toClusterNode(boolean tls) {
+        return ClusterNode.newBuilder()
+                .setId(id)
+                .addAllRoles(roles)
+                .setPeerAddress(getPeerAddress().toString())
+                .setUrl((tls ? "https://" : "http://") + getHttpAddress())
+                .setFailureDomain(failureDomain)
+                .build();
+    }
+}

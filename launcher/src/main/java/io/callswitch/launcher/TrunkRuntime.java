@@ -1,0 +1,50 @@
+package io.callswitch.launcher;
+
+import io.callswitch.protocol.Trunks;
+import io.callswitch.runtime.Network;
+import io.callswitch.server.ProcessLifecycle;
+import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.peer.NetworkSettings;
+import io.callswitch.transport.peer.PeerCredentials;
+import io.callswitch.transport.peer.PeerNetwork;
+import java.util.List;
+
+/** A trunk's thread and its connections to every switch node. An exception that escapes a task ends the process. */
+public final class TrunkRuntime implements AutoCloseable {
+    private static final long CYCLE_INTERVAL_MICROS = 500;
+
+    private final EventLoopScheduler scheduler;
+    private final PeerNetwork network;
+    private final List<String> switchNodeIds;
+
+    TrunkRuntime(TrunkConfig config) {
+        String peerId = Trunks.toPeerId(config.trunk());
+        var credentials = new PeerCredentials(peerId, config.clusterId(), null, config.trunkSecret(), config.tls());
+        scheduler = EventLoopScheduler.start(peerId, CYCLE_INTERVAL_MICROS, ProcessLifecycle::haltAfterFatalError);
+        network = new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), config.switchNodes());
+        switchNodeIds = List.copyOf(config.switchNodes().keySet());
+        scheduler.execute(() -> config.switchNodes().forEach((id, address) -> network.addPeer(id, address.toString())));
+    }
+
+    public static TrunkRuntime start(ClusterFile cluster, String trunkName) {
+        return new TrunkRuntime(TrunkConfig.createForCluster(cluster, trunkName));
+    }
+
+    public EventLoopScheduler getScheduler() {
+        return scheduler;
+    }
+
+    /** Returns the network, which must be used only on {@link #getScheduler}. */
+    public Network getNetwork() {
+        return network;
+    }
+
+    public List<String> getSwitchNodeIds() {
+        return switchNodeIds;
+    }
+
+    @Override
+    public void close() {
+        scheduler.close();
+    }
+}

@@ -1,0 +1,88 @@
+package io.callswitch.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterInitializerTest {
+    private static final ClusterPlan REMOTE_PLAN = ClusterPlan.createForHosts(
+                    List.of("a.example", "b.example"), List.of("a.example"), List.of(), 7400)
+            .withShardCount(4);
+
+    @TempDir
+    Path root;
+
+    @Test
+    void givesSequencersTheirOwnProcessesFrom24SwitchNodes() {
+        assertThat(getSequencerIds(ClusterPlan.createLocal(23, 4, 7400)))
+                .containsExactly("gateway-1", "gateway-2", "gateway-3");
+        assertThat(getSequencerIds(ClusterPlan.createLocal(24, 4, 7400)))
+                .containsExactly("sequencer-1", "sequencer-2", "sequencer-3");
+    }
+
+    @Test
+    void refusesRemoteHostsWithoutTlsAndWritesNothing() {
+        assertThatThrownBy(() -> ClusterInitializer.initialize(REMOTE_PLAN, root))
+                .hasMessageContainingAll("a.example", "TLS");
+        assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
+    void neverOverwritesACluster() {
+        ClusterPlan plan = REMOTE_PLAN.withTls(new TlsPlan.Insecure());
+        ClusterFile cluster = ClusterInitializer.initialize(plan, root);
+        assertThatThrownBy(() -> ClusterInitializer.initialize(plan, root)).hasMessageContaining("already exists");
+        assertThat(ClusterFile.read(root.resolve("cluster.json"))).isEqualTo(cluster);
+    }
+
+    @Test
+    void writesPrivateFilesThatWorkInAnotherDirectory() throws IOException {
+        ClusterFile cluster = ClusterInitializer.initialize(REMOTE_PLAN.withTls(new TlsPlan.Generated()), root);
+        assertThat(cluster.getNode("gateway-1").url()).isEqualTo("https://a.example:7403");
+        for (String file : List.of(
+                "cluster.json", "ca/ca-key.pem", "switch-1/node.yaml", "switch-1/tls/key.pem", "phones/phones.yaml")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root.resolve(file))))
+                    .isEqualTo("rw-------");
+        }
+        Path moved = Files.move(root.resolve("switch-1"), root.resolve("other machine"));
+        NodeConfig config = NodeConfig.read(List.of(moved.resolve("node.yaml")));
+        assertThat(config.dataDir()).startsWith(moved).isNotEmptyDirectory();
+        assertThat(config.tls().createClientContext().isClient()).isTrue();
+        assertThat(root.resolve("phones/phones.yaml"))
+                .content()
+                .doesNotContain(config.cluster().secret(), cluster.token());
+    }
+
+    @Test
+    void addsANodeWithTheClustersSettingsAndNoData() {
+        ClusterInitializer.initialize(
+                REMOTE_PLAN.withTls(new TlsPlan.Generated()).withSettings(Map.of("quotas.max_connections", "7")), root);
+        ClusterInitializer.addNode(root, new NodePlan("switch-9", List.of(Role.SWITCH), "c.example", 8001, 8002, "c"));
+        NodeConfig config = NodeConfig.read(List.of(root.resolve("switch-9/node.yaml")));
+        assertThat(config.nodeId()).isEqualTo("switch-9");
+        assertThat(config.peer().listen().port()).isEqualTo(8002);
+        assertThat(config.quotas().maxConnections()).isEqualTo(7);
+        assertThat(config.dataDir()).doesNotExist();
+        assertThat(ClusterFile.read(root.resolve("cluster.json"))
+                        .getNode("switch-9")
+                        .peerAddress())
+                .isEqualTo("c.example:8002");
+    }
+
+    private static List<String> getSequencerIds(ClusterPlan plan) {
+        return plan.nodes().stream()
+                .filter(node -> node.roles().contains(Role.SEQUENCER))
+                .map(NodePlan::id)
+                .toList();
+    }
+}

@@ -1,0 +1,144 @@
+package io.callswitch.server;
+
+import io.callswitch.controller.Controller;
+import io.callswitch.delivery.Gateway;
+import io.callswitch.node.Node;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Metrics;
+import io.callswitch.server.admin.ClusterRoutes;
+import io.callswitch.server.admin.TicketRoutes;
+import io.callswitch.server.admin.TokenRoutes;
+import io.callswitch.server.auth.AccessControl;
+import io.callswitch.server.auth.ApplicationQuotas;
+import io.callswitch.server.auth.Tickets;
+import io.callswitch.server.auth.TokenAuthenticator;
+import io.callswitch.server.commands.CommandRoutes;
+import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.NodeRole;
+import io.callswitch.server.gateway.GatewayRoutes;
+import io.callswitch.server.http.HttpServer;
+import io.callswitch.server.http.Router;
+import io.callswitch.server.monitoring.MonitoringRoutes;
+import io.callswitch.server.monitoring.PrometheusMetrics;
+import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.TlsFiles;
+import io.callswitch.transport.disk.FileDisk;
+import io.callswitch.transport.peer.NetworkSettings;
+import io.callswitch.transport.peer.PeerCredentials;
+import io.callswitch.transport.peer.PeerNetwork;
+import io.netty.handler.ssl.ClientAuth;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Node} on real threads, sockets and files, and serves its API. */
+final class NodeServer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+
+    /** Added to the node's own handoff timeout, in case the core thread is blocked. */
+    private static final long HANDOFF_MARGIN_MICROS = 1_000_000;
+
+    private final NodeConfig config;
+    private final EventLoopScheduler core;
+    private final List<EventLoopScheduler> deliverySchedulers = new ArrayList<>();
+    private final PrometheusMetrics metrics = new PrometheusMetrics("callswitch_");
+    private final Node node;
+
+    /** Recovers the data directory and opens both listeners. */
+    NodeServer(NodeConfig config, Consumer<Throwable> fatalErrorHandler) {
+        this.config = config;
+        FileDisk disk = FileDisk.open(config.dataDir());
+        NodeConfig.Threads threads = config.threads();
+        core = EventLoopScheduler.start("core", threads.coreCycleIntervalMicros(), fatalErrorHandler);
+        if (config.roles().contains(NodeRole.GATEWAY)) {
+            for (int number = 1; number <= threads.deliveryCount(); number++) {
+                deliverySchedulers.add(EventLoopScheduler.start(
+                        "delivery-" + number, threads.deliveryCycleIntervalMicros(), fatalErrorHandler));
+            }
+        }
+        NodeConfig.Cluster cluster = config.cluster();
+        var credentials = new PeerCredentials(
+                config.nodeId(), cluster.id(), cluster.secret(), cluster.trunkSecret(), config.tls());
+        var network = new PeerNetwork(
+                core,
+                credentials,
+                NetworkSettings.createDefault(),
+                config.peer().dialAddresses());
+        var environment = new Environment(config.nodeId(), core, network, disk, metrics);
+        node = core.callAndWait(() -> {
+            network.registerMetrics(metrics);
+            // Seeds come first, so that the addresses in the node's stored state replace them.
+            cluster.seeds().forEach((nodeId, address) -> network.addPeer(nodeId, address.toString()));
+            var roles = config.roles().stream().map(NodeRole::toRole).toList();
+            return new Node(
+                    environment, roles, cluster.shardCount(), config.settings(), List.copyOf(deliverySchedulers));
+        });
+        network.listen(config.peer().listen());
+        startHttpServer();
+        LOGGER.info(
+                "Listening on {} for applications and on {} for peers",
+                config.http().listen(),
+                config.peer().listen());
+    }
+
+    /** Hands off what the node leads, and returns when that has finished or timed out. */
+    void handOffAndWait() {
+        LOGGER.info("Handing off before stopping");
+        var finished = new CompletableFuture<Boolean>();
+        core.execute(() -> node.prepareToStop(() -> finished.complete(true)));
+        long timeoutMicros = config.settings().controller().stopTimeoutMicros() + HANDOFF_MARGIN_MICROS;
+        if (!finished.completeOnTimeout(false, timeoutMicros, TimeUnit.MICROSECONDS)
+                .join()) {
+            LOGGER.warn("Stopping with no handoff, because the core thread is blocked");
+        }
+    }
+
+    private void startHttpServer() {
+        var tokens = new TokenAuthenticator(node.getController().getTokens());
+        var access = new AccessControl(
+                tokens,
+                new Tickets(config.cluster().secret(), tokens, InstantSource.system()),
+                new ApplicationQuotas(
+                        config.quotas().maxConnections(), config.quotas().maxRequestsPerSecond(), System::nanoTime));
+        TlsFiles tls = config.tls();
+        var options = new HttpServer.Options(
+                tls == null ? null : tls.createServerContext(ClientAuth.NONE),
+                config.http().corsOrigins(),
+                Duration.ofMillis(config.http().requestTimeoutMs()),
+                config.http().maxConnections());
+        List<EventLoopScheduler> schedulers = deliverySchedulers.isEmpty() ? List.of(core) : deliverySchedulers;
+        var server = new HttpServer(options, schedulers, createRouter(access), access);
+        core.execute(() -> registerMetrics(server));
+        server.listen(config.http().listen());
+    }
+
+    private Router createRouter(AccessControl access) {
+        var router = new Router();
+        Controller controller = node.getController();
+        new CommandRoutes(core, node.getCallRequests(), access.quotas()).register(router);
+        Gateway gateway = node.getGateway();
+        if (gateway != null) {
+            new GatewayRoutes(gateway).register(router);
+        }
+        new ClusterRoutes(core, controller.getAdmin(), config.cluster().id()).register(router);
+        new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
+        new TicketRoutes(access.tickets()).register(router);
+        new MonitoringRoutes(core, metrics, node::isReady).register(router);
+        return router;
+    }
+
+    private void registerMetrics(HttpServer server) {
+        metrics.registerGauge(
+                "http_connections", "Open client connections, including streams.", server::getConnectionCount);
+        metrics.register(Metrics.Type.COUNTER, "scheduler_cycles", "Event loop cycles.", List.of("thread"), samples -> {
+            samples.add(core.getCycleCount(), core.getName());
+            deliverySchedulers.forEach(scheduler -> samples.add(scheduler.getCycleCount(), scheduler.getName()));
+        });
+    }
+}

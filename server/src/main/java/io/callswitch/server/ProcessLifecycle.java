@@ -1,0 +1,83 @@
+package io.callswitch.server;
+
+import io.callswitch.server.config.ConfigException;
+import io.callswitch.server.monitoring.Logging;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The ways in which a long-running process ends. */
+public final class ProcessLifecycle {
+    /** When this variable is set, the process ends with its standard input, which its parent holds open. */
+    public static final String EXIT_WITH_PARENT_VARIABLE = "CALLSWITCH_EXIT_WITH_PARENT";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProcessLifecycle.class);
+    private static final int FATAL_ERROR_STATUS = 1;
+    private static final int START_ERROR_STATUS = 2;
+
+    private ProcessLifecycle() {}
+
+    /** Runs a main method's body, and reports an invalid configuration, port or directory without a stack trace. */
+    public static void runMain(String[] configFiles, Consumer<List<Path>> body) {
+        if (configFiles.length == 0) {
+            System.err.println("Expected arguments: CONFIG_FILE [OVERRIDES_FILE...]");
+            haltProcess(START_ERROR_STATUS);
+        }
+        if (System.getenv(EXIT_WITH_PARENT_VARIABLE) != null) {
+            Thread.ofPlatform().name("parent-monitor").daemon().start(ProcessLifecycle::exitAtEndOfInput);
+        }
+        try {
+            body.accept(Arrays.stream(configFiles).map(Path::of).toList());
+        } catch (ConfigException | UncheckedIOException exception) {
+            System.err.println(exception.getMessage());
+            haltProcess(START_ERROR_STATUS);
+        }
+    }
+
+    /** Never returns. On SIGTERM or SIGINT it runs {@code shutdown}, then ends the process with status 0. */
+    public static void runUntilTerminated(Runnable shutdown) {
+        Runtime.getRuntime()
+                .addShutdownHook(Thread.ofPlatform().name("shutdown").unstarted(() -> {
+                    shutdown.run();
+                    haltProcess(0);
+                }));
+        new Semaphore(0).acquireUninterruptibly();
+    }
+
+    /** Ends the process with no handoff, because its memory or disk state can no longer be trusted. */
+    public static void haltAfterFatalError(Throwable error) {
+        try {
+            LOGGER.error(
+                    "Stopping after a fatal error in thread {}",
+                    Thread.currentThread().getName(),
+                    error);
+        } finally {
+            haltProcess(FATAL_ERROR_STATUS);
+        }
+    }
+
+    private static void exitAtEndOfInput() {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+            LOGGER.info("Stopping because the parent process has ended");
+            haltProcess(0);
+        } catch (IOException exception) {
+            haltAfterFatalError(exception);
+        }
+    }
+
+    private static void haltProcess(int status) {
+        try {
+            Logging.stopLog();
+        } finally {
+            Runtime.getRuntime().halt(status);
+        }
+    }
+}

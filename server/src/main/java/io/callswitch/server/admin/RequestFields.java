@@ -1,0 +1,59 @@
+package io.callswitch.server.admin;
+
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.server.http.Json;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** Validates the fields of a request body. Every method throws a {@link ProblemException} that names the field. */
+final class RequestFields {
+    private final JsonNode body;
+
+    RequestFields(JsonNode body, List<String> knownNames) {
+        for (String name : body.propertyNames()) {
+            if (!knownNames.contains(name)) {
+                throw createProblem(name, "is not a field of this request, which accepts " + knownNames);
+            }
+        }
+        this.body = body;
+    }
+
+    boolean hasField(String name) {
+        return body.hasNonNull(name);
+    }
+
+    /** Returns a string that matches {@code pattern}, which {@code rule} describes to the client. */
+    String requireString(String name, String pattern, String rule) {
+        JsonNode value = body.path(name);
+        if (!value.isString() || !value.stringValue().matches(pattern)) {
+            throw createProblem(name, "must be " + rule);
+        }
+        return value.stringValue();
+    }
+
+    int requirePositiveInteger(String name, int max) {
+        JsonNode value = body.path(name);
+        if (!value.isInt() || value.intValue() < 1 || value.intValue() > max) {
+            throw createProblem(name, "must be an integer from 1 to " + max);
+        }
+        return value.intValue();
+    }
+
+    <E extends Enum<E>> List<E> requireEnums(String name, List<E> constants) {
+        List<String> names = constants.stream().map(Json::formatEnum).toList();
+        JsonNode values = body.path(name);
+        List<Integer> indexes = values.valueStream()
+                .map(value -> value.isString() ? names.indexOf(value.stringValue()) : -1)
+                .distinct()
+                .toList();
+        if (!values.isArray() || indexes.isEmpty() || indexes.contains(-1)) {
+            throw createProblem(name, "must be an array with one or more of " + names);
+        }
+        return indexes.stream().map(constants::get).toList();
+    }
+
+    static ProblemException createProblem(String name, String rule) {
+        return new ProblemException(ErrorCode.INVALID_REQUEST, name + " " + rule + ".");
+    }
+}

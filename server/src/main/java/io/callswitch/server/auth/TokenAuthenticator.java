@@ -1,0 +1,72 @@
+package io.callswitch.server.auth;
+
+import io.callswitch.controller.TokenRegistry;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.TokenRecord;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Turns tokens into principals, and tells open streams when their token is revoked. Thread-safe. */
+public final class TokenAuthenticator {
+    private final TokenRegistry registry;
+    private final Map<Runnable, String> tokenIdsByRevocationListener = new ConcurrentHashMap<>();
+
+    public TokenAuthenticator(TokenRegistry registry) {
+        this.registry = registry;
+        registry.addRevocationListener(this::runRevocationListeners);
+    }
+
+    /** Returns the owner of a bearer token, or throws a {@link ProblemException}. */
+    public Principal authenticateToken(String token) {
+        requireLoaded();
+        return createPrincipal(registry.authenticate(token));
+    }
+
+    Principal getPrincipal(String tokenId) {
+        requireLoaded();
+        return createPrincipal(findToken(tokenId));
+    }
+
+    /** Runs {@code listener} once, on any thread, when the token is revoked, or now if it already is. */
+    public void addRevocationListener(String tokenId, Runnable listener) {
+        tokenIdsByRevocationListener.put(listener, tokenId);
+        if (findToken(tokenId) == null) {
+            runRevocationListeners(tokenId);
+        }
+    }
+
+    public void removeRevocationListener(Runnable listener) {
+        tokenIdsByRevocationListener.remove(listener);
+    }
+
+    private void runRevocationListeners(String tokenId) {
+        for (Runnable listener : tokenIdsByRevocationListener.keySet()) {
+            if (tokenIdsByRevocationListener.remove(listener, tokenId)) {
+                listener.run();
+            }
+        }
+    }
+
+    private @Nullable TokenRecord findToken(String tokenId) {
+        return registry.listTokens().stream()
+                .filter(token -> token.getTokenId().equals(tokenId))
+                .findAny()
+                .orElse(null);
+    }
+
+    private void requireLoaded() {
+        if (!registry.isLoaded()) {
+            throw new ProblemException(ErrorCode.UNAVAILABLE, "This node is starting and cannot check tokens yet.");
+        }
+    }
+
+    private static Principal createPrincipal(@Nullable TokenRecord token) {
+        if (token == null) {
+            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The token is unknown or revoked.");
+        }
+        return new Principal(token.getApplication(), token.getTokenId(), Set.copyOf(token.getScopesList()));
+    }
+}

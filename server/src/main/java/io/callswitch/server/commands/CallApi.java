@@ -1,0 +1,65 @@
+package io.callswitch.server.commands;
+
+import io.callswitch.calls.json.CallJson;
+import io.callswitch.calls.json.CommandJson;
+import io.callswitch.calls.json.SignalJson;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.server.auth.Principal;
+import io.callswitch.shard.CallRequests;
+import io.callswitch.shard.CallView;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The call operations in JSON, for both transports. Each method parses and authorizes on the calling thread, where it
+ * may throw a {@link io.callswitch.protocol.ProblemException}, and replies on the core thread.
+ */
+record CallApi(Scheduler core, CallRequests requests) {
+    void createCall(
+            Principal principal, JsonNode body, @Nullable String idempotencyKey, Consumer<Result<byte[]>> reply) {
+        boolean incoming = "incoming".equals(body.path("type").stringValue(""));
+        principal.requireScope(incoming ? Scope.TRUNK : Scope.COMMANDS);
+        Command command = CommandJson.parseCreation(body, idempotencyKey);
+        core.execute(() -> requests.createCall(principal.application(), command, createRenderer(command, reply)));
+    }
+
+    void sendCommand(
+            Principal principal,
+            String callId,
+            JsonNode body,
+            @Nullable String idempotencyKey,
+            Consumer<Result<byte[]>> reply) {
+        principal.requireScope(Scope.COMMANDS);
+        Command command = CommandJson.parseCommand(body, idempotencyKey);
+        core.execute(
+                () -> requests.sendCommand(principal.application(), callId, command, createRenderer(command, reply)));
+    }
+
+    void sendSignal(Principal principal, String callId, JsonNode body, Consumer<Result<byte[]>> reply) {
+        principal.requireScope(Scope.TRUNK);
+        Signal signal = SignalJson.parseSignal(callId, body);
+        core.execute(() -> requests.sendSignal(
+                signal, result -> reply.accept(result.map(_ -> SignalJson.renderConfirmation(signal)))));
+    }
+
+    /** Needs no particular scope, since every kind of application works with calls. */
+    void readCall(String callId, Consumer<Result<byte[]>> reply) {
+        core.execute(() -> requests.readCall(callId, result -> reply.accept(result.map(CallApi::renderCall))));
+    }
+
+    private static Consumer<Result<CommandResult>> createRenderer(Command command, Consumer<Result<byte[]>> reply) {
+        return result -> reply.accept(result.map(value -> CommandJson.renderResult(command.getRequestId(), value)));
+    }
+
+    private static byte[] renderCall(CallView view) {
+        return view.offline()
+                ? CallJson.renderOfflineCall(view.call(), view.epoch(), view.owner())
+                : CallJson.renderCall(view.call(), view.epoch(), view.owner());
+    }
+}

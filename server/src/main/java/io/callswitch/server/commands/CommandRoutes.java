@@ -1,0 +1,68 @@
+package io.callswitch.server.commands;
+
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.server.auth.ApplicationQuotas;
+import io.callswitch.server.http.Exchange;
+import io.callswitch.server.http.Router;
+import io.callswitch.shard.CallRequests;
+import io.netty.handler.codec.http.HttpMethod;
+
+/** The routes that control calls. Every node serves them. */
+public final class CommandRoutes {
+    private static final String CALL_ID = "call_id";
+    private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+
+    private final CallApi api;
+    private final ApplicationQuotas quotas;
+
+    public CommandRoutes(Scheduler core, CallRequests requests, ApplicationQuotas quotas) {
+        this.api = new CallApi(core, requests);
+        this.quotas = quotas;
+    }
+
+    public void register(Router router) {
+        router.addAuthenticatedRoute(HttpMethod.POST, "/v1/calls", this::createCall);
+        router.addAuthenticatedRoute(HttpMethod.POST, "/v1/calls/{call_id}/commands", this::sendCommand);
+        router.addAuthenticatedRoute(HttpMethod.POST, "/v1/calls/{call_id}/signals", this::sendSignal);
+        router.addAuthenticatedRoute(HttpMethod.GET, "/v1/calls/{call_id}", this::readCall);
+        router.addAuthenticatedRoute(HttpMethod.GET, "/v1/commands", this::openCommandSocket);
+    }
+
+    private void createCall(Exchange exchange) {
+        api.createCall(
+                exchange.getPrincipal(),
+                exchange.readJsonObject(),
+                exchange.getHeader(IDEMPOTENCY_KEY),
+                exchange::respond);
+    }
+
+    private void sendCommand(Exchange exchange) {
+        api.sendCommand(
+                exchange.getPrincipal(),
+                exchange.getPathParameter(CALL_ID),
+                exchange.readJsonObject(),
+                exchange.getHeader(IDEMPOTENCY_KEY),
+                exchange::respond);
+    }
+
+    private void sendSignal(Exchange exchange) {
+        api.sendSignal(
+                exchange.getPrincipal(),
+                exchange.getPathParameter(CALL_ID),
+                exchange.readJsonObject(),
+                exchange::respond);
+    }
+
+    private void readCall(Exchange exchange) {
+        api.readCall(exchange.getPathParameter(CALL_ID), exchange::respond);
+    }
+
+    private void openCommandSocket(Exchange exchange) {
+        if (!exchange.isWebSocketUpgrade()) {
+            throw new ProblemException(ErrorCode.INVALID_REQUEST, "/v1/commands accepts only WebSocket connections.");
+        }
+        new CommandSocket(api, quotas, exchange);
+    }
+}

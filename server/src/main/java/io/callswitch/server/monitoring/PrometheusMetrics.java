@@ -1,0 +1,86 @@
+package io.callswitch.server.monitoring;
+
+import io.callswitch.runtime.Metrics;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** A registry whose values are read on its owner's thread and formatted on any other. */
+public final class PrometheusMetrics implements Metrics {
+    public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private final String namePrefix;
+    private final Map<Descriptor, Consumer<Samples>> collectors = new LinkedHashMap<>();
+
+    /** What identifies and describes a metric. */
+    public record Descriptor(Type type, String name, String help, List<String> labelNames) {}
+
+    /** One metric's values at one scrape. */
+    public record Reading(Descriptor descriptor, Map<List<String>, Double> valuesByLabels) {}
+
+    public PrometheusMetrics(String namePrefix) {
+        this.namePrefix = namePrefix;
+    }
+
+    /** {@inheritDoc} The values of collectors that register the same metric are added. */
+    @Override
+    public void register(Type type, String name, String help, List<String> labelNames, Consumer<Samples> collector) {
+        collectors.merge(new Descriptor(type, namePrefix + name, help, labelNames), collector, Consumer::andThen);
+    }
+
+    /** Runs the collectors. */
+    public List<Reading> collectReadings() {
+        List<Reading> readings = new ArrayList<>();
+        collectors.forEach((descriptor, collector) -> {
+            Map<List<String>, Double> values = new LinkedHashMap<>();
+            collector.accept((value, labelValues) -> values.merge(List.of(labelValues), value, Double::sum));
+            readings.add(new Reading(descriptor, values));
+        });
+        return readings;
+    }
+
+    public static byte[] formatReadings(List<Reading> readings) {
+        var output = new ByteArrayOutputStream();
+        var snapshots = new MetricSnapshots(
+                readings.stream().map(PrometheusMetrics::toSnapshot).toList());
+        try {
+            PrometheusTextFormatWriter.create().write(output, snapshots);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.toByteArray();
+    }
+
+    private static MetricSnapshot toSnapshot(Reading reading) {
+        Descriptor descriptor = reading.descriptor();
+        if (descriptor.type() == Type.COUNTER) {
+            var counter = CounterSnapshot.builder().name(descriptor.name()).help(descriptor.help());
+            reading.valuesByLabels()
+                    .forEach((labels, value) -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                            .labels(Labels.of(descriptor.labelNames(), labels))
+                            .value(value)
+                            .build()));
+            return counter.build();
+        }
+        var gauge = GaugeSnapshot.builder().name(descriptor.name()).help(descriptor.help());
+        reading.valuesByLabels()
+                .forEach((labels, value) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(Labels.of(descriptor.labelNames(), labels))
+                        .value(value)
+                        .build()));
+        return gauge.build();
+    }
+}

@@ -1,0 +1,285 @@
+package io.callswitch.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.callswitch.controller.TokenRegistry;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.server.admin.TicketRoutes;
+import io.callswitch.server.auth.AccessControl;
+import io.callswitch.server.auth.ApplicationQuotas;
+import io.callswitch.server.auth.Principal;
+import io.callswitch.server.auth.Tickets;
+import io.callswitch.server.auth.TokenAuthenticator;
+import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.HostPort;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpMethod;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpServerTest {
+    private static final String ADMIN = "Authorization: Bearer admin\r\n";
+    private static final String READER = "Authorization: Bearer reader\r\n";
+    private static final String CLOSE = "Connection: close\r\n";
+    private static final int MAX_REQUESTS_PER_SECOND = 1000;
+
+    private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    private final EventLoopScheduler scheduler = EventLoopScheduler.start("http", 0, fatalErrors::add);
+    private final TokenRegistry registry = new TokenRegistry();
+    private final AtomicLong clockOffsetNanos = new AtomicLong();
+    private final ApplicationQuotas quotas = new ApplicationQuotas(1, MAX_REQUESTS_PER_SECOND, clockOffsetNanos::get);
+    private final AtomicInteger openStreamCount = new AtomicInteger();
+    private int port;
+
+    @BeforeEach
+    void startServer() {
+        registry.setTokens(List.of(
+                TokenRegistry.createRecord("admin", "operator", Principal.ALL_SCOPES, 0),
+                TokenRegistry.createRecord("reader", "crm", List.of(Scope.EVENTS), 0)));
+        var tokens = new TokenAuthenticator(registry);
+        var tickets = new Tickets("secret", tokens, () -> Instant.now().plusNanos(clockOffsetNanos.get()));
+        var router = new Router();
+        new TicketRoutes(tickets).register(router);
+        router.addRoute(HttpMethod.POST, "/v1/echo", Scope.COMMANDS, exchange -> {
+            long delayMicros = exchange.readJsonObject().path("delay").asLong(0);
+            scheduler.schedule(delayMicros, () -> exchange.respondJson(200, exchange.getBody()));
+        });
+        router.addRoute(
+                HttpMethod.GET,
+                "/v1/names/{name}",
+                Scope.EVENTS,
+                exchange -> exchange.respondJson(
+                        200, exchange.getPathParameter("name").getBytes(UTF_8)));
+        router.addRoute(HttpMethod.GET, "/v1/stream", Scope.EVENTS, EchoStream::new);
+        var options = new HttpServer.Options(null, List.of("https://crm.example"), Duration.ofSeconds(1), 100);
+        port = new HttpServer(options, List.of(scheduler), router, new AccessControl(tokens, tickets, quotas))
+                .listen(new HostPort("127.0.0.1", 0));
+    }
+
+    @AfterEach
+    void stopServer() {
+        scheduler.close();
+        assertThat(fatalErrors).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "POST /v1/echo, '', {}, 401, unauthorized",
+        "POST /v1/echo, wrong, {}, 401, unauthorized",
+        "POST /v1/echo, reader, {}, 403, forbidden",
+        "POST /v1/missing, admin, {}, 404, not_found",
+        "PUT /v1/echo, admin, {}, 405, method_not_allowed",
+        "POST /v1/echo, admin, {, 400, invalid_request",
+        "POST /v1/echo, admin, [], 400, invalid_request",
+        "GET /v1/names/%zz, admin, '', 400, invalid_request",
+    })
+    void answersWithAProblemDocument(String target, String token, String body, int status, String code)
+            throws IOException {
+        assertThat(sendRequest(target, "Authorization: Bearer " + token + "\r\n", body))
+                .startsWith("HTTP/1.1 " + status)
+                .contains("application/problem+json", "\"code\":\"" + code + "\"", "\"outcome\":");
+    }
+
+    @Test
+    void decodesPathParameters() throws IOException {
+        assertThat(sendRequest("GET /v1/names/a%2Fb+%C3%A9", ADMIN, "")).endsWith("\r\n\r\na/b+é");
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        String slowBody = "{\"delay\":100000}";
+        String requests = formatRequest("POST /v1/echo", ADMIN, slowBody)
+                + formatRequest("POST /v1/echo", ADMIN + CLOSE, "{\"n\":2}");
+        assertThat(readResponse(openSocket(requests))).containsSubsequence(slowBody, "{\"n\":2}");
+    }
+
+    @Test
+    void refusesOversizedRequestsBeforeTheirBody() throws IOException {
+        for (String expectation : List.of("", "Expect: 100-continue\r\n")) {
+            String head = "POST /v1/echo HTTP/1.1\r\n" + expectation + "Content-Length: 65537\r\n\r\n";
+            assertThat(readResponse(openSocket(head)))
+                    .startsWith("HTTP/1.1 413")
+                    .contains("request_too_large");
+        }
+        assertThat(sendRequest("POST /v1/echo", ADMIN, " ".repeat(5_000_000))).startsWith("HTTP/1.1 413");
+        assertThat(sendRequest("POST /v1/echo", "X-Padding: " + "x".repeat(20_000) + "\r\n", ""))
+                .startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void refusesDeeplyNestedJson() throws IOException {
+        assertThat(sendRequest("POST /v1/echo", ADMIN, "{\"a\":" + "[".repeat(30_000) + "]".repeat(30_000) + "}"))
+                .startsWith("HTTP/1.1 400")
+                .contains("nesting depth");
+    }
+
+    @Test
+    void refusesAnIncompleteRequestAfterTheTimeout() throws IOException {
+        assertThat(readResponse(openSocket("POST /v1/echo HTTP/1.1\r\nHost"))).startsWith("HTTP/1.1 408");
+    }
+
+    @Test
+    void allowsOnlyConfiguredOrigins() throws IOException {
+        String preflight = "Origin: https://crm.example\r\nAccess-Control-Request-Method: POST\r\n";
+        assertThat(sendRequest("OPTIONS /v1/echo", preflight, ""))
+                .contains("access-control-allow-origin: https://crm.example", "authorization");
+        assertThat(sendRequest("GET /v1/names/a", ADMIN + "Origin: https://other.example\r\n", ""))
+                .startsWith("HTTP/1.1 200")
+                .doesNotContain("access-control-allow-origin");
+    }
+
+    @Test
+    void limitsATicketToItsPathFilterLifetimeAndToken() throws IOException {
+        String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/names/a?agent_ids=a17\"}");
+        String path = issued.replaceAll("(?s).*\"path\":\"([^\"]+)\".*", "$1");
+        assertThat(sendRequest("GET " + path + "&after_offset=7", "", "")).startsWith("HTTP/1.1 200");
+        for (String other :
+                List.of(path.replace("/a?", "/b?"), path.replace("agent_ids=a17&", ""), path + "&agent_ids=a18")) {
+            assertThat(sendRequest("GET " + other, "", "")).startsWith("HTTP/1.1 401");
+        }
+        registry.setTokens(List.of());
+        assertThat(sendRequest("GET " + path, "", ""))
+                .startsWith("HTTP/1.1 401")
+                .contains("revoked");
+        clockOffsetNanos.set(Duration.ofMinutes(6).toNanos());
+        assertThat(sendRequest("GET " + path, "", ""))
+                .startsWith("HTTP/1.1 401")
+                .contains("expired");
+    }
+
+    @Test
+    void limitsTheRequestRateOfOneApplication() throws IOException {
+        Principal reader = new TokenAuthenticator(registry).authenticateToken("reader");
+        for (int count = 0; count < MAX_REQUESTS_PER_SECOND; count++) {
+            quotas.acquireRequest(reader);
+        }
+        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 429");
+        assertThat(sendRequest("GET /v1/names/a", ADMIN, "")).startsWith("HTTP/1.1 200");
+        clockOffsetNanos.set(Duration.ofMillis(1).toNanos());
+        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void limitsConnectionsAndTellsAnEventSourceToRetry() throws IOException {
+        try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
+            await().until(() -> openStreamCount.get() == 1);
+            assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 429");
+            assertThat(sendRequest("GET /v1/stream", READER + "Accept: text/event-stream\r\n", ""))
+                    .startsWith("HTTP/1.1 200")
+                    .contains("retry: ", "event: closing", "overloaded");
+        }
+        await().until(() -> openStreamCount.get() == 0);
+        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void closesAStreamWhenItsTokenIsRevoked() throws IOException {
+        Socket socket = openSocket(formatRequest("GET /v1/stream", READER + "Origin: https://crm.example\r\n", ""));
+        await().until(() -> openStreamCount.get() == 1);
+        registry.setTokens(List.of());
+        assertThat(readResponse(socket))
+                .contains("text/event-stream", "access-control-allow-origin")
+                .endsWith("\r\n\r\ndata: 1\n\n");
+    }
+
+    @Test
+    void exchangesWebSocketMessagesOfEveryLengthEncoding() throws InterruptedException {
+        BlockingQueue<String> received = new LinkedBlockingQueue<>();
+        var listener = new WebSocket.Listener() {
+            private final StringBuilder message = new StringBuilder();
+
+            @Override
+            public CompletionStage<?> onText(WebSocket socket, CharSequence part, boolean last) {
+                message.append(part);
+                if (last) {
+                    received.add(message.toString());
+                    message.setLength(0);
+                }
+                return WebSocket.Listener.super.onText(socket, part, last);
+            }
+        };
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            WebSocket socket = client.newWebSocketBuilder()
+                    .header("Authorization", "Bearer reader")
+                    .buildAsync(URI.create("ws://127.0.0.1:" + port + "/v1/stream"), listener)
+                    .join();
+            assertThat(received.take()).isEqualTo("first");
+            for (int length : new int[] {0, 125, 126, 65_535, 65_536}) {
+                socket.sendText("x".repeat(length), true).join();
+                assertThat(received.take()).hasSize(length);
+            }
+            socket.sendClose(WebSocket.NORMAL_CLOSURE, "").join();
+            await().until(() -> openStreamCount.get() == 0);
+        }
+    }
+
+    private String sendRequest(String target, String headers, String body) throws IOException {
+        return readResponse(openSocket(formatRequest(target, headers + CLOSE, body)));
+    }
+
+    private static String formatRequest(String target, String headers, String body) {
+        return target + " HTTP/1.1\r\n" + headers + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    private Socket openSocket(String request) throws IOException {
+        var socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        return socket;
+    }
+
+    private static String readResponse(Socket socket) throws IOException {
+        try (socket) {
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    private final class EchoStream implements StreamListener {
+        private final StreamConnection connection;
+
+        EchoStream(Exchange exchange) {
+            if (exchange.isWebSocketUpgrade()) {
+                connection = exchange.acceptWebSocket(this);
+                onTextMessage("first".getBytes(UTF_8));
+            } else {
+                connection = exchange.startEventStream(this);
+                connection.write(Unpooled.copiedBuffer("data: 1\n\n", UTF_8));
+            }
+            openStreamCount.incrementAndGet();
+        }
+
+        @Override
+        public void onTextMessage(byte[] message) {
+            ByteBuf frame = connection.getAllocator().buffer();
+            WebSocketFrames.writeTextHeader(frame, message.length);
+            connection.write(frame.writeBytes(message));
+        }
+
+        @Override
+        public void onClosed() {
+            openStreamCount.decrementAndGet();
+        }
+    }
+}
