@@ -10,7 +10,8 @@ import java.util.List;
 
 /** The segments in use, and the spare ones that a worker prepares by writing zeros or by renaming an old segment. */
 final class SegmentSet {
-    private static final int MAX_SPARE_COUNT = 4;
+    /** One snapshot can release this many segments together. Each that is deleted must later be written with zeros. */
+    private static final int MAX_SPARE_COUNT = 16;
 
     private final Disk disk;
     private final Worker worker;
