@@ -1,0 +1,60 @@
+package io.callswitch.cli;
+
+import io.callswitch.cli.application.CallCommand;
+import io.callswitch.cli.application.JournalCommand;
+import io.callswitch.cli.application.TailCommand;
+import io.callswitch.cli.cluster.AddNodeCommand;
+import io.callswitch.cli.cluster.DrainCommand;
+import io.callswitch.cli.cluster.InitCommand;
+import io.callswitch.cli.cluster.NodeCommand;
+import io.callswitch.cli.cluster.PhonesCommand;
+import io.callswitch.cli.cluster.RemoveNodeCommand;
+import io.callswitch.cli.cluster.StatusCommand;
+import io.callswitch.cli.cluster.TokenCommand;
+import io.callswitch.cli.cluster.UndrainCommand;
+import io.callswitch.cli.cluster.UpCommand;
+import io.callswitch.cli.support.ErrorPrinter;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of {@code ./callswitch}. */
+@Command(
+        name = "callswitch",
+        description = "A clustered phone switch that delivers every call event in order, exactly once.",
+        version = "callswitch 0.1.0",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        usageHelpAutoWidth = true,
+        scope = CommandLine.ScopeType.INHERIT,
+        subcommands = {
+            UpCommand.class,
+            InitCommand.class,
+            NodeCommand.class,
+            PhonesCommand.class,
+            StatusCommand.class,
+            DrainCommand.class,
+            UndrainCommand.class,
+            AddNodeCommand.class,
+            RemoveNodeCommand.class,
+            TokenCommand.class,
+            CallCommand.class,
+            TailCommand.class,
+            JournalCommand.class,
+            AutoComplete.GenerateCompletion.class,
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        return new CommandLine(new Main())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionExceptionHandler(new ErrorPrinter());
+    }
+}

@@ -1,0 +1,116 @@
+package io.callswitch.cli.application;
+
+import io.callswitch.cli.support.ConnectionOptions;
+import io.callswitch.cli.support.Output;
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.model.Event;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Prints a call's journal and lineage. */
+@Command(
+        name = "journal",
+        description =
+                "Print the events of a call, its ancestors and its descendants in delivery order, then their joins and splits.")
+public final class JournalCommand implements Runnable {
+    @Parameters(paramLabel = "CALL_ID", description = "Any call of the lineage.")
+    private String callId;
+
+    @Option(names = "--no-lineage", description = "Print only this call's events.")
+    private boolean singleCall;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Mixin
+    private Output output;
+
+    private final Map<String, List<Event>> journals = new HashMap<>();
+
+    @Override
+    public void run() {
+        try (CallswitchClient client = connection.createClient()) {
+            journals.put(callId, client.getJournal(callId, 0).join());
+            if (!singleCall) {
+                readRelatives(client, JournalCommand::getSourceIds);
+                readRelatives(client, journal -> readSuccessorIds(client, journal.getLast()));
+            }
+        }
+        List<Event> events = journals.values().stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingLong(Event::getOffset))
+                .toList();
+        events.forEach(event -> output.printLine(output.isJson() ? event.toString() : EventFormat.formatEvent(event)));
+        List<Event> edges =
+                events.stream().filter(event -> !event.getSources().isEmpty()).toList();
+        if (!output.isJson() && !edges.isEmpty()) {
+            output.printLine("");
+            output.printLine("Lineage:");
+            edges.forEach(event -> output.printLine("  %s -> %s (%s)"
+                    .formatted(
+                            joinCallIds(event.getSources()),
+                            joinCallIds(event.getTargets()),
+                            event.getData().path("reason").asString())));
+        }
+    }
+
+    private void readRelatives(CallswitchClient client, Function<List<Event>, Stream<String>> findNeighborIds) {
+        Queue<List<Event>> pending = new ArrayDeque<>(List.of(journals.getOrDefault(callId, List.of())));
+        while (!pending.isEmpty()) {
+            List<Event> journal = pending.remove();
+            if (!journal.isEmpty()) {
+                findNeighborIds
+                        .apply(journal)
+                        .filter(id -> !journals.containsKey(id))
+                        .forEach(id -> pending.add(journals.computeIfAbsent(id, _ -> readRetainedJournal(client, id))));
+            }
+        }
+    }
+
+    private List<Event> readRetainedJournal(CallswitchClient client, String relativeId) {
+        try {
+            return client.getJournal(relativeId, 0).join();
+        } catch (CompletionException exception) {
+            if (exception.getCause() instanceof CallswitchException failure && !failure.isRetryable()) {
+                output.printProgress("The lineage stops at " + relativeId + ": " + failure.getMessage());
+                return List.of();
+            }
+            throw exception;
+        }
+    }
+
+    private static Stream<String> getSourceIds(List<Event> journal) {
+        Event first = journal.getFirst();
+        return Stream.concat(
+                first.getSources().stream().map(Event.RelatedCall::callId),
+                first.getData().path("source_call_id").stringValueOpt().stream());
+    }
+
+    /** A join is not in its sources' journals, so only the last page names a joined call's successor. */
+    private static Stream<String> readSuccessorIds(CallswitchClient client, Event last) {
+        String path = "/v1/calls/" + last.getCallId() + "/events?after_sequence=" + last.getSequence();
+        return client.sendGatewayRequest("GET", path, null)
+                .join()
+                .path("successors")
+                .valueStream()
+                .map(JsonNode::asString);
+    }
+
+    private static String joinCallIds(List<Event.RelatedCall> calls) {
+        return calls.stream().map(Event.RelatedCall::callId).collect(Collectors.joining(" + "));
+    }
+}

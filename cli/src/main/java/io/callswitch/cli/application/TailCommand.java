@@ -1,0 +1,96 @@
+package io.callswitch.cli.application;
+
+import io.callswitch.cli.support.CommandException;
+import io.callswitch.cli.support.ConnectionOptions;
+import io.callswitch.cli.support.Output;
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.consumer.ConsumerBuilder;
+import io.callswitch.client.consumer.EventConsumer;
+import io.callswitch.client.model.Filter;
+import io.callswitch.client.model.Subscription;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Follows events. */
+@Command(name = "tail", description = "Print events as they happen, until Ctrl-C.")
+public final class TailCommand implements Runnable {
+    @Option(
+            names = "--after-offset",
+            paramLabel = "N",
+            description = "Start after this offset; 0 is the beginning. Default: now, or the subscription's cursor.")
+    private @Nullable Long afterOffset;
+
+    @Option(
+            names = "--subscription",
+            paramLabel = "NAME",
+            description = "Create or take over this subscription, and acknowledge what is printed.")
+    private @Nullable String subscriptionName;
+
+    @Option(names = "--count", paramLabel = "N", description = "Exit after this many events.")
+    private @Nullable Long maxEventCount;
+
+    @Option(names = "--types", split = ",", paramLabel = "TYPE", description = "Only these event types.")
+    private List<String> types = new ArrayList<>();
+
+    @Option(names = "--agent-ids", split = ",", paramLabel = "ID", description = "Only these agents' calls.")
+    private List<String> agentIds = new ArrayList<>();
+
+    @Option(names = "--queues", split = ",", paramLabel = "QUEUE", description = "Only these queues' calls.")
+    private List<String> queues = new ArrayList<>();
+
+    @Option(
+            names = "--call-ids",
+            split = ",",
+            paramLabel = "ID",
+            description = "Only these calls and their successors.")
+    private List<String> callIds = new ArrayList<>();
+
+    @Option(names = "--interaction-ids", split = ",", paramLabel = "ID", description = "Only these interactions.")
+    private List<String> interactionIds = new ArrayList<>();
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Mixin
+    private Output output;
+
+    private long eventCount;
+
+    @Override
+    public void run() {
+        if ((maxEventCount != null && maxEventCount < 1) || (afterOffset != null && afterOffset < 0)) {
+            throw new CommandException("--count must be at least 1, and --after-offset at least 0.");
+        }
+        try (CallswitchClient client = connection.createClient()) {
+            var consumer = new CompletableFuture<EventConsumer>();
+            consumer.complete(prepareConsumer(client).start(event -> {
+                output.printLine(output.isJson() ? event.toString() : EventFormat.formatEvent(event));
+                if ((maxEventCount != null && ++eventCount >= maxEventCount) || output.isClosed()) {
+                    var _ = consumer.join().stop();
+                }
+            }));
+            consumer.join().getCompletion().join();
+        }
+    }
+
+    private ConsumerBuilder prepareConsumer(CallswitchClient client) {
+        var filter = new Filter(types, agentIds, queues, callIds, interactionIds);
+        ConsumerBuilder builder;
+        if (subscriptionName == null) {
+            // A consumer retries forever, so this request is what reports an unreachable cluster.
+            client.getAdministration().getCluster().join();
+            builder = client.consumeEvents(filter);
+        } else {
+            client.getSubscriptions()
+                    .createSubscription(subscriptionName, filter, Subscription.Start.LATEST)
+                    .join();
+            builder = client.consumeSubscription(subscriptionName);
+        }
+        return afterOffset == null ? builder : builder.afterOffset(afterOffset);
+    }
+}

@@ -1,0 +1,116 @@
+package io.callswitch.cli.cluster;
+
+import io.callswitch.cli.support.CommandException;
+import io.callswitch.cli.support.ConnectionOptions;
+import io.callswitch.cli.support.Output;
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.launcher.ClusterDirectory;
+import io.callswitch.launcher.ClusterFile;
+import io.callswitch.launcher.ClusterInitializer;
+import io.callswitch.launcher.NodePlan;
+import io.callswitch.protocol.proto.Role;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** Adds a node to a running cluster. */
+@Command(
+        name = "add-node",
+        description = {
+            "Write a new node's directory beside cluster.json, and make the node a member.",
+            "Replicas move to it once it runs."
+        })
+public final class AddNodeCommand implements Runnable {
+    private static final int FIRST_HTTP_PORT = 7401;
+
+    @Parameters(paramLabel = "NODE", description = "The new node's id, such as switch-4.")
+    private String nodeId;
+
+    @Option(
+            names = "--roles",
+            split = ",",
+            defaultValue = "switch",
+            paramLabel = "ROLE",
+            description = "Any of switch, sequencer and gateway.")
+    private List<Role> roles;
+
+    @Option(
+            names = "--host",
+            paramLabel = "HOST",
+            description = "The name or address at which clients and nodes reach it.")
+    private String host = "127.0.0.1";
+
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description = "Its HTTP port; the peer port is the next. Default: after the host's other nodes.")
+    private @Nullable Integer port;
+
+    @Option(names = "--failure-domain", paramLabel = "NAME", description = "Its rack or zone. Default: its host.")
+    private @Nullable String failureDomain;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public void run() {
+        if (roles.contains(Role.ROLE_UNSPECIFIED) || roles.contains(Role.UNRECOGNIZED)) {
+            throw new CommandException("--roles accepts switch, sequencer and gateway.");
+        }
+        var directory = new ClusterDirectory(connection.getClusterFile().resolveSibling(""));
+        ClusterFile cluster = connection.readCluster();
+        int httpPort = port == null ? findFreePort(cluster) : port;
+        var plan = new NodePlan(
+                nodeId,
+                roles,
+                host,
+                httpPort,
+                httpPort + 1,
+                Objects.requireNonNullElse(failureDomain, NodePlan.getDefaultFailureDomain(nodeId, host)));
+        // An earlier attempt may have written the directory and then failed to reach the cluster.
+        ClusterFile.Node node = cluster.nodes().stream()
+                .filter(existing -> existing.id().equals(nodeId)
+                        && URI.create(existing.url()).getHost().equals(host))
+                .findFirst()
+                .orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan));
+        connection.excludeNode(nodeId);
+        try (CallswitchClient client = connection.createClient()) {
+            JsonNode result = client.getAdministration()
+                    .addNode(
+                            nodeId,
+                            Map.of(
+                                    "roles",
+                                    node.roles(),
+                                    "url",
+                                    node.url(),
+                                    "peer_address",
+                                    node.peerAddress(),
+                                    "failure_domain",
+                                    plan.failureDomain()))
+                    .join();
+            output.printResult(
+                    result,
+                    "%s is a member with the roles %s at %s. Start it on that host: callswitch node --config %s"
+                            .formatted(nodeId, node.roles(), node.url(), directory.getConfigFile(nodeId)));
+        }
+    }
+
+    private int findFreePort(ClusterFile cluster) {
+        return cluster.nodes().stream()
+                .map(node -> URI.create(node.url()))
+                .filter(url -> host.equals(url.getHost()))
+                .mapToInt(url -> url.getPort() + 2)
+                .max()
+                .orElse(FIRST_HTTP_PORT);
+    }
+}

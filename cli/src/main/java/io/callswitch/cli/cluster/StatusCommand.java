@@ -1,0 +1,68 @@
+package io.callswitch.cli.cluster;
+
+import io.callswitch.cli.support.ConnectionOptions;
+import io.callswitch.cli.support.Output;
+import io.callswitch.client.CallswitchClient;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.JsonNode;
+
+/** Prints the cluster's nodes. */
+@Command(name = "status", description = "Show every node, its calls and streams, and any warnings.")
+public final class StatusCommand implements Runnable {
+    private static final List<String> HEADER =
+            List.of("NODE", "ROLES", "STATUS", "CALLS", "SHARDS", "REPLICAS", "STREAMS", "URL");
+    private static final List<String> FIELDS = List.of(
+            "id", "roles", "status", "call_count", "owned_shard_count", "replica_count", "consumer_count", "url");
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public void run() {
+        try (CallswitchClient client = connection.createClient()) {
+            JsonNode cluster = client.getAdministration().getCluster().join();
+            if (output.isJson()) {
+                output.printLine(cluster.toString());
+            } else {
+                printCluster(cluster);
+            }
+        }
+    }
+
+    /** Returns one line of progress for a long operation on a node. */
+    static String describeNode(CallswitchClient client, String nodeId) {
+        return client.getAdministration()
+                .getCluster()
+                .join()
+                .path("nodes")
+                .valueStream()
+                .filter(node -> node.path("id").asString().equals(nodeId))
+                .map(node -> "%s is %s: %s calls, %s replicas, %s streams"
+                        .formatted(
+                                nodeId,
+                                node.path("status").asString(),
+                                node.path("call_count"),
+                                node.path("replica_count"),
+                                node.path("consumer_count")))
+                .findFirst()
+                .orElse(nodeId + " is not a member");
+    }
+
+    private void printCluster(JsonNode cluster) {
+        output.printTable(HEADER, FIELDS, cluster.path("nodes"));
+        output.printLine("");
+        output.printLine("Shards: %s, of which %s offline. Feed: offset %s, leader %s. Controller: leader %s."
+                .formatted(
+                        cluster.path("shard_count"),
+                        cluster.path("offline_shard_count"),
+                        cluster.path("feed_offset"),
+                        Output.formatValue(cluster.path("feed_leader")),
+                        Output.formatValue(cluster.path("controller_leader"))));
+        cluster.path("warnings").forEach(warning -> output.printLine("Warning: " + warning.asString()));
+    }
+}

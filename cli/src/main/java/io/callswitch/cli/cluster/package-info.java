@@ -1,0 +1,5 @@
+/** Commands that create, run and operate a cluster. */
+@NullMarked
+package io.callswitch.cli.cluster;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,114 @@
+package io.callswitch.cli.support;
+
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.ClientBuilder;
+import io.callswitch.launcher.ClusterDirectory;
+import io.callswitch.launcher.ClusterFile;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** How a command reaches a running cluster: by its cluster file, or by URL and token. */
+public final class ConnectionOptions {
+    public static final String DEFAULT_DATA_DIRECTORY = "data";
+
+    @Option(
+            names = {"--cluster", "--data-dir"},
+            paramLabel = "PATH",
+            defaultValue = "${env:CALLSWITCH_CLUSTER:-" + DEFAULT_DATA_DIRECTORY + "}",
+            description = "cluster.json, or the directory that holds it. Also CALLSWITCH_CLUSTER.")
+    private Path clusterPath;
+
+    @Option(
+            names = "--url",
+            split = ",",
+            paramLabel = "URL",
+            defaultValue = "${env:CALLSWITCH_URL}",
+            showDefaultValue = Visibility.NEVER,
+            description = "Gateways to use instead of a cluster file. Also CALLSWITCH_URL.")
+    private @Nullable List<URI> urls;
+
+    @Option(
+            names = "--token",
+            paramLabel = "TOKEN",
+            defaultValue = "${env:CALLSWITCH_TOKEN}",
+            showDefaultValue = Visibility.NEVER,
+            description =
+                    "The bearer token, if not the cluster file's. Prefer CALLSWITCH_TOKEN, which other users cannot see.")
+    private @Nullable String token;
+
+    @Option(
+            names = "--ca-certificate",
+            paramLabel = "PEM_FILE",
+            description = "The certificate authority to trust with --url.")
+    private @Nullable Path caCertificate;
+
+    private String excludedNodeId = "";
+
+    /** Leaves out a node that is not yet, or soon no longer, a member. */
+    public void excludeNode(String nodeId) {
+        excludedNodeId = nodeId;
+    }
+
+    public ClusterFile readCluster() {
+        ClusterFile cluster = ClusterFile.read(getClusterFile());
+        return cluster.withNodes(cluster.nodes().stream()
+                .filter(node -> !node.id().equals(excludedNodeId))
+                .toList());
+    }
+
+    /** Returns the path of {@code cluster.json}, which exists. */
+    public Path getClusterFile() {
+        Path file = Files.isDirectory(clusterPath) ? new ClusterDirectory(clusterPath).getClusterFile() : clusterPath;
+        if (!Files.exists(file)) {
+            throw new CommandException(file
+                    + " does not exist. Start a cluster with 'callswitch up', or name one with --cluster or --url.");
+        }
+        return file;
+    }
+
+    public boolean usesClusterFile() {
+        return urls == null;
+    }
+
+    public CallswitchClient createClient() {
+        return createClient(Duration.ofSeconds(10));
+    }
+
+    public CallswitchClient createClient(Duration requestTimeout) {
+        try {
+            return (urls == null ? configureFromFile() : configureFromUrls(urls))
+                    .requestTimeout(requestTimeout)
+                    .build();
+        } catch (IllegalArgumentException exception) {
+            throw new CommandException("invalid connection option: " + exception.getMessage());
+        }
+    }
+
+    private ClientBuilder configureFromFile() {
+        ClusterFile cluster = readCluster();
+        ClientBuilder builder = CallswitchClient.builder()
+                .nodeUrls(getUrls(cluster.nodes()))
+                .gatewayUrls(getUrls(cluster.getNodesWithRole("gateway")))
+                .token(token == null ? cluster.token() : token);
+        return cluster.tls() == null ? builder : builder.sslContext(cluster.createSslContext());
+    }
+
+    private ClientBuilder configureFromUrls(List<URI> gatewayUrls) {
+        if (token == null) {
+            throw new CommandException("--url needs a token: set CALLSWITCH_TOKEN or pass --token.");
+        }
+        ClientBuilder builder =
+                CallswitchClient.builder().gatewayUrls(gatewayUrls).token(token);
+        return caCertificate == null ? builder : builder.caCertificate(caCertificate);
+    }
+
+    private static List<URI> getUrls(List<ClusterFile.Node> nodes) {
+        return nodes.stream().map(node -> URI.create(node.url())).toList();
+    }
+}

@@ -1,0 +1,34 @@
+package io.callswitch.cli.support;
+
+import io.callswitch.client.model.CallswitchException;
+import io.callswitch.launcher.LaunchException;
+import io.callswitch.server.config.ConfigException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+
+/** Prints an expected failure as one line. Any other exception is a bug, and keeps its stack trace. */
+public final class ErrorPrinter implements CommandLine.IExecutionExceptionHandler {
+    @Override
+    public int handleExecutionException(
+            Exception exception, CommandLine commandLine, CommandLine.ParseResult parseResult) throws Exception {
+        Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
+        String message = switch (cause) {
+            case CallswitchException failure -> describeFailure(failure);
+            case CommandException _, ConfigException _, LaunchException _, UncheckedIOException _ -> cause.getMessage();
+            case null, default -> throw exception;
+        };
+        commandLine.getErr().println("error: " + message);
+        return 1;
+    }
+
+    private static String describeFailure(CallswitchException failure) {
+        if (failure.getStatus() == 0) {
+            return failure.getMessage() + "\nCheck that the cluster is running, and that --cluster or --url names it.";
+        }
+        return failure.getMessage()
+                + (failure.getSuccessors().isEmpty()
+                        ? ""
+                        : "\nSuccessors: " + String.join(" ", failure.getSuccessors()));
+    }
+}

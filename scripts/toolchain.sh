@@ -1,0 +1,51 @@
+# shellcheck shell=bash
+# Finds the build tools, or installs them from conda-forge into .toolchain. The caller sets root_directory.
+
+REQUIRED_JAVA_VERSION=25
+toolchain_directory=${root_directory:?}/.toolchain
+
+# Arguments: the environment's name, a description for messages, and the arguments of "create".
+install_package() {
+  local name=$1 description=$2 installer
+  shift 2
+  for installer in micromamba mamba conda; do
+    if command -v "$installer" >/dev/null; then
+      echo "Installing $description into $toolchain_directory/$name" >&2
+      "$installer" create --yes --quiet --prefix "$toolchain_directory/$name" --override-channels -c conda-forge "$@" >&2
+      return
+    fi
+  done
+  echo "callswitch needs $description. Install it, or install micromamba so that this script can fetch it." >&2
+  exit 1
+}
+
+is_suitable_jdk() {
+  [[ -x $1/bin/java && -f $1/release && $(<"$1/release") =~ JAVA_VERSION=\"([0-9]+) ]] &&
+    ((BASH_REMATCH[1] >= REQUIRED_JAVA_VERSION)) &&
+    [[ -x $1/bin/javac || ! -f $root_directory/pom.xml ]]
+}
+
+# Exports JAVA_HOME.
+select_jdk() {
+  local installed_jdk=$toolchain_directory/jdk/lib/jvm default_java candidate
+  default_java=$(readlink -f "$(command -v java)" || true)
+  for candidate in "${JAVA_HOME:-}" "${default_java%/bin/java}" "$installed_jdk" /usr/lib/jvm/* \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home ~/.sdkman/candidates/java/*; do
+    if is_suitable_jdk "$candidate"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  install_package jdk "JDK $REQUIRED_JAVA_VERSION or later" "openjdk=$REQUIRED_JAVA_VERSION"
+  export JAVA_HOME=$installed_jdk
+}
+
+run_maven() {
+  local maven=$toolchain_directory/maven/bin/mvn
+  if command -v mvn >/dev/null; then
+    maven=mvn
+  elif [[ ! -x $maven ]]; then
+    install_package maven "Maven 3.8 or later" --no-deps maven=3
+  fi
+  (cd "$root_directory" && "$maven" --batch-mode --no-transfer-progress "$@")
+}
