@@ -12,11 +12,13 @@ public final class ErrorPrinter implements CommandLine.IExecutionExceptionHandle
     @Override
     public int handleExecutionException(
             Exception exception, CommandLine commandLine, CommandLine.ParseResult parseResult) throws Exception {
-        Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
+        Throwable cause = exception instanceof CompletionException && exception.getCause() != null
+                ? exception.getCause()
+                : exception;
         String message = switch (cause) {
             case CallswitchException failure -> describeFailure(failure);
             case CommandException _, ConfigException _, LaunchException _, UncheckedIOException _ -> cause.getMessage();
-            case null, default -> throw exception;
+            default -> throw exception;
         };
         commandLine.getErr().println("error: " + message);
         return 1;
