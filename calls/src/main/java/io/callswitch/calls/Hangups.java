@@ -52,7 +52,7 @@ final class Hangups {
         if (leg.hasGather()) {
             Digits.finishGather(editor, leg, Reason.HANGUP);
         }
-        Playbacks.finishPlaybacks(editor, leg.getLegId());
+        Playbacks.finishPlaybacks(editor, leg.getLegId(), Reason.HANGUP);
         bill.setLeg(leg.toBuilder().clearLegId().clearGather().clearSentDigits().clearRingDeadlineMicros());
         return createLegEvent(EventType.LEG_HANGUP, leg.getLegId())
                 .setBill(bill)
@@ -101,7 +101,7 @@ final class Hangups {
 
     /** Closes the call's playbacks, recording and queue stay, and returns its last event for the caller to emit. */
     private static Event.Builder prepareCallEnd(CallEditor editor, Reason reason) {
-        Playbacks.finishPlaybacks(editor, "");
+        Playbacks.finishPlaybacks(editor, "", Reason.HANGUP);
         CallState call = editor.getCall();
         if (call.hasRecording()) {
             editor.emitEvent(Recordings.createStoppedEvent(call.getRecording(), Reason.HANGUP));

@@ -42,6 +42,9 @@ final class Joins {
                 HangupCause.NORMAL_CLEARING,
                 Reason.ATTENDED_TRANSFER);
 
+        // Otherwise a leg that left one of the sources and now returns would hear such a playback twice.
+        Playbacks.finishPlaybacks(editor, "", Reason.JOINED);
+
         // A source emits nothing after the join, so the target closes what lost a conflict.
         if (other.hasRecording() && !other.getRecording().equals(target.getRecording())) {
             editor.emitEvent(Recordings.createStoppedEvent(other.getRecording(), Reason.JOINED));

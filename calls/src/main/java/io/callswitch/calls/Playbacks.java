@@ -47,11 +47,11 @@ final class Playbacks {
         editor.emitResult(command, createFinishedEvent(playback, Reason.STOPPED));
     }
 
-    /** Finishes the playbacks of a leg that hangs up or, for an empty {@code legId}, those of the whole call. */
-    static void finishPlaybacks(CallEditor editor, String legId) {
+    /** Finishes the playbacks of one leg or, for an empty {@code legId}, those of the whole call. */
+    static void finishPlaybacks(CallEditor editor, String legId, Reason reason) {
         for (Playback playback : editor.getCall().getPlaybacksList()) {
             if (playback.getLegId().equals(legId)) {
-                editor.emitEvent(createFinishedEvent(playback, Reason.HANGUP));
+                editor.emitEvent(createFinishedEvent(playback, reason));
             }
         }
     }

@@ -219,6 +219,7 @@ final class ReferenceModel {
         target.enqueued = addressed.enqueued || keepsOtherStay;
         emitEvent(target, "call.joined", "");
         endLegs(target, target.legs.stream().filter(dropped::contains).toList());
+        finishPlaybacks(target, "");
         if (!addressed.recording.equals("none") && !other.recording.equals("none")) {
             emitEvent(target, "recording.stopped", "");
         }
