@@ -107,7 +107,7 @@ public final class TrunkLeg {
                 && Character.isDigit(builder.getDigit().charAt(0))) {
             builder.setDigit(MASKED_DIGIT);
         }
-        if (builder.getType() == Signal.Type.ANSWER && answeredAtMicros == 0) {
+        if (builder.getType() == Signal.Type.ANSWER && answeredAtMicros == 0 && hungUpAtMicros == 0) {
             answeredAtMicros = builder.getOccurredAtMicros();
         }
         if (builder.getType() == Signal.Type.HANGUP && hungUpAtMicros == 0) {
