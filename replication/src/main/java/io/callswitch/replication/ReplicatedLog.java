@@ -52,7 +52,7 @@ public interface ReplicatedLog {
     /** Returns the latest members. */
     List<MemberStatus> getMembers();
 
-    /** Returns whether this replica is a voter or a desired learner, knows a leader and has caught up with it. */
+    /** Returns whether this replica is a voter or a desired learner, has caught up with a leader, and can sync. */
     boolean isCaughtUp();
 
     /**

@@ -285,6 +285,9 @@ final class Replica implements ReplicatedLog {
 
     @Override
     public boolean isCaughtUp() {
+        if (node.isDiskStalled()) {
+            return false;
+        }
         return leader != null ? leader.isEstablished() : desiredRoleReached && !removed && follower.isCaughtUp();
     }
 }
