@@ -2,6 +2,7 @@ package io.callswitch.node;
 
 import io.callswitch.controller.Controller;
 import io.callswitch.delivery.Gateway;
+import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedReplica;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.Role;
@@ -63,6 +64,11 @@ public final class Node {
     /** Returns null unless the node has the gateway role. */
     public @Nullable Gateway getGateway() {
         return gateway;
+    }
+
+    /** Returns null unless the node has the sequencer or gateway role. */
+    public @Nullable Feed getFeed() {
+        return feed;
     }
 
     public Controller getController() {

@@ -48,6 +48,19 @@ public record ShardSettings(
                 limits);
     }
 
+    public ShardSettings withTrunkTimeoutMicros(long timeoutMicros) {
+        return new ShardSettings(
+                tickMicros,
+                resendMicros,
+                offlineTimeoutMicros,
+                unknownTimeoutMicros,
+                lockTimeoutMicros,
+                timeoutMicros,
+                maintenanceMicros,
+                retention,
+                limits);
+    }
+
     public ShardSettings withLimits(Limits newLimits) {
         return new ShardSettings(
                 tickMicros,

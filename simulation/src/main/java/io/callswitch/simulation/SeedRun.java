@@ -1,0 +1,119 @@
+package io.callswitch.simulation;
+
+import static io.callswitch.simulation.cluster.SimulationSettings.SECOND_MICROS;
+
+import io.callswitch.calls.Calls;
+import io.callswitch.calls.json.EnumNames;
+import io.callswitch.phones.TrunkLeg;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.simulation.client.ApiClient;
+import io.callswitch.simulation.client.ClientNetwork;
+import io.callswitch.simulation.client.SimulatedPhones;
+import io.callswitch.simulation.cluster.ClusterLayout;
+import io.callswitch.simulation.cluster.SimulatedCluster;
+import io.callswitch.simulation.cluster.SimulationSettings;
+import io.callswitch.simulation.fault.FaultInjector;
+import io.callswitch.simulation.workload.RandomConsumers;
+import io.callswitch.simulation.workload.RandomTraffic;
+import io.callswitch.testkit.SimulatedMachine;
+import io.callswitch.testkit.Simulation;
+import java.util.SortedMap;
+
+/** One run: traffic under faults, then required progress with part of the cluster, then a complete and clean end. */
+public final class SeedRun {
+    private final SimulatedCluster cluster;
+    private final ClientNetwork network;
+    private final ApiClient client;
+    private final SimulatedPhones phones;
+
+    private SeedRun(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.network = new ClientNetwork(cluster);
+        this.client = new ApiClient(cluster, network);
+        this.phones = new SimulatedPhones(cluster, cluster.getRandom().nextBoolean());
+    }
+
+    /** Runs {@code seed} on the calling thread. The seed alone determines the layout, settings, traffic and faults. */
+    public static SeedResult runSeed(long seed) {
+        var simulation = new Simulation(seed);
+        var cluster = new SimulatedCluster(
+                simulation,
+                ClusterLayout.drawLayout(simulation.getRandom()),
+                SimulationSettings.drawSettings(simulation.getRandom()));
+        Throwable failure = null;
+        try {
+            new SeedRun(cluster).runPhases();
+        } catch (AssertionError | RuntimeException cause) {
+            failure = cause;
+        }
+        cluster.addTrace(failure == null ? "passed" : "failed");
+        SortedMap<String, Double> counters = simulation.getCounterTotals();
+        EnumNames.EVENT_TYPES.getNames().forEach(type -> counters.put("event " + type, 0.0));
+        for (Event event : cluster.getHistory().getEvents()) {
+            counters.merge("event " + EnumNames.EVENT_TYPES.getName(event.getType()), 1.0, Double::sum);
+        }
+        return new SeedResult(
+                seed, failure, simulation.getNowMicros(), simulation.getTraceHash(), counters, cluster.describeRun());
+    }
+
+    private void runPhases() {
+        var faults = new FaultInjector(cluster, network, phones);
+        var traffic = new RandomTraffic(cluster, client, phones);
+        var consumers = new RandomConsumers(cluster, network);
+        faults.runRandomFaults();
+
+        cluster.addTrace("partial healing");
+        faults.healPartially();
+        cluster.getSimulation().runFor(SECOND_MICROS);
+        traffic.stop();
+        consumers.stop();
+        for (int index = 0; index < 2 * cluster.getShardCount(); index++) {
+            traffic.createCall();
+        }
+        requireProgress();
+
+        cluster.addTrace("complete healing");
+        faults.healCompletely();
+        endAllCalls();
+        cluster.verifyPromises();
+    }
+
+    private void requireProgress() {
+        client.runUntilIdle();
+        cluster.runUntil(
+                () -> !phones.getTrunk().hasUnconfirmedSignals(), () -> "every signal of the trunk is confirmed");
+        long wallMicros =
+                SimulatedMachine.WALL_ORIGIN_MICROS + cluster.getSimulation().getNowMicros();
+        cluster.runUntil(
+                () -> cluster.getHistory().getLiveCalls().stream()
+                        .allMatch(call -> Calls.getNextDeadlineMicros(call) > wallMicros),
+                () -> "every due timer has fired");
+        cluster.runUntilDelivered();
+    }
+
+    private void endAllCalls() {
+        for (CallState call : cluster.getHistory().getLiveCalls()) {
+            client.submitCommand(call.getCallId(), client.parseCommand("{'type':'hangup'}"), _ -> {});
+        }
+        client.runUntilIdle();
+        cluster.runUntil(() -> cluster.getHistory().getLiveCalls().isEmpty(), () -> "every call has ended");
+        requireZero(Role.SWITCH, "owned_calls");
+        requireZero(Role.SWITCH, "shard_locked_calls");
+        requireZero(Role.SEQUENCER, "feed_holdback_events");
+        cluster.runUntil(
+                () -> phones.getTrunk().getLegs().isEmpty(),
+                () -> "these phones are released: "
+                        + phones.getTrunk().getLegs().stream()
+                                .map(TrunkLeg::getLegId)
+                                .toList());
+    }
+
+    private void requireZero(Role role, String gaugeName) {
+        cluster.runUntil(
+                () -> cluster.getNodes(role).stream()
+                        .allMatch(node -> node.isReady() && node.getMetric(gaugeName) == 0),
+                () -> gaugeName + " is 0 on every node");
+    }
+}

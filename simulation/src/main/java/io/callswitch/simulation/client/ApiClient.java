@@ -1,0 +1,146 @@
+package io.callswitch.simulation.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.callswitch.calls.Commands;
+import io.callswitch.calls.json.CommandJson;
+import io.callswitch.calls.json.EnumNames;
+import io.callswitch.calls.json.RequestJson;
+import io.callswitch.checker.Checker;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
+import io.callswitch.shard.CallView;
+import io.callswitch.simulation.cluster.SimulatedCluster;
+import io.callswitch.simulation.cluster.SimulatedNode;
+import io.callswitch.simulation.cluster.SimulationSettings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** An application that sends commands, signals and reads for calls that exist, and records every attempt and response. */
+public final class ApiClient {
+    static final String APPLICATION = "simulation";
+
+    private static final int SUCCESS_STATUS = 200;
+
+    private final SimulatedCluster cluster;
+    private final ClientNetwork network;
+    private final Checker checker;
+    private final ReadVerifier reads;
+    private final List<String> pendingRequests = new ArrayList<>();
+    private long commandCount;
+
+    public ApiClient(SimulatedCluster cluster, ClientNetwork network) {
+        this.cluster = cluster;
+        this.network = network;
+        this.checker = cluster.getChecker();
+        this.reads = new ReadVerifier(cluster.getHistory());
+    }
+
+    /** Parses a command under a new request id. In {@code json}, an apostrophe stands for a quote. */
+    public Command parseCommand(String json) {
+        JsonNode body = RequestJson.parseObject(json.replace('\'', '"').getBytes(UTF_8));
+        String requestId = "request-" + ++commandCount;
+        boolean creation =
+                List.of("originate", "incoming").contains(body.path("type").asString());
+        return creation ? CommandJson.parseCreation(body, requestId) : CommandJson.parseCommand(body, requestId);
+    }
+
+    /** Describes the submitted requests that have no final result. */
+    public List<String> getPendingRequests() {
+        return Collections.unmodifiableList(pendingRequests);
+    }
+
+    public void runUntilIdle() {
+        cluster.runUntil(pendingRequests::isEmpty, () -> "these requests have a final result: " + pendingRequests);
+    }
+
+    /** Retries a command until its result is final. A creation ignores {@code targetId}. */
+    public void submitCommand(String targetId, Command command, Consumer<Result<CommandResult>> callback) {
+        String description =
+                command.getRequestId() + " " + command.getType() + " " + targetId + " " + command.getOtherCallId();
+        submitRequest(description, (node, onResult) -> sendCommandOnce(node, targetId, command, onResult), callback);
+    }
+
+    public void sendCommandOnce(
+            SimulatedNode entryNode, String targetId, Command command, Consumer<Result<CommandResult>> callback) {
+        checker.recordCommand(command.getRequestId(), EnumNames.COMMAND_TYPES.getName(command.getType()));
+        ClientNetwork.Operation<CommandResult> operation = Commands.isCreation(command)
+                ? (node, onResult) -> node.getCallRequests().createCall(APPLICATION, command, onResult)
+                : (node, onResult) -> node.getCallRequests().sendCommand(APPLICATION, targetId, command, onResult);
+        network.sendAttempt(entryNode, operation, result -> {
+            recordResponse(command.getRequestId(), result);
+            callback.accept(result);
+        });
+    }
+
+    /** Posts a signal until its result is final. */
+    public void submitSignal(Signal signal) {
+        SimulatedPhones.recordSignal(checker, signal);
+        String description = "signal " + signal.getSignalSequence() + " of " + signal.getLegId();
+        this.<SignalAck>submitOperation(
+                description, (node, onResult) -> node.getCallRequests().sendSignal(signal, onResult), result -> {
+                    if (result instanceof Result.Success<SignalAck>) {
+                        checker.recordSignalConfirmation(signal.getLegId(), signal.getSignalSequence());
+                    } else if (result instanceof Result.Failure<SignalAck>(Problem problem)
+                            && problem.code() != ErrorCode.REQUEST_EXPIRED) {
+                        throw new AssertionError(description + " was rejected: " + problem);
+                    }
+                });
+    }
+
+    /** Reads a call, and verifies that the result is linearizable. */
+    public void submitRead(String callId, Consumer<Result<CallView>> callback) {
+        Consumer<Result<CallView>> verifier = reads.beginRead(callId);
+        submitOperation(
+                "read " + callId,
+                (node, onResult) -> node.getCallRequests().readCall(callId, onResult),
+                verifier.andThen(callback));
+    }
+
+    private <T> void submitOperation(
+            String description, ClientNetwork.Operation<T> operation, Consumer<Result<T>> callback) {
+        submitRequest(description, (node, onResult) -> network.sendAttempt(node, operation, onResult), callback);
+    }
+
+    private <T> void submitRequest(String description, ClientNetwork.Attempt<T> attempt, Consumer<Result<T>> callback) {
+        pendingRequests.add(description);
+        network.retryUntilFinal(cluster::getNodes, attempt, result -> {
+            pendingRequests.remove(description);
+            if (result instanceof Result.Failure<T>(Problem problem) && !isPossible(problem.code())) {
+                throw new AssertionError(description + " got the impossible error " + problem);
+            }
+            callback.accept(result);
+        });
+    }
+
+    private boolean isPossible(ErrorCode code) {
+        return switch (code) {
+            case CALL_NOT_FOUND, REQUEST_ID_CONFLICT -> false;
+            case REQUEST_EXPIRED -> SimulationSettings.hasShortOutcomeRetention(cluster.getSettings());
+            default -> true;
+        };
+    }
+
+    private void recordResponse(String requestId, Result<CommandResult> result) {
+        switch (result) {
+            case Result.Success<CommandResult>(CommandResult value) -> {
+                checker.recordResponse(requestId, SUCCESS_STATUS, CommandJson.renderResult(requestId, value));
+                reads.observeSequence(value.getCallId(), value.getSequence());
+            }
+            case Result.Failure<CommandResult>(Problem problem) ->
+                checker.recordResponse(
+                        requestId,
+                        problem.code().getStatus(),
+                        JsonMapper.shared().writeValueAsBytes(problem));
+        }
+    }
+}

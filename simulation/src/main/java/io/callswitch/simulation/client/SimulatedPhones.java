@@ -1,0 +1,120 @@
+package io.callswitch.simulation.client;
+
+import io.callswitch.calls.json.EnumNames;
+import io.callswitch.checker.Checker;
+import io.callswitch.phones.PhoneRecord;
+import io.callswitch.phones.PhoneSimulator;
+import io.callswitch.phones.TrunkClient;
+import io.callswitch.phones.TrunkLeg;
+import io.callswitch.phones.TrunkSettings;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.simulation.cluster.SimulatedCluster;
+import io.callswitch.simulation.cluster.SimulatedNode;
+import io.callswitch.testkit.SimulatedMachine;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The production phone simulator on a machine of its own, with its signals and phone records passed to the checker. */
+public final class SimulatedPhones {
+    private final SimulatedCluster cluster;
+    private final Checker checker;
+    private final SimulatedMachine machine;
+    private final boolean restartable;
+    private final Map<String, Long> recordedSequencesByLegId = new HashMap<>();
+
+    /** A later process reuses the unconfirmed signal numbers of these legs, so their signals cannot be attributed. */
+    private final Set<String> interruptedLegIds = new HashSet<>();
+
+    private final Set<String> directedLegIds = new HashSet<>();
+    private TrunkClient trunk;
+
+    /** If the phones are {@code restartable}, a signal is recorded once it is confirmed, and otherwise when it is sent. */
+    public SimulatedPhones(SimulatedCluster cluster, boolean restartable) {
+        this.cluster = cluster;
+        this.checker = cluster.getChecker();
+        this.machine = cluster.getSimulation().addMachine(Trunks.toPeerId(Trunks.SIMULATOR));
+        this.restartable = restartable;
+        if (!restartable) {
+            cluster.getSimulation().getNetwork().addInterceptor(envelope -> {
+                if (envelope.message() instanceof TrunkMessage message) {
+                    message.getSignalsList().forEach(this::recordNewSignal);
+                }
+                return true;
+            });
+        }
+        trunk = startProcess();
+    }
+
+    public TrunkClient getTrunk() {
+        return trunk;
+    }
+
+    public boolean isRestartable() {
+        return restartable;
+    }
+
+    /** Replaces the process, which loses every phone. */
+    public void restartProcess() {
+        interruptedLegIds.addAll(directedLegIds);
+        machine.crash();
+        trunk = startProcess();
+    }
+
+    static void recordSignal(Checker checker, Signal signal) {
+        checker.recordSignal(
+                signal.getLegId(),
+                signal.getSignalSequence(),
+                EnumNames.SIGNAL_TYPES.getName(signal.getType()),
+                signal.getOccurredAtMicros());
+    }
+
+    private TrunkClient startProcess() {
+        List<String> switchNodeIds =
+                cluster.getNodes(Role.SWITCH).stream().map(SimulatedNode::getId).toList();
+        return machine.start(environment -> new PhoneSimulator(
+                        environment.scheduler(),
+                        environment.network(),
+                        switchNodeIds,
+                        TrunkSettings.createDefault(),
+                        new Recorder()))
+                .getTrunk();
+    }
+
+    private void recordNewSignal(Signal signal) {
+        if (signal.getSignalSequence() > recordedSequencesByLegId.getOrDefault(signal.getLegId(), 0L)) {
+            recordedSequencesByLegId.put(signal.getLegId(), signal.getSignalSequence());
+            recordSignal(checker, signal);
+        }
+    }
+
+    private final class Recorder implements TrunkClient.Listener {
+        @Override
+        public void onDirective(TrunkLeg leg, @Nullable Directive previous) {
+            directedLegIds.add(leg.getLegId());
+        }
+
+        @Override
+        public void onSignalConfirmed(Signal signal) {
+            if (!interruptedLegIds.contains(signal.getLegId())) {
+                recordNewSignal(signal);
+                checker.recordSignalConfirmation(signal.getLegId(), signal.getSignalSequence());
+            }
+        }
+
+        @Override
+        public void onLegFinished(PhoneRecord phone) {
+            if (!interruptedLegIds.contains(phone.legId())) {
+                checker.recordPhone(new io.callswitch.checker.PhoneRecord(
+                        phone.legId(), phone.answeredAtMicros(), phone.hungUpAtMicros(), phone.playbackIds()));
+            }
+        }
+    }
+}

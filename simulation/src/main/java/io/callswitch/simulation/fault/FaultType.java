@@ -1,0 +1,31 @@
+package io.callswitch.simulation.fault;
+
+/** The faults and operator actions of the simulation. */
+public enum FaultType {
+    DEGRADED_LINKS,
+    ISOLATION,
+    PARTITION,
+    ONE_WAY_CUT,
+    CONNECTION_RESET,
+    FULL_SEND_BUFFER,
+    DISTURBED_CHANNEL,
+    CLIENT_MESSAGE_LOSS,
+    CRASH,
+    CRASH_DURING_JOIN,
+    GRACEFUL_STOP,
+    POWER_LOSS,
+    POWER_LOSS_DURING_WRITE,
+    CLUSTER_POWER_LOSS,
+    PAUSE,
+    CLOCK_JUMP,
+    TRUNK_RESTART,
+    SLOW_DISK,
+    STALLED_DISK,
+    FULL_DISK,
+    FAILING_SYNC,
+    EMPTY_DISK,
+    CORRUPT_DISK,
+    OLD_DISK,
+    DRAIN,
+    NODE_REPLACEMENT
+}

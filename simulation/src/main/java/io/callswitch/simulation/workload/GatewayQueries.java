@@ -1,0 +1,96 @@
+package io.callswitch.simulation.workload;
+
+import io.callswitch.calls.LiveCalls;
+import io.callswitch.delivery.CallQueries;
+import io.callswitch.delivery.CallQueries.Journal;
+import io.callswitch.delivery.CallQueries.Snapshot;
+import io.callswitch.delivery.FeedEvent;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.simulation.client.ClientNetwork;
+import io.callswitch.simulation.cluster.FeedHistory;
+import io.callswitch.simulation.cluster.SimulatedCluster;
+import io.callswitch.simulation.cluster.SimulationSettings;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Compares a random gateway's snapshots and journals with the feed's history. */
+final class GatewayQueries {
+    private final SimulatedCluster cluster;
+    private final ClientNetwork network;
+    private final FeedHistory history;
+
+    GatewayQueries(SimulatedCluster cluster, ClientNetwork network) {
+        this.cluster = cluster;
+        this.network = network;
+        this.history = cluster.getHistory();
+    }
+
+    void verifySnapshot() {
+        long minOffset = history.getEndOffset();
+        this.<Snapshot>sendQuery(
+                (queries, onResult) -> queries.readSnapshot(Filter.getDefaultInstance(), Function.identity(), onResult),
+                result -> {
+                    if (!(result instanceof Result.Success<Snapshot>(Snapshot snapshot))) {
+                        return;
+                    }
+                    var expected = new LiveCalls();
+                    history.getEvents().subList(0, (int) snapshot.offset()).forEach(expected::applyEvent);
+                    if (snapshot.offset() < minOffset || !snapshot.calls().equals(expected.copyCalls())) {
+                        throw new AssertionError("The snapshot at offset " + snapshot.offset()
+                                + ", requested after offset " + minOffset + ", is stale or differs from the events");
+                    }
+                });
+    }
+
+    void verifyJournal(String callId) {
+        int minEventCount = getJournal(callId).size();
+        boolean mayExpire = SimulationSettings.hasSmallFeedCap(cluster.getSettings())
+                || SimulationSettings.hasShortFeedRetention(cluster.getSettings());
+        this.<Journal>sendQuery(
+                (queries, onResult) -> queries.readJournal(callId, 0, Integer.MAX_VALUE, Function.identity(), onResult),
+                result -> {
+                    boolean valid = switch (result) {
+                        case Result.Success<Journal>(Journal journal) -> {
+                            List<Event> events = journal.events().stream()
+                                    .map(FeedEvent::getEvent)
+                                    .toList();
+                            int expiredCount = events.isEmpty()
+                                    ? minEventCount
+                                    : (int) events.getFirst().getSequence() - 1;
+                            int endIndex = expiredCount + events.size();
+                            yield (mayExpire || expiredCount == 0)
+                                    && endIndex >= minEventCount
+                                    && events.equals(getJournal(callId).subList(expiredCount, endIndex));
+                        }
+                        case Result.Failure<Journal>(Problem problem) ->
+                            mayExpire || problem.code() != ErrorCode.CALL_NOT_FOUND;
+                    };
+                    if (!valid) {
+                        throw new AssertionError("The journal of " + callId + ", which had " + minEventCount
+                                + " events, is wrong: " + result);
+                    }
+                });
+    }
+
+    private List<Event> getJournal(String callId) {
+        return history.getEvents().stream()
+                .filter(event -> event.getCallId().equals(callId))
+                .toList();
+    }
+
+    private <T> void sendQuery(BiConsumer<CallQueries, Consumer<Result<T>>> query, Consumer<Result<T>> callback) {
+        network.sendAttempt(
+                cluster.pickRandom(cluster.getNodes(Role.GATEWAY)),
+                (node, onResult) ->
+                        query.accept(Objects.requireNonNull(node.getGateway()).getQueries(), onResult),
+                callback);
+    }
+}
