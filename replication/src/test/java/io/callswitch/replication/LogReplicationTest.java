@@ -68,6 +68,25 @@ class LogReplicationTest {
     }
 
     @Test
+    void commitsEntryOfEarlierTermOnlyWithOneOfItsOwn() {
+        long term = scenario.getLog("a").getTerm();
+        scenario.network.isolate("a");
+        long index = scenario.proposeEntry("a");
+        IntStream.range(0, 20).forEach(_ -> scenario.proposeEntry("a"));
+        scenario.dropMessages((envelope, message) ->
+                message.hasVoteRequest() && !envelope.senderId().equals("a"));
+        scenario.dropMessages((_, message) ->
+                message.getAppend().getEntriesList().stream().anyMatch(entry -> entry.getTerm() > term));
+        scenario.simulation.runFor(SECOND);
+
+        scenario.network.heal();
+        scenario.simulation.runFor(2 * SECOND);
+
+        assertThat(VOTERS).allMatch(nodeId -> scenario.getStore(nodeId).getLastIndex() >= index);
+        assertThat(scenario.getLog("a").getAppliedIndex()).isLessThan(index);
+    }
+
+    @Test
     void failsReadOnIsolatedLeader() {
         scenario.network.isolate("a", "d");
         scenario.getLog("a").confirmLeadership(readResults::add);
