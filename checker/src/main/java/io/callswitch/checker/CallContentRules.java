@@ -1,13 +1,17 @@
 package io.callswitch.checker;
 
+import java.util.List;
+import java.util.function.Consumer;
+
 /** Checks that each leg and activity of a call opens once and closes once, before the call ends. */
 final class CallContentRules {
     private final Findings findings;
-    private final LegLedger legs;
+    private final List<Consumer<LegLedger>> legUpdates;
 
-    CallContentRules(Findings findings, LegLedger legs) {
+    /** {@code legUpdates} receives what an event means for the {@link LegLedger}, which a later stage owns. */
+    CallContentRules(Findings findings, List<Consumer<LegLedger>> legUpdates) {
         this.findings = findings;
-        this.legs = legs;
+        this.legUpdates = legUpdates;
     }
 
     void applyEvent(CallModel call, Event event) {
@@ -27,7 +31,7 @@ final class CallContentRules {
 
     private void applyLegEvent(CallModel call, Event event) {
         String legId = event.legId();
-        if (!call.legIds.contains(legId) && (call.complete || legs.hasEnded(legId))) {
+        if (call.complete && !call.legIds.contains(legId)) {
             findings.report(
                     Rule.LEG_NOT_IN_CALL, event + " names leg " + legId + ", which has hung up or is elsewhere");
             return;
@@ -35,7 +39,7 @@ final class CallContentRules {
         if (event.type().equals("leg.hangup")) {
             call.legIds.remove(legId);
         }
-        legs.applyEvent(event);
+        legUpdates.add(legs -> legs.applyEvent(event));
     }
 
     private void addLegs(CallModel call, Event event) {
@@ -46,10 +50,10 @@ final class CallContentRules {
         }
         if (!event.legId().isEmpty() && !event.type().equals("call.joined")) {
             call.legIds.add(event.legId());
-            legs.createLeg(event);
+            legUpdates.add(legs -> legs.createLeg(event));
         }
         if (!call.complete) {
-            call.legIds.forEach(legs::permitUnknownPlaybacks);
+            call.legIds.forEach(legId -> legUpdates.add(legs -> legs.permitUnknownPlaybacks(legId)));
         }
         call.activities.forEach((activity, legId) -> addListeners(call, activity, legId));
     }
@@ -93,7 +97,7 @@ final class CallContentRules {
         }
         for (String legId : call.legIds) {
             if (activityLegId.isEmpty() || activityLegId.equals(legId)) {
-                legs.addAudiblePlayback(legId, activity.id());
+                legUpdates.add(legs -> legs.addAudiblePlayback(legId, activity.id()));
             }
         }
     }

@@ -21,10 +21,10 @@ final class CallLedger {
     private final Map<String, CallModel> liveCalls = new HashMap<>();
     private final FinishedIds closedCalls;
 
-    CallLedger(Findings findings, CheckerSettings settings, EventWindow window, LegLedger legs) {
+    CallLedger(Findings findings, CheckerSettings settings, EventWindow window, CallContentRules contentRules) {
         this.findings = findings;
         this.window = window;
-        contentRules = new CallContentRules(findings, legs);
+        this.contentRules = contentRules;
         closedCalls = new FinishedIds(settings.finishedIdWindow());
     }
 

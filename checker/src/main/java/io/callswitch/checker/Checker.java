@@ -2,15 +2,12 @@ package io.callswitch.checker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.OutputStream;
-import java.time.DateTimeException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /**
  * Judges what clients send and receive, while it happens. Thread-safe, with no thread of its own.
@@ -20,33 +17,42 @@ import tools.jackson.core.JacksonException;
  */
 public final class Checker {
     private static final long NOT_STARTED = Long.MIN_VALUE;
+    private static final int PARALLEL_BATCH_SIZE = 512;
 
     private final Findings findings = new Findings();
     private final HistorySink history;
     private final EventWindow window;
+    private final Stages stages;
+    private final Pipeline pipeline;
     private final CommandLedger commands;
     private final LegLedger legs;
-    private final CallLedger calls;
-    private final FilterIndex filters = new FilterIndex();
     private final List<ConsumerRecorder> consumers = new ArrayList<>();
     private final List<StreamVerifier> streams = new ArrayList<>();
-    /** The last offset that some thread has taken to parse, which it does outside the lock. */
-    private final AtomicLong claimedOffset = new AtomicLong(NOT_STARTED);
-
-    private final Long2ObjectMap<Runnable> parsedEvents = new Long2ObjectOpenHashMap<>();
+    private volatile long submittedOffset = NOT_STARTED;
     private boolean finished;
 
+    /** Creates a checker that does all its work on the calling threads. */
     public Checker(CheckerSettings settings) {
         this(settings, null);
     }
 
     /** Also writes all input to {@code historyOutput}, for {@link HistoryFile}. The caller closes it after finishing. */
     public Checker(CheckerSettings settings, @Nullable OutputStream historyOutput) {
+        this(settings, historyOutput, Runnable::run, 1);
+    }
+
+    /** Creates a checker that parses and applies the rules on {@code executor}, so that recording is cheap. */
+    public Checker(CheckerSettings settings, @Nullable OutputStream historyOutput, Executor executor) {
+        this(settings, historyOutput, executor, PARALLEL_BATCH_SIZE);
+    }
+
+    private Checker(CheckerSettings settings, @Nullable OutputStream historyOutput, Executor executor, int batchSize) {
         history = new HistorySink(historyOutput);
         window = new EventWindow(settings);
-        commands = new CommandLedger(findings, settings);
-        legs = new LegLedger(findings, settings, window, commands);
-        calls = new CallLedger(findings, settings, window, legs);
+        stages = new Stages(settings, findings, history, window);
+        pipeline = new Pipeline(stages, executor, batchSize);
+        commands = stages.getCommands();
+        legs = stages.getLegs();
     }
 
     /** Adds a consumer that must get every event after {@code afterOffset} that {@code filter} matches. */
@@ -55,27 +61,22 @@ public final class Checker {
         var consumer = new ConsumerRecorder(this, findings, history, consumers.size(), observation);
         history.write(observation);
         consumers.add(consumer);
-        if (filter.equals(EventFilter.ALL) && claimedOffset.compareAndSet(NOT_STARTED, afterOffset)) {
+        if (filter.equals(EventFilter.ALL) && submittedOffset == NOT_STARTED) {
             window.setStartOffset(afterOffset);
+            submittedOffset = afterOffset;
         }
         return consumer;
     }
 
     /** Records an attempt of a command, before it is sent. {@code requestId} is unique in the whole history. */
-    public synchronized void recordCommand(String requestId, String type) {
-        history.write(new Observation.Command(requestId, type));
-        commands.addAttempt(requestId, type);
+    public void recordCommand(String requestId, String type) {
+        var command = new Observation.Command(requestId, type);
+        submitInput(new Input.Client(command, () -> commands.addAttempt(requestId, type)));
     }
 
     /** Records the HTTP status and JSON body of an attempt. An attempt with no response needs no call. */
     public void recordResponse(String requestId, int status, byte[] body) {
-        var response = CommandLedger.Response.parse(status, body);
-        synchronized (this) {
-            if (history.isEnabled()) {
-                history.write(new Observation.Response(requestId, status, new String(body, UTF_8)));
-            }
-            commands.addResponse(requestId, response);
-        }
+        submitInput(new Input.Response(new Observation.Response(requestId, status, new String(body, UTF_8))));
     }
 
     /**
@@ -84,42 +85,43 @@ public final class Checker {
      * @param type the API's name, such as {@code playback_finished}
      * @param occurredAtMicros its {@code occurred_at} since the Unix epoch, or 0 if it has none
      */
-    public synchronized void recordSignal(String legId, long signalSequence, String type, long occurredAtMicros) {
+    public void recordSignal(String legId, long signalSequence, String type, long occurredAtMicros) {
         SignalTracker.checkType(type);
         var signal = new Observation.Signal(legId, signalSequence, type, occurredAtMicros);
-        history.write(signal);
-        legs.addSignal(signal);
+        submitInput(new Input.Client(signal, () -> legs.addSignal(signal)));
     }
 
     /** Records that a leg's signals through {@code signalSequence} are confirmed. */
-    public synchronized void recordSignalConfirmation(String legId, long signalSequence) {
-        history.write(new Observation.SignalConfirmation(legId, signalSequence));
-        legs.confirmSignals(legId, signalSequence);
+    public void recordSignalConfirmation(String legId, long signalSequence) {
+        var confirmation = new Observation.SignalConfirmation(legId, signalSequence);
+        submitInput(new Input.Client(confirmation, () -> legs.confirmSignals(legId, signalSequence)));
     }
 
     /** Records a phone once the switch has released it or confirmed its hangup. */
-    public synchronized void recordPhone(PhoneRecord phone) {
-        history.write(new Observation.Phone(phone));
-        legs.addPhone(phone);
+    public void recordPhone(PhoneRecord phone) {
+        submitInput(new Input.Client(new Observation.Phone(phone), () -> legs.addPhone(phone)));
     }
 
-    /** Returns the offset through which the events have been checked. */
+    /** Returns the offset through which unfiltered consumers have received the events. */
     public long getHeadOffset() {
-        return window.getHeadOffset();
+        return Math.max(0, submittedOffset);
     }
 
-    /** Returns the first violations of each rule so far. */
-    public List<Violation> getViolations() {
+    /** Returns the first violations of each rule so far. Like the queries below, it waits for the executor. */
+    public synchronized List<Violation> getViolations() {
+        pipeline.flush();
         return findings.getExamples();
     }
 
     /** Returns whether every confirmed command and signal, and every recorded phone, has its event. It scans them all. */
     public synchronized boolean hasAllConfirmedEvents() {
+        pipeline.flush();
         return !commands.hasMissingResults() && !legs.hasMissingEvents();
     }
 
     /** Returns whether every consumer has received its events through {@code offset}. */
     public synchronized boolean hasDeliveredThrough(long offset) {
+        pipeline.flush();
         return offset <= getHeadOffset()
                 && streams.stream().allMatch(stream -> stream.findUndeliveredOffset(offset) == 0);
     }
@@ -150,7 +152,7 @@ public final class Checker {
         boolean filtered = !filter.equals(EventFilter.ALL);
         var stream = new StreamVerifier(consumerName, filtered, afterOffset, window, acknowledgments, findings);
         if (filtered) {
-            filters.addStream(filter, stream, window.listSummariesAfter(afterOffset));
+            stages.addFilteredStream(filter, stream, afterOffset);
         }
         if (streams.size() > 2 * consumers.size()) {
             streams.removeIf(StreamVerifier::isFinished);
@@ -159,47 +161,22 @@ public final class Checker {
         return stream;
     }
 
-    /** Checks an event if it is the next one and no other thread has taken it. */
+    /** Submits an event to the rules if it is the next one. */
     void offerEvent(long offset, int contentHash, byte[] json, int start, int length) {
-        if (claimedOffset.get() != offset - 1 || !claimedOffset.compareAndSet(offset - 1, offset)) {
-            return;
-        }
-        Event event = parseEvent(offset, json, start, length);
-        String text = history.isEnabled() ? new String(json, start, length, UTF_8) : "";
-        runInOffsetOrder(offset, () -> {
-            history.write(new Observation.EventContent(text));
-            window.addEvent(contentHash, event == null ? null : applyEvent(event));
-        });
-    }
-
-    private synchronized void runInOffsetOrder(long offset, Runnable task) {
-        parsedEvents.put(offset, task);
-        while (parsedEvents.containsKey(getHeadOffset() + 1)) {
-            parsedEvents.remove(getHeadOffset() + 1).run();
+        if (submittedOffset == offset - 1) {
+            submitEvent(offset, new Input.FeedEvent(Arrays.copyOfRange(json, start, start + length), contentHash));
         }
     }
 
-    private @Nullable Event parseEvent(long offset, byte[] json, int start, int length) {
-        try {
-            return PublicJson.parseEvent(json, start, length);
-        } catch (JacksonException cause) {
-            findings.report(Rule.MALFORMED_MESSAGE, "offset " + offset + ": " + cause.getOriginalMessage());
-            return null;
+    private synchronized void submitEvent(long offset, Input.FeedEvent event) {
+        if (submittedOffset == offset - 1) {
+            submittedOffset = offset;
+            pipeline.submitInput(event);
         }
     }
 
-    private @Nullable EventSummary applyEvent(Event event) {
-        try {
-            EventSummary summary = calls.applyEvent(event);
-            if (!event.requestId().isEmpty()) {
-                commands.addResultEvent(event);
-            }
-            filters.dispatchEvent(summary);
-            return summary;
-        } catch (IllegalArgumentException | DateTimeException | ArithmeticException cause) {
-            findings.report(Rule.MALFORMED_MESSAGE, event + ": " + cause.getMessage());
-            return null;
-        }
+    private synchronized void submitInput(Input input) {
+        pipeline.submitInput(input);
     }
 
     private synchronized List<ConsumerRecorder> copyConsumers() {
@@ -211,6 +188,7 @@ public final class Checker {
             throw new IllegalStateException("finish() was already called");
         }
         finished = true;
+        pipeline.flush();
         history.finish(new Observation.End(requiredOffset));
         if (requiredOffset > getHeadOffset()) {
             findings.report(

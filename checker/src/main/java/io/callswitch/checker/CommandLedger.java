@@ -155,7 +155,7 @@ final class CommandLedger {
 
         private static final Set<Integer> REFUSAL_STATUSES = Set.of(401, 403, 410, 429, 503);
 
-        static Response parse(int status, byte[] json) {
+        static Response parse(int status, String json) {
             JsonNode body = PublicJson.parseResponse(json);
             int magnitude = ((body.hashCode() * 31 + status) & Integer.MAX_VALUE) | (1 << 30);
             return new Response(

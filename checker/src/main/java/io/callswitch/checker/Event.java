@@ -35,14 +35,14 @@ record Event(
         requestId = requireNonNullElse(requestId, "");
     }
 
-    /** Converts an RFC 3339 time, or returns 0 for an empty one. */
-    static long parseMicros(String text) {
-        return text.isEmpty() ? 0 : ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(text));
+    /** Returns the time since the Unix epoch, or 0 for an absent one. */
+    static long toMicros(@Nullable Instant instant) {
+        return instant == null ? 0 : ChronoUnit.MICROS.between(Instant.EPOCH, instant);
     }
 
     /** Returns the time that billing uses. */
     long getEffectiveMicros() {
-        return parseMicros(data.occurredAt.isEmpty() ? time : data.occurredAt);
+        return toMicros(data.occurredAt == null ? Instant.parse(time) : data.occurredAt);
     }
 
     @Override
@@ -57,9 +57,9 @@ record Event(
     /** An event's {@code data}, or an object nested in a call's context, which has a subset of the same fields. */
     record Data(
             String reason,
-            String occurredAt,
-            String answeredAt,
-            String endedAt,
+            @Nullable Instant occurredAt,
+            @Nullable Instant answeredAt,
+            @Nullable Instant endedAt,
             long talkMs,
             List<RelatedCall> sources,
             List<RelatedCall> targets,
@@ -74,9 +74,6 @@ record Event(
             @Nullable String stayId) {
         Data {
             reason = requireNonNullElse(reason, "");
-            occurredAt = requireNonNullElse(occurredAt, "");
-            answeredAt = requireNonNullElse(answeredAt, "");
-            endedAt = requireNonNullElse(endedAt, "");
             sources = copyList(sources);
             targets = copyList(targets);
             legs = copyList(legs);

@@ -31,14 +31,19 @@ final class FilterIndex {
                         createKeys(Field.TYPE, filter.types()))
                 .filter(keys -> !keys.isEmpty())
                 .toList();
-        var registration = new Registration(fields, stream);
+        var registration = new Registration(List.copyOf(fields.subList(1, fields.size())), stream);
         for (FilterKey key : fields.getFirst()) {
             List<Registration> registrations = registrationsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
             registrations.removeIf(other -> other.stream.isFinished());
             registrations.add(registration);
         }
         for (EventSummary event : earlierEvents) {
-            event.subjects().forEach(subject -> registration.offerEvent(event, listKeys(event, subject)));
+            for (Subject subject : event.subjects()) {
+                List<FilterKey> keys = listKeys(event, subject);
+                if (!Collections.disjoint(fields.getFirst(), keys)) {
+                    registration.offerEvent(event, keys);
+                }
+            }
         }
     }
 
@@ -68,9 +73,10 @@ final class FilterIndex {
         return values.stream().map(value -> new FilterKey(field, value)).collect(Collectors.toSet());
     }
 
-    private record Registration(List<Set<FilterKey>> fields, StreamVerifier stream) {
+    /** A filter that is indexed by its first field. */
+    private record Registration(List<Set<FilterKey>> otherFields, StreamVerifier stream) {
         void offerEvent(EventSummary event, List<FilterKey> keys) {
-            for (Set<FilterKey> field : fields) {
+            for (Set<FilterKey> field : otherFields) {
                 if (Collections.disjoint(field, keys)) {
                     return;
                 }

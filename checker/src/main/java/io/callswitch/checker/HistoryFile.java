@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MappingIterator;
@@ -23,7 +24,7 @@ public final class HistoryFile {
     private final List<ConsumerRecorder> consumers = new ArrayList<>();
 
     private HistoryFile(CheckerSettings settings) {
-        checker = new Checker(settings);
+        checker = new Checker(settings, null, ForkJoinPool.commonPool());
     }
 
     /**

@@ -61,6 +61,10 @@ final class LegLedger {
     }
 
     void applyEvent(Event event) {
+        if (hasEnded(event.legId())) {
+            findings.report(Rule.LEG_NOT_IN_CALL, event + " names leg " + event.legId() + ", which has hung up");
+            return;
+        }
         LegModel leg = getLeg(event.legId());
         leg.applyEvent(event);
         if (event.type().equals("leg.hangup")) {

@@ -92,10 +92,10 @@ final class LegModel {
 
     private void checkBill(Event hangup, long endedAtMicros) {
         Event.Data bill = hangup.data();
-        compareBillField(hangup.legId(), "ended_at", Event.parseMicros(bill.endedAt()), endedAtMicros);
+        compareBillField(hangup.legId(), "ended_at", Event.toMicros(bill.endedAt()), endedAtMicros);
         if (created) {
             long talkMicros = answeredAtMicros == 0 ? 0 : Math.max(0, endedAtMicros - answeredAtMicros);
-            compareBillField(hangup.legId(), "answered_at", Event.parseMicros(bill.answeredAt()), answeredAtMicros);
+            compareBillField(hangup.legId(), "answered_at", Event.toMicros(bill.answeredAt()), answeredAtMicros);
             compareBillField(hangup.legId(), "talk_ms", bill.talkMs(), talkMicros / MICROS_PER_MILLI);
         }
     }

@@ -24,12 +24,12 @@ final class PublicJson {
 
     private PublicJson() {}
 
-    static Event parseEvent(byte[] json, int start, int length) {
-        return EVENT_READER.readValue(json, start, length);
+    static Event parseEvent(byte[] json) {
+        return EVENT_READER.readValue(json);
     }
 
     /** Returns a missing node if {@code json} is malformed. */
-    static JsonNode parseResponse(byte[] json) {
+    static JsonNode parseResponse(String json) {
         try {
             return MAPPER.readTree(json);
         } catch (JacksonException _) {

@@ -36,7 +36,10 @@ final class StreamVerifier {
         this.acknowledgments = acknowledgments;
         this.findings = findings;
         verifiedOffset = afterOffset;
-        matchFloor = window.getSummaryFloor();
+    }
+
+    synchronized void setMatchFloor(long offset) {
+        matchFloor = offset;
     }
 
     /** Adds a match of the filter, before the window's head reaches it. Offsets never descend. */

@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
 class CheckerTest {
@@ -65,7 +66,7 @@ class CheckerTest {
     @Test
     void verifiesConcurrentConsumersAndReplaysTheirHistory() throws InterruptedException {
         var file = new ByteArrayOutputStream();
-        var checker = new Checker(CheckerSettings.createDefault(), file);
+        var checker = new Checker(CheckerSettings.createDefault(), file, ForkJoinPool.commonPool());
         List<Thread> threads = new ArrayList<>();
         for (int index = 0; index < 6; index++) {
             int step = 1 + index % 2;

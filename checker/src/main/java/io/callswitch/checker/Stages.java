@@ -1,0 +1,116 @@
+package io.callswitch.checker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.time.DateTimeException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+
+/** The steps that check one input. No two stages share mutable state, except for thread-safe {@link Findings}. */
+final class Stages {
+    private final Findings findings;
+    private final HistorySink history;
+    private final EventWindow window;
+    private final CallLedger calls;
+    private final CommandLedger commands;
+    private final LegLedger legs;
+    private final FilterIndex filters = new FilterIndex();
+    private final List<Consumer<LegLedger>> legUpdates = new ArrayList<>();
+
+    Stages(CheckerSettings settings, Findings findings, HistorySink history, EventWindow window) {
+        this.findings = findings;
+        this.history = history;
+        this.window = window;
+        calls = new CallLedger(findings, settings, window, new CallContentRules(findings, legUpdates));
+        commands = new CommandLedger(findings, settings);
+        legs = new LegLedger(findings, settings, window, commands);
+    }
+
+    CommandLedger getCommands() {
+        return commands;
+    }
+
+    LegLedger getLegs() {
+        return legs;
+    }
+
+    void parseInput(Input input) {
+        if (input instanceof Input.Response response) {
+            response.parsed = CommandLedger.Response.parse(response.observation.status(), response.observation.body());
+        } else if (input instanceof Input.FeedEvent event) {
+            try {
+                event.parsed = PublicJson.parseEvent(event.json);
+            } catch (JacksonException cause) {
+                long offset = PublicJson.parseOffset(event.json, 0, event.json.length);
+                findings.report(Rule.MALFORMED_MESSAGE, "offset " + offset + ": " + cause.getOriginalMessage());
+            }
+        }
+    }
+
+    void checkCalls(Input input) {
+        if (input instanceof Input.FeedEvent event) {
+            checkEvent(event, parsed -> event.summary = calls.applyEvent(parsed));
+            event.legUpdates = List.copyOf(legUpdates);
+            legUpdates.clear();
+        }
+    }
+
+    void checkLedgers(Input input) {
+        switch (input) {
+            case Input.Client client -> client.ledgerUpdate().run();
+            case Input.Response response ->
+                commands.addResponse(response.observation.requestId(), requireNonNull(response.parsed));
+            case Input.FeedEvent event ->
+                checkEvent(event, parsed -> {
+                    event.legUpdates.forEach(update -> update.accept(legs));
+                    if (!parsed.requestId().isEmpty()) {
+                        commands.addResultEvent(parsed);
+                    }
+                });
+        }
+    }
+
+    void matchFilters(Input input) {
+        if (input instanceof Input.FeedEvent event) {
+            synchronized (filters) {
+                if (event.summary != null) {
+                    filters.dispatchEvent(event.summary);
+                }
+                window.addEvent(event.contentHash, event.summary);
+            }
+        }
+    }
+
+    /** May be called while the stages run. */
+    void addFilteredStream(EventFilter filter, StreamVerifier stream, long afterOffset) {
+        synchronized (filters) {
+            stream.setMatchFloor(window.getSummaryFloor());
+            filters.addStream(filter, stream, window.listSummariesAfter(afterOffset));
+        }
+    }
+
+    void writeHistory(Input input) {
+        if (history.isEnabled()) {
+            history.write(
+                    switch (input) {
+                        case Input.Client client -> client.observation();
+                        case Input.Response response -> response.observation;
+                        case Input.FeedEvent event -> new Observation.EventContent(new String(event.json, UTF_8));
+                    });
+        }
+    }
+
+    private void checkEvent(Input.FeedEvent event, Consumer<Event> rules) {
+        if (event.parsed == null) {
+            return;
+        }
+        try {
+            rules.accept(event.parsed);
+        } catch (IllegalArgumentException | DateTimeException | ArithmeticException cause) {
+            findings.report(Rule.MALFORMED_MESSAGE, event.parsed + ": " + cause.getMessage());
+        }
+    }
+}
