@@ -16,6 +16,7 @@ import io.callswitch.shard.owner.OwnerCounters;
 import io.callswitch.shard.owner.ShardOwner;
 import io.callswitch.shard.owner.ShardReplica;
 import io.callswitch.shard.proto.CallRead;
+import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.LocalShards;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The switch role of one node: creates its shards' state machines, and dispatches messages and ticks to their owners. */
 public final class ShardHost implements StateMachine.Factory {
+    private static final long FIRST_RESEND_DELAY_MICROS = 2000;
+
     private final NodeContext node;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
@@ -60,7 +63,7 @@ public final class ShardHost implements StateMachine.Factory {
                         progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress))));
         requests.setLocalShards(new RequestDispatcher());
         cluster.addChangeListener(this::updateServing);
-        replication.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));
+        replication.addLeaderListener(groupId -> resendToLeader(groupId, FIRST_RESEND_DELAY_MICROS));
         scheduler.scheduleRepeating(settings.tickMicros(), this::checkTimeouts);
         registerGauges(environment.metrics());
     }
@@ -131,6 +134,14 @@ public final class ShardHost implements StateMachine.Factory {
         }
     }
 
+    /** A new leader is announced one commit before it takes messages, so this repeats until the tick takes over. */
+    private void resendToLeader(int groupId, long nextDelayMicros) {
+        owners.values().forEach(owner -> owner.handleLeaderChange(groupId));
+        if (!owners.isEmpty() && nextDelayMicros < node.settings().tickMicros()) {
+            node.scheduler().schedule(nextDelayMicros, () -> resendToLeader(groupId, 2 * nextDelayMicros));
+        }
+    }
+
     private void updateServing() {
         if (serving == node.isServing()) {
             return;
@@ -171,10 +182,12 @@ public final class ShardHost implements StateMachine.Factory {
         @Override
         public void handleAttempt(Attempt attempt) {
             ShardOwner owner = owners.get(attempt.getRequest().getShard());
-            if (owner != null && node.isServing()) {
-                owner.handleAttempt(attempt);
-            } else {
+            if (owner == null || !node.isServing()) {
                 attempt.sendRedirect();
+            } else if (attempt.getRequest().hasProbe()) {
+                attempt.sendReply(Reply.newBuilder().setServing(true));
+            } else {
+                owner.handleAttempt(attempt);
             }
         }
 

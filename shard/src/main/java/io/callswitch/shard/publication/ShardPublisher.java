@@ -108,7 +108,7 @@ public final class ShardPublisher {
         if (message == null) {
             return false;
         }
-        boolean extensible = openRange != null && message.equals(openMessage) && openRange.getLastIndex() == sentIndex;
+        boolean extensible = openRange != null && message == openMessage && openRange.getLastIndex() == sentIndex;
         (extensible ? Objects.requireNonNull(openRange) : addRange(message))
                 .setLastIndex(index)
                 .addAllEvents(entry.getEventsList());

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends each request to its shard's owner, holds it in arrival order while there is none, and retries until a timeout. */
 public final class RequestRouter {
-    private static final long MIN_RETRY_DELAY_MICROS = 1000;
+    private static final long MIN_PROBE_INTERVAL_MICROS = 1000;
+    private static final long PROBE_NUMBER = 0;
 
     private final String localNodeId;
     private final Scheduler scheduler;
@@ -115,16 +116,15 @@ public final class RequestRouter {
             routes.put(shard, route);
         }
         route.requests.put(pending.request.getNumber(), pending);
-        String ownerId = route.retryTimer == null ? findOwner(route) : null;
-        if (ownerId == null) {
-            scheduleRetry(route);
-        } else {
-            sendAttempt(pending, ownerId);
+        if (route.ownerId != null) {
+            sendAttempt(pending, route.ownerId);
+        } else if (route.probeTimer == null) {
+            restartProbes(route);
         }
     }
 
     private @Nullable String findOwner(Route route) {
-        if (route.hintedOwnerId != null && replication.isReachable(route.hintedOwnerId)) {
+        if (!route.hintedOwnerId.isEmpty() && replication.isReachable(route.hintedOwnerId)) {
             return route.hintedOwnerId;
         }
         return replication.getLeaderId(route.shard);
@@ -140,8 +140,12 @@ public final class RequestRouter {
 
     private void handleReply(String senderId, Reply reply) {
         Route route = routes.get(reply.getShard());
-        PendingRequest pending = route == null ? null : route.requests.get(reply.getNumber());
-        if (route == null || pending == null) {
+        if (reply.getNumber() == PROBE_NUMBER) {
+            handleProbeReply(route, senderId, reply);
+            return;
+        }
+        PendingRequest pending = route.requests.get(reply.getNumber());
+        if (pending == null) {
             return;
         }
         switch (reply.getBodyCase()) {
@@ -150,15 +154,32 @@ public final class RequestRouter {
                 pending.uncertainAttemptCount--;
                 holdRequest(route, pending, senderId, reply.getRedirectNodeId());
             }
-            case INTERRUPTED, BODY_NOT_SET -> holdRequest(route, pending, senderId, "");
+            case INTERRUPTED, SERVING, BODY_NOT_SET -> holdRequest(route, pending, senderId, "");
             case FORWARD_CALL_ID -> forwardSignal(route, pending, reply.getForwardCallId());
             case RESULT, FAILURE, SIGNAL_SAVED, CALL_READ -> {
-                route.retryDelayMicros = MIN_RETRY_DELAY_MICROS;
                 if (reply.hasFailure() && Failures.isRefusal(reply.getFailure())) {
                     handleRefusal(route, pending, reply);
                 } else {
                     completeRequest(route, pending, reply);
                 }
+            }
+        }
+    }
+
+    private void handleProbeReply(Route route, String senderId, Reply reply) {
+        if (route.probeTimer == null || !senderId.equals(findOwner(route))) {
+            return;
+        }
+        if (!reply.hasServing()) {
+            route.hintedOwnerId = reply.getRedirectNodeId();
+            return;
+        }
+        route.probeTimer.cancel();
+        route.probeTimer = null;
+        route.ownerId = senderId;
+        for (PendingRequest pending : route.requests.values()) {
+            if (!senderId.equals(pending.nodeId)) {
+                sendAttempt(pending, senderId);
             }
         }
     }
@@ -176,8 +197,10 @@ public final class RequestRouter {
     private void holdRequest(Route route, PendingRequest pending, String senderId, String hintedOwnerId) {
         if (senderId.equals(pending.nodeId)) {
             pending.nodeId = null;
-            route.hintedOwnerId = hintedOwnerId.isEmpty() ? null : hintedOwnerId;
-            scheduleRetry(route);
+            if (route.probeTimer == null) {
+                route.hintedOwnerId = hintedOwnerId;
+                restartProbes(route);
+            }
         }
     }
 
@@ -203,38 +226,43 @@ public final class RequestRouter {
         if (route == null) {
             return;
         }
-        route.hintedOwnerId = null;
-        route.retryDelayMicros = MIN_RETRY_DELAY_MICROS;
-        if (route.retryTimer != null) {
-            route.retryTimer.cancel();
-        }
-        route.retryTimer = route.requests.isEmpty() ? null : scheduler.schedule(0, () -> retryRequests(route));
-    }
-
-    private void scheduleRetry(Route route) {
-        if (route.retryTimer == null) {
-            route.retryTimer = scheduler.schedule(route.retryDelayMicros, () -> retryRequests(route));
-            route.retryDelayMicros = Math.min(2 * route.retryDelayMicros, settings.tickMicros());
+        route.hintedOwnerId = "";
+        if (route.ownerId == null || !route.ownerId.equals(findOwner(route))) {
+            route.requests.values().forEach(pending -> pending.nodeId = null);
+            restartProbes(route);
         }
     }
 
-    /** Sends the held requests, and those whose latest attempt went to a previous owner. */
-    private void retryRequests(Route route) {
-        // A held request has no attempt in flight, so this is when a refusal can be certain.
-        checkTimeouts(route);
-        route.retryTimer = null;
+    /**
+     * Holds the shard's requests until a node confirms that it serves the shard. Retrying the requests themselves would
+     * multiply the load during an election, and a node that starts to serve midway would run the later ones first.
+     */
+    private void restartProbes(Route route) {
+        route.ownerId = null;
+        if (route.probeTimer != null) {
+            route.probeTimer.cancel();
+        }
+        sendProbe(route, MIN_PROBE_INTERVAL_MICROS);
+    }
+
+    private void sendProbe(Route route, long intervalMicros) {
         if (route.requests.isEmpty()) {
+            route.probeTimer = null;
             return;
         }
-        String ownerId = findOwner(route);
-        if (ownerId == null) {
-            scheduleRetry(route);
-            return;
-        }
-        for (PendingRequest pending : route.requests.values()) {
-            if (!ownerId.equals(pending.nodeId)) {
-                sendAttempt(pending, ownerId);
-            }
+        route.probeTimer = scheduler.schedule(intervalMicros, () -> {
+            checkTimeouts(route);
+            sendProbe(route, Math.min(2 * intervalMicros, settings.tickMicros()));
+        });
+        String candidateId = findOwner(route);
+        if (candidateId != null) {
+            channel.sendRequest(
+                    candidateId,
+                    Request.newBuilder()
+                            .setNumber(PROBE_NUMBER)
+                            .setShard(route.shard)
+                            .setProbe(true)
+                            .build());
         }
     }
 
@@ -268,8 +296,11 @@ public final class RequestRouter {
                                 .build());
             } else if (pending.nodeId != null && nowMicros >= pending.resendAtMicros) {
                 resendCount++;
-                pending.nodeId = null;
-                scheduleRetry(route);
+                if (pending.nodeId.equals(route.ownerId) && pending.nodeId.equals(ownerId)) {
+                    sendAttempt(pending, pending.nodeId);
+                } else {
+                    holdRequest(route, pending, pending.nodeId, "");
+                }
             }
         }
     }
@@ -293,13 +324,15 @@ public final class RequestRouter {
     private static final class Route {
         final int shard;
         final Long2ObjectMap<PendingRequest> requests = new Long2ObjectLinkedOpenHashMap<>();
-        long retryDelayMicros = MIN_RETRY_DELAY_MICROS;
 
+        /** The leader that the last redirect named, or an empty string. */
+        String hintedOwnerId = "";
+
+        /** The node that confirmed that it serves the shard, or null while requests are held. */
         @Nullable
-        String hintedOwnerId;
+        String ownerId;
 
-        /** While it is set, new requests are held too, so that they do not overtake the held ones. */
-        Scheduler.@Nullable Timer retryTimer;
+        Scheduler.@Nullable Timer probeTimer;
 
         Route(int shard) {
             this.shard = shard;

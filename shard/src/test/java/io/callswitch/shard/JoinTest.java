@@ -1,0 +1,291 @@
+package io.callswitch.shard;
+
+import static io.callswitch.shard.TestCluster.GATEWAY;
+import static io.callswitch.shard.TestCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.calls.Calls;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.runtime.Channel;
+import io.callswitch.shard.proto.Decision;
+import io.callswitch.shard.proto.JoinBatch;
+import io.callswitch.shard.proto.JoinMessage;
+import io.callswitch.shard.proto.JoinMessage.BodyCase;
+import io.callswitch.shard.proto.TransactionId;
+import io.callswitch.testkit.Envelope;
+import io.callswitch.testkit.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Joins between shard 0, which coordinates, and shard 3. */
+class JoinTest {
+    private final TestCluster cluster = new TestCluster();
+    private final CommandResult addressed = cluster.createCallIn(0);
+    private final CommandResult other = cluster.createCallIn(3);
+    private final Command.Builder bridge = cluster.createJoin(Command.Type.BRIDGE, other);
+    private final List<Envelope> joinMessages = new ArrayList<>();
+    private Predicate<Envelope> dropCondition = _ -> false;
+
+    JoinTest() {
+        cluster.network.addInterceptor(envelope -> {
+            if (envelope.channelId() != Channel.Id.JOINS) {
+                return true;
+            }
+            joinMessages.add(envelope);
+            return !dropCondition.test(envelope);
+        });
+    }
+
+    @AfterEach
+    void verifyConvergence() {
+        dropCondition = _ -> false;
+        cluster.verifyConvergence();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PREPARE", "PREPARED", "COMMIT", "COMMITTED"})
+    void completesWhenOneMessageIsLost(BodyCase type) {
+        dropCondition =
+                envelope -> hasBody(envelope, type) && findMessages(type).size() == 1;
+
+        assertJoined(cluster.sendCommand(addressed.getCallId(), bridge).awaitValue());
+        cluster.runFor(SECOND);
+        assertThat(findMessages(type)).hasSizeGreaterThan(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PREPARE", "PREPARED"})
+    void hasNoEffectWhenRefusedEvenIfMessagesArriveLater(BodyCase type) {
+        dropCondition = envelope -> hasBody(envelope, type) || hasBody(envelope, BodyCase.ABORT);
+        assertThat(cluster.sendCommand(addressed.getCallId(), bridge).awaitError())
+                .isEqualTo(ErrorCode.CALL_OFFLINE);
+        dropCondition = _ -> false;
+        replayMessages(type);
+        cluster.runFor(SECOND);
+
+        assertSourcesUsable();
+    }
+
+    @Test
+    void unlocksWhenPrepareArrivesAfterAbort() {
+        runRejectedJoin();
+        replayMessages(BodyCase.PREPARE);
+        cluster.simulation.runUntil(this::isOtherLocked, SECOND);
+
+        assertSourcesUsable();
+        assertThat(cluster.getCounter("shard_presumed_aborts")).isPositive();
+    }
+
+    @Test
+    void staysCommittedWhenPrepareIsReplayedAfterDecisionIsForgotten() {
+        CommandResult joined =
+                cluster.sendCommand(addressed.getCallId(), bridge).awaitValue();
+        cluster.simulation.runUntil(
+                () -> cluster.getOwnerState(0).getDecisions().isEmpty(), 10 * SECOND);
+        replayMessages(BodyCase.PREPARE);
+        replayMessages(BodyCase.PREPARED);
+        cluster.runFor(SECOND);
+
+        assertThat(findMessages(BodyCase.ABORT)).isNotEmpty();
+        assertJoined(joined);
+    }
+
+    @Test
+    void ignoresOldAbortDuringNextJoin() {
+        runRejectedJoin();
+        dropCondition = envelope -> hasBody(envelope, BodyCase.COMMIT);
+        CommandResult joined =
+                cluster.sendCommand(addressed.getCallId(), bridge).awaitValue();
+        replayMessages(BodyCase.ABORT);
+        cluster.runFor(SECOND);
+
+        assertThat(isOtherLocked()).isTrue();
+        dropCondition = _ -> false;
+        assertJoined(joined);
+    }
+
+    @Test
+    void blocksOtherSourceUntilDecisionArrives() {
+        dropCondition = envelope -> hasBody(envelope, BodyCase.COMMIT);
+        CommandResult joined =
+                cluster.sendCommand(addressed.getCallId(), bridge).awaitValue();
+        cluster.runFor(30 * SECOND);
+        assertThat(cluster.sendCommand(other.getCallId(), cluster.createUpdate())
+                        .awaitError())
+                .isEqualTo(ErrorCode.CALL_OFFLINE);
+        assertThat(cluster.readCall(GATEWAY, other.getCallId()).awaitValue().offline())
+                .isTrue();
+
+        var answer = cluster.sendSignal(TestCluster.createSignal(other, 1, Signal.Type.ANSWER));
+        var update = cluster.sendCommand(other.getCallId(), cluster.createUpdate());
+        cluster.runFor(SECOND / 4);
+        assertThat(answer.isDone()).isFalse();
+        dropCondition = _ -> false;
+        answer.awaitValue();
+
+        assertThat(update.awaitError()).isEqualTo(ErrorCode.CALL_SUPERSEDED);
+        assertJoined(joined);
+        assertThat(cluster.feed.getEvents(EventType.LEG_ANSWERED))
+                .extracting(Event::getCallId)
+                .containsExactly(joined.getCallId());
+    }
+
+    @Test
+    void getsNoCommitAcknowledgmentFromOwnerThatNeverSawTheLock() {
+        var transaction = TransactionId.newBuilder().setShard(0).setEpoch(2).setNumber(1);
+        var decision = Decision.newBuilder()
+                .setTransaction(transaction)
+                .setSourceId(other.getCallId())
+                .setSuccessorId("c0-zz");
+        var batch = JoinBatch.newBuilder()
+                .addMessages(JoinMessage.newBuilder()
+                        .setShard(3)
+                        .setTransaction(transaction)
+                        .setCommit(decision))
+                .build();
+        cluster.network.injectMessage(
+                new Envelope(cluster.getOwnerId(0), cluster.getOwnerId(3), Channel.Id.JOINS, batch), 0);
+        cluster.runFor(SECOND);
+
+        assertThat(findMessages(BodyCase.COMMITTED)).isEmpty();
+    }
+
+    static Stream<Arguments> listCrashPoints() {
+        return Stream.of(BodyCase.PREPARE, BodyCase.PREPARED, BodyCase.ABORT, BodyCase.COMMIT, BodyCase.COMMITTED)
+                .flatMap(type -> Stream.of(
+                        Arguments.of(type, true, false),
+                        Arguments.of(type, true, true),
+                        Arguments.of(type, false, false),
+                        Arguments.of(type, false, true)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCrashPoints")
+    void commitsOneOfTwoOpposingJoinsWhenOwnerDies(BodyCase type, boolean senderDies, boolean afterDelivery) {
+        dropCondition = envelope -> {
+            if (!hasBody(envelope, type) || findMessages(type).size() > 1) {
+                return false;
+            }
+            SimulatedMachine victim = cluster.getMachine(senderDies ? envelope.senderId() : envelope.receiverId());
+            if (afterDelivery) {
+                cluster.simulation.schedule(700, victim::losePower);
+            } else {
+                victim.losePower();
+            }
+            return !afterDelivery;
+        };
+        var opposing = cluster.createJoin(Command.Type.BRIDGE, addressed);
+        var firstAttempts = List.of(
+                cluster.sendCommand(addressed.getCallId(), bridge), cluster.sendCommand(other.getCallId(), opposing));
+        firstAttempts.forEach(Response::awaitResult);
+        var responses = List.of(
+                cluster.retryCommand(addressed.getCallId(), bridge), cluster.retryCommand(other.getCallId(), opposing));
+
+        assertThat(responses)
+                .extracting(Response::awaitError)
+                .containsExactlyInAnyOrder(null, ErrorCode.CALL_SUPERSEDED);
+        cluster.awaitOwners();
+        assertThat(cluster.simulation.getMachines()).anyMatch(machine -> !machine.isRunning());
+        assertJoined(
+                responses.get(responses.getFirst().awaitError() == null ? 0 : 1).awaitValue());
+    }
+
+    @Test
+    void resolvesCycleOfJoinsWithNoRefusal() {
+        var calls = List.of(addressed, cluster.createCallIn(1), other);
+        var responses = IntStream.range(0, 3)
+                .mapToObj(index -> cluster.sendCommand(
+                        calls.get(index).getCallId(),
+                        cluster.createJoin(Command.Type.BRIDGE, calls.get((index + 1) % 3))))
+                .toList();
+
+        assertThat(responses)
+                .extracting(Response::awaitError)
+                .containsExactlyInAnyOrder(null, ErrorCode.CALL_SUPERSEDED, ErrorCode.CALL_SUPERSEDED);
+        assertThat(cluster.getCounter("shard_joins_restarted")).isPositive();
+    }
+
+    @Test
+    void givesSharedSourceToOneJoin() {
+        var calls = List.of(addressed, cluster.createCallIn(1), cluster.createCallIn(2));
+        var responses = calls.stream()
+                .map(call -> cluster.sendCommand(call.getCallId(), bridge))
+                .toList();
+
+        assertThat(responses)
+                .extracting(Response::awaitError)
+                .containsExactlyInAnyOrder(null, ErrorCode.CALL_SUPERSEDED, ErrorCode.CALL_SUPERSEDED);
+    }
+
+    @Test
+    void rejectsJoinWhenAddressedCallEndsDuringPrepare() {
+        var join = cluster.sendCommand(addressed.getCallId(), bridge);
+        cluster.sendCommand(addressed.getCallId(), cluster.createCommand(Command.Type.HANGUP))
+                .awaitValue();
+
+        assertThat(join.awaitError()).isEqualTo(ErrorCode.CALL_ENDED);
+        assertThat(cluster.sendCommand(other.getCallId(), cluster.createUpdate())
+                        .awaitError())
+                .isNull();
+    }
+
+    private void runRejectedJoin() {
+        var transfer = cluster.createJoin(Command.Type.ATTENDED_TRANSFER, other).addDropLegIds("c0-zz-1");
+        assertThat(cluster.sendCommand(addressed.getCallId(), transfer).awaitError())
+                .isEqualTo(ErrorCode.INVALID_STATE);
+        cluster.runFor(SECOND);
+        assertThat(isOtherLocked()).isFalse();
+    }
+
+    private void assertJoined(CommandResult joined) {
+        for (CommandResult source : List.of(addressed, other)) {
+            assertThat(Calls.getSuccessorIds(cluster.getCall(source.getCallId())))
+                    .containsExactly(joined.getCallId());
+        }
+        cluster.runFor(SECOND);
+        assertThat(cluster.feed.getEvents(EventType.CALL_JOINED))
+                .extracting(Event::getCallId)
+                .containsExactly(joined.getCallId());
+    }
+
+    private void assertSourcesUsable() {
+        for (CommandResult source : List.of(addressed, other)) {
+            assertThat(cluster.sendCommand(source.getCallId(), cluster.createUpdate())
+                            .awaitValue()
+                            .getSequence())
+                    .isEqualTo(2);
+        }
+    }
+
+    private boolean isOtherLocked() {
+        return !cluster.getOwnerState(3).getLocks().isEmpty();
+    }
+
+    private void replayMessages(BodyCase type) {
+        assertThat(findMessages(type)).isNotEmpty();
+        findMessages(type).forEach(envelope -> cluster.network.injectMessage(envelope, 0));
+    }
+
+    private List<Envelope> findMessages(BodyCase type) {
+        return joinMessages.stream().filter(envelope -> hasBody(envelope, type)).toList();
+    }
+
+    private static boolean hasBody(Envelope envelope, BodyCase type) {
+        return ((JoinBatch) envelope.message())
+                .getMessagesList().stream().anyMatch(message -> message.getBodyCase() == type);
+    }
+}

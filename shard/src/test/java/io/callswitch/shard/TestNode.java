@@ -1,0 +1,79 @@
+package io.callswitch.shard;
+
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.replication.RaftReplication;
+import io.callswitch.replication.Replication;
+import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.runtime.Environment;
+import io.callswitch.shard.owner.ShardReplica;
+import io.callswitch.storage.StorageSettings;
+import io.callswitch.storage.WalStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One process with real storage and replication. It stands in for the controller as its own cluster view. */
+final class TestNode implements ClusterView {
+    final Replication replication;
+    final CallRequests requests;
+    final ShardHost host;
+    final Map<Integer, ShardReplica> replicas = new TreeMap<>();
+    private final List<Runnable> listeners = new ArrayList<>();
+    private boolean draining;
+
+    TestNode(Environment environment, ShardSettings settings) {
+        replication = new RaftReplication(
+                environment,
+                WalStorage.open(environment, StorageSettings.createSmall()),
+                ReplicationSettings.createSmall());
+        requests = new CallRequests(environment, replication, this, settings);
+        host = new ShardHost(environment, replication, this, requests, settings);
+        replication.setClusterNodes(TestCluster.NODE_IDS);
+        replication.start(log -> {
+            if (!Groups.isShard(log.getGroupId())) {
+                return new TestFeed.EmptyStateMachine();
+            }
+            replicas.put(log.getGroupId(), (ShardReplica) host.createStateMachine(log));
+            return replicas.get(log.getGroupId());
+        });
+    }
+
+    void setDraining(boolean newDraining) {
+        draining = newDraining;
+        replication.setAvoidLeadership(draining);
+        listeners.forEach(Runnable::run);
+    }
+
+    @Override
+    public int getShardCount() {
+        return TestCluster.SHARD_COUNT;
+    }
+
+    @Override
+    public List<ClusterNode> getNodes() {
+        return TestCluster.SWITCH_IDS.stream()
+                .map(id ->
+                        ClusterNode.newBuilder().setId(id).addRoles(Role.SWITCH).build())
+                .toList();
+    }
+
+    @Override
+    public boolean isOnline() {
+        return TestCluster.SWITCH_IDS.stream().filter(replication::isReachable).count()
+                > TestCluster.SWITCH_IDS.size() / 2;
+    }
+
+    @Override
+    public boolean isDraining() {
+        return draining;
+    }
+
+    @Override
+    public void addChangeListener(Runnable listener) {
+        listeners.add(listener);
+    }
+}

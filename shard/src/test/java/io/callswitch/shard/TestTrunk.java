@@ -1,0 +1,70 @@
+package io.callswitch.shard;
+
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
+import io.callswitch.protocol.proto.TrunkHeartbeat;
+import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Network;
+import io.callswitch.shard.trunk.TrunkEndpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A scripted trunk, which sends heartbeats and records what it receives. */
+final class TestTrunk {
+    static final String PEER_ID = Trunks.toPeerId(Trunks.SIMULATOR);
+
+    final List<Directive> directives = new ArrayList<>();
+    final List<SignalAck> signalAcks = new ArrayList<>();
+    final Map<Integer, String> ownersByShard = new TreeMap<>();
+    final Set<String> switchNodeIds = new TreeSet<>();
+    boolean acknowledging = true;
+    boolean knowsLegs = true;
+    private final Network network;
+
+    TestTrunk(Environment environment) {
+        network = environment.network();
+        network.registerReceiver(TrunkEndpoint.CHANNEL, this::handleMessage);
+        var heartbeat = TrunkMessage.newBuilder()
+                .setHeartbeat(TrunkHeartbeat.newBuilder()
+                        .setInstanceId(environment.scheduler().getRandom().nextLong()))
+                .build();
+        environment
+                .scheduler()
+                .scheduleRepeating(
+                        TestCluster.SECOND,
+                        () -> TestCluster.SWITCH_IDS.forEach(id -> network.send(id, TrunkEndpoint.CHANNEL, heartbeat)));
+    }
+
+    void sendSignal(String nodeId, Signal signal) {
+        network.send(
+                nodeId,
+                TrunkEndpoint.CHANNEL,
+                TrunkMessage.newBuilder().addSignals(signal).build());
+    }
+
+    private void handleMessage(String nodeId, TrunkMessage message) {
+        signalAcks.addAll(message.getSignalAcksList());
+        directives.addAll(message.getDirectivesList());
+        message.getOwnership().getShardsList().forEach(shard -> ownersByShard.put(shard, nodeId));
+        message.getSwitchNodesList().forEach(node -> switchNodeIds.add(node.getId()));
+        for (Directive directive : acknowledging ? message.getDirectivesList() : List.<Directive>of()) {
+            var ack = DirectiveAck.newBuilder()
+                    .setCallId(directive.getCallId())
+                    .setLegId(directive.getLegId())
+                    .setVersion(directive.getVersion())
+                    .setLegUnknown(!knowsLegs);
+            network.send(
+                    nodeId,
+                    TrunkEndpoint.CHANNEL,
+                    TrunkMessage.newBuilder().addDirectiveAcks(ack).build());
+        }
+    }
+}

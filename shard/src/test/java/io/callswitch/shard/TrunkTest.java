@@ -1,0 +1,122 @@
+package io.callswitch.shard;
+
+import static io.callswitch.shard.TestCluster.GATEWAY;
+import static io.callswitch.shard.TestCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
+import io.callswitch.testkit.SimulatedMachine;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TrunkTest {
+    private final TestCluster cluster = new TestCluster();
+    private final SimulatedMachine machine = cluster.simulation.addMachine(TestTrunk.PEER_ID);
+    private final TestTrunk trunk = machine.start(TestTrunk::new);
+    private final CommandResult call;
+    private final int shard;
+
+    TrunkTest() {
+        cluster.runFor(2 * SECOND);
+        call = cluster.createCall(GATEWAY, cluster.createOriginate().setTrunk(Trunks.SIMULATOR))
+                .awaitValue();
+        shard = CallIds.parseShard(call.getCallId());
+        cluster.runFor(SECOND);
+    }
+
+    @AfterEach
+    void verifyConvergence() {
+        cluster.verifyConvergence();
+    }
+
+    @Test
+    void confirmsSignalsThroughAnyNodeAndSendsEachAcknowledgedDirectiveOnce() {
+        Signal answer = TestCluster.createSignal(call, 1, Signal.Type.ANSWER);
+        TestCluster.SWITCH_IDS.forEach(nodeId -> trunk.sendSignal(nodeId, answer));
+        cluster.runFor(SECOND);
+        trunk.sendSignal("switch-0", answer.toBuilder().setCallId("c1-zz").build());
+        cluster.runFor(SECOND);
+
+        assertThat(trunk.signalAcks)
+                .extracting(SignalAck::getLegUnknown)
+                .containsExactly(false, false, false, false, false, true);
+        assertThat(trunk.directives)
+                .extracting(Directive::getState)
+                .containsExactly(Directive.State.RING, Directive.State.CONNECT);
+        assertThat(trunk.ownersByShard)
+                .hasSize(TestCluster.SHARD_COUNT)
+                .containsEntry(shard, cluster.getOwnerId(shard));
+        assertThat(trunk.switchNodeIds).containsExactlyElementsOf(TestCluster.SWITCH_IDS);
+    }
+
+    @Test
+    void sendsNoDirectiveBeforeCommit() {
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).getDisk().setStalled(true));
+        var hangup = cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP));
+        cluster.runFor(SECOND / 10);
+        assertThat(trunk.directives).hasSize(1);
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).getDisk().setStalled(false));
+        hangup.awaitValue();
+        cluster.runFor(SECOND / 10);
+        assertThat(trunk.directives).hasSize(2);
+    }
+
+    @Test
+    void resendsReleaseFromNewOwnerUntilAcknowledged() {
+        trunk.acknowledging = false;
+        cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP))
+                .awaitValue();
+        cluster.getMachine(cluster.getOwnerId(shard)).crash();
+        cluster.awaitOwners();
+        trunk.directives.clear();
+        trunk.acknowledging = true;
+        cluster.runFor(7 * SECOND);
+
+        assertThat(trunk.directives).extracting(Directive::getState).containsExactly(Directive.State.RELEASE);
+        assertThat(cluster.getOwnerState(shard).getReleasesByLegId()).isEmpty();
+    }
+
+    @Test
+    void endsLegThatRestartedTrunkDoesNotKnow() {
+        machine.crash();
+        machine.start(TestTrunk::new).knowsLegs = false;
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getReason)
+                .containsExactly(Event.Reason.TRUNK_LOST);
+    }
+
+    @Test
+    void endsOnlyLegsOfTrunkThatTimesOut() {
+        cluster.createCallIn(shard);
+        machine.losePower();
+        cluster.runFor(55 * SECOND);
+        assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP)).isEmpty();
+        cluster.moveOwner(shard);
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getLegId)
+                .containsExactly(call.getLegId());
+    }
+
+    @Test
+    void keepsLegsWhenSwitchNodesThemselvesPause() {
+        cluster.network.isolate(TestTrunk.PEER_ID);
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).pause());
+        cluster.runFor(70 * SECOND);
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).resume());
+        cluster.awaitOwners();
+
+        assertThat(cluster.getCall(call.getCallId()).getLegsCount()).isEqualTo(1);
+    }
+}
