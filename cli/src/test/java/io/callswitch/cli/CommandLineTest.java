@@ -1,0 +1,197 @@
+package io.callswitch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.callswitch.launcher.ClusterFile;
+import io.callswitch.testkit.PortRange;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Uses the commands on a cluster that {@code up} runs. */
+class CommandLineTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final List<Process> PROCESSES = new ArrayList<>();
+
+    @TempDir
+    static Path workingDirectory;
+
+    private static PortRange ports;
+    private static Path clusterFile;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        ports = PortRange.reservePorts();
+        clusterFile = workingDirectory.resolve("data/cluster.json");
+        startCommand("up", "--base-port", String.valueOf(ports.getBasePort()), "--shards", "12");
+        await().atMost(TIMEOUT).until(() -> Files.exists(clusterFile));
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        var nodes = ClusterFile.read(clusterFile).nodes();
+        PROCESSES.forEach(Process::destroy);
+        await().atMost(TIMEOUT).until(() -> PROCESSES.stream().noneMatch(Process::isAlive));
+        assertThat(nodes)
+                .noneMatch(
+                        node -> node.pid() > 0 && ProcessHandle.of(node.pid()).isPresent());
+        ports.close();
+    }
+
+    @Test
+    void runsTheReadmeTutorial() throws IOException {
+        var readme = Files.readString(Path.of("../README.md"));
+        var block = readme.substring(readme.indexOf("```bash") + "```bash".length());
+        var script = block.substring(0, block.indexOf("```")).replace("7407", String.valueOf(ports.getBasePort() + 7));
+        var outputFile = workingDirectory.resolve("tutorial.out");
+        PROCESSES.add(new ProcessBuilder("bash", "-c", script + "wait")
+                .directory(workingDirectory.toFile())
+                .redirectOutput(outputFile.toFile())
+                .start());
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(outputFile)
+                        .content()
+                        .containsSubsequence(
+                                "event: ready", "call.created", "call.split", "call.created", "leg.answered"));
+    }
+
+    @Test
+    void printsLineageInBothDirections() {
+        var first = runJsonCommand("call", "originate", "to=1", "trunk=manual", "attributes:={\"note\":\"\\u009b2J\"}");
+        var firstId = first.get("call_id").asString();
+        var secondId = runJsonCommand("call", "originate", "to=2", "trunk=manual")
+                .get("call_id")
+                .asString();
+        var joinedId = runJsonCommand("call", "bridge", firstId, "other_call_id=" + secondId)
+                .get("call_id")
+                .asString();
+        var lastId = runJsonCommand(
+                        "call",
+                        "blind_transfer",
+                        joinedId,
+                        "to=3",
+                        "leg_id=" + first.get("leg_id").asString())
+                .at("/successors/0")
+                .asString();
+        assertThat(runCommand(
+                                "tail",
+                                "--after-offset",
+                                "0",
+                                "--call-ids",
+                                lastId,
+                                "--types",
+                                "call.created",
+                                "--count",
+                                "1")
+                        .output())
+                .hasLineCount(1);
+
+        for (var callId : List.of(firstId, lastId)) {
+            assertThat(runCommand("journal", callId).output())
+                    .containsSubsequence(firstId + " + " + secondId + " -> " + joinedId, joinedId + " -> " + lastId)
+                    .doesNotContain("\u009b");
+        }
+        var rejection = runCommand("call", "hangup", firstId);
+        assertThat(rejection.status()).isEqualTo(1);
+        assertThat(rejection.errors()).contains("Successors: " + joinedId);
+    }
+
+    @Test
+    void drainsAndUndrainsNode() {
+        runJsonCommand("drain", "switch-2");
+        assertThat(getNodeStatus("switch-2").get("owned_shard_count").asInt()).isZero();
+        assertThat(runCommand("status").output()).containsPattern("switch-2 +switch +drained");
+        assertThat(runCommand("drain", "switch-3").errors()).contains("without a majority");
+
+        runJsonCommand("undrain", "switch-2");
+        await().atMost(TIMEOUT)
+                .until(() -> getNodeStatus("switch-2").get("owned_shard_count").asInt() > 0);
+    }
+
+    @Test
+    void addsAndRemovesNodeWithEveryRole() throws IOException {
+        runJsonCommand("add-node", "extra-1", "--roles", "switch,sequencer,gateway");
+        startCommand("node", "--config", "data/extra-1/node.yaml");
+        await().atMost(TIMEOUT)
+                .until(() -> getNodeStatus("extra-1").get("owned_shard_count").asInt() > 0);
+
+        runJsonCommand("remove-node", "extra-1");
+        assertThat(runCommand("status").output()).doesNotContain("extra-1").contains("of which 0 offline");
+    }
+
+    @Test
+    void limitsTokenToItsScopesUntilRevoked() {
+        var created = runJsonCommand("token", "create", "crm", "--scopes", "events");
+        var token = "--token=" + created.get("token").asString();
+        assertThat(runCommand("token", "list").output()).containsPattern("crm +events");
+        assertThat(runCommand("status", token).status()).isZero();
+        assertThat(runCommand("call", "originate", "to=1", token).errors()).contains("forbidden");
+
+        runJsonCommand("token", "revoke", created.get("token_id").asString());
+        assertThat(runCommand("status", token).errors()).contains("unauthorized");
+    }
+
+    @Test
+    void namesTheCauseOfBadInput() {
+        assertThat(runCommand("call", "hangup").errors()).contains("needs a call id");
+        assertThat(runCommand("call", "originate", "to:={").errors()).contains("invalid JSON in to:={");
+        assertThat(runCommand("drain", "switch-9").errors()).contains("no node switch-9");
+    }
+
+    private static JsonNode getNodeStatus(String nodeId) {
+        return runJsonCommand("status")
+                .get("nodes")
+                .valueStream()
+                .filter(node -> node.get("id").asString().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static JsonNode runJsonCommand(String... arguments) {
+        var result = runCommand(
+                Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
+        assertThat(result.status()).as(result.errors()).isZero();
+        return JsonMapper.shared().readTree(result.output());
+    }
+
+    private static CommandResult runCommand(String... arguments) {
+        var output = new StringWriter();
+        var errors = new StringWriter();
+        int status = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errors))
+                .execute(Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + clusterFile))
+                        .toArray(String[]::new));
+        return new CommandResult(status, output.toString(), errors.toString());
+    }
+
+    private static void startCommand(String... arguments) throws IOException {
+        var command = new ArrayList<>(List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(arguments));
+        PROCESSES.add(new ProcessBuilder(command)
+                .directory(workingDirectory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(workingDirectory.resolve(arguments[0] + ".log").toFile())
+                .start());
+    }
+
+    private record CommandResult(int status, String output, String errors) {}
+}
