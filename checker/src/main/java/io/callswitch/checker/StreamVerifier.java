@@ -80,10 +80,11 @@ final class StreamVerifier {
     /** Returns the first offset through {@code requiredOffset} that this stream has yet to deliver, or 0. */
     synchronized long findUndeliveredOffset(long requiredOffset) {
         verifyWaitingSteps();
-        if (closed || !waitingSteps.isEmpty()) {
-            return 0;
+        if (!waitingSteps.isEmpty()) {
+            // The stream is past the head, so it must already have every event through the head.
+            return findRequiredOffset(window.getHeadOffset());
         }
-        return findRequiredOffset(requiredOffset);
+        return closed ? 0 : findRequiredOffset(requiredOffset);
     }
 
     synchronized void finish(long requiredOffset) {

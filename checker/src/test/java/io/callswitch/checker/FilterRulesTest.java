@@ -57,6 +57,14 @@ class FilterRulesTest extends CheckerFixture {
     }
 
     @Test
+    void detectsOmittedMatchBeforeHeartbeatThatIsBeyondTheLastEvent() {
+        ConsumerRecorder consumer = checker.addConsumer("desktop", AGENT, 0);
+        history.deliver(consumer, 4, 5);
+        consumer.recordProgress(100);
+        assertViolatedRules(Rule.TRUNCATED_TAIL);
+    }
+
+    @Test
     void detectsDeliveredNonMatch() {
         history.deliver(checker.addConsumer("desktop", AGENT, 0), 3, 4, 5, 6);
         assertViolatedRules(Rule.NON_MATCH_DELIVERED);
