@@ -27,7 +27,12 @@ final class FeedLeader {
         this.state = state;
         this.store = store;
         intake = new PublicationIntake(environment, state.getSequencer(), settings.maxHoldbackBytes());
-        proposer = new EntryProposer(environment.scheduler(), log, settings.maxHoldbackBytes(), store::canAcceptEvents);
+        proposer = new EntryProposer(
+                environment.scheduler(),
+                log,
+                state.getClockOffsetMicros(),
+                settings.maxHoldbackBytes(),
+                store::canAcceptEvents);
     }
 
     PublicationIntake getIntake() {
@@ -73,8 +78,7 @@ final class FeedLeader {
                     .filter(member -> member.voter()
                             && member.caughtUp()
                             && !member.nodeId().equals(nodeId))
-                    .findFirst()
-                    .ifPresent(member -> log.transferLeadership(member.nodeId()));
+                    .forEach(member -> log.transferLeadership(member.nodeId()));
         }
     }
 }

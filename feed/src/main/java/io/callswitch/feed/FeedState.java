@@ -30,6 +30,9 @@ final class FeedState {
     private long endOffset;
     private long floorOffset;
 
+    /** The feed's clock minus the local monotonic clock. Not replicated. */
+    private long clockOffsetMicros;
+
     FeedState(FeedSnapshot snapshot, Scheduler scheduler, FeedListener listener) {
         this.scheduler = scheduler;
         sequencer = new Sequencer(snapshot.getSequencer());
@@ -38,6 +41,10 @@ final class FeedState {
         snapshot.getBatchCountsList().forEach(count -> batchCountsByNode.put(count.getNodeId(), count.getCount()));
         endOffset = snapshot.getEndOffset();
         floorOffset = snapshot.getFloorOffset();
+        setClock(
+                snapshot.getTimeSamplesCount() == 0
+                        ? 0
+                        : snapshot.getTimeSamplesList().getLast().getTimeMicros());
     }
 
     static FeedSnapshot parseSnapshot(ByteString content) {
@@ -84,6 +91,19 @@ final class FeedState {
         return batchCountsByNode.getOrDefault(nodeId, 0L);
     }
 
+    /** Sets the feed's clock. It counts elapsed time only, so that a jump of a wall clock never expires an event. */
+    void setClock(long timeMicros) {
+        clockOffsetMicros = timeMicros - scheduler.getMonotonicMicros();
+    }
+
+    long getClockOffsetMicros() {
+        return clockOffsetMicros;
+    }
+
+    private long getNowMicros() {
+        return scheduler.getMonotonicMicros() + clockOffsetMicros;
+    }
+
     EventBatch assignOffsets(List<ByteString> events, long timeMicros) {
         var batch = new EventBatch(endOffset + 1, events);
         timeline.recordTime(batch.firstOffset(), timeMicros);
@@ -109,7 +129,7 @@ final class FeedState {
 
     /** Returns the last offset that is older than {@code retentionMicros}. */
     long findExpiredOffset(long retentionMicros) {
-        return timeline.findLastOffsetBefore(scheduler.getWallMicros() - retentionMicros, endOffset);
+        return timeline.findLastOffsetBefore(getNowMicros() - retentionMicros, endOffset);
     }
 
     /** Lowers {@code offset} to the lowest cursor that has not expired. */
@@ -132,7 +152,7 @@ final class FeedState {
                 cursor,
                 new LongImmutableList(state.getAckedOffsetsAboveCursorList()),
                 endOffset - cursor,
-                cursor == endOffset ? 0 : timeline.getAgeMicros(cursor + 1, scheduler.getWallMicros()),
+                cursor == endOffset ? 0 : timeline.getAgeMicros(cursor + 1, getNowMicros()),
                 cursor < floorOffset);
     }
 }

@@ -77,6 +77,7 @@ final class FeedStateMachine implements StateMachine {
     @Override
     public void applyEntry(long index, long term, ByteString payload) {
         FeedEntry entry = Messages.parse(FeedEntry.parser(), payload);
+        state.setClock(entry.getTimeMicros());
         applyPublications(entry);
         for (OperationBatch batch : entry.getOperationBatchesList()) {
             var results = state.applyOperations(batch);

@@ -24,10 +24,6 @@ final class Timeline {
 
     /** Records that the events from {@code firstOffset} on were sequenced at {@code timeMicros}. */
     void recordTime(long firstOffset, long timeMicros) {
-        // Samples from a clock that was far ahead would otherwise suppress new ones until that time arrives.
-        while (!samples.isEmpty() && samples.getLast().getTimeMicros() > timeMicros + SAMPLE_INTERVAL_MICROS) {
-            samples.removeLast();
-        }
         if (samples.isEmpty() || timeMicros >= samples.getLast().getTimeMicros() + SAMPLE_INTERVAL_MICROS) {
             samples.add(TimeSample.newBuilder()
                     .setFirstOffset(firstOffset)

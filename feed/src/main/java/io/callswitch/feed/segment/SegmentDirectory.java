@@ -72,9 +72,9 @@ final class SegmentDirectory {
     }
 
     /** Saves {@code content}, which the segment held from {@code position} on. */
-    void quarantineBytes(long firstOffset, long position, ByteBuffer content) {
+    void quarantineBytes(long firstOffset, long position, byte[] content) {
         try (DiskFile file = disk.openFile(findQuarantinePath(firstOffset, position))) {
-            file.write(0, content);
+            file.write(0, ByteBuffer.wrap(content));
             file.sync();
         }
         disk.syncDirectory(QUARANTINE_PATH);

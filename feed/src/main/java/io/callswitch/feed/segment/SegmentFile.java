@@ -47,20 +47,23 @@ final class SegmentFile implements AutoCloseable {
     }
 
     SegmentRecord readTrailer() {
-        return readRecord(readBytes(size - Long.BYTES, Long.BYTES).getLong(0)).content();
+        return readRecord(ByteBuffer.wrap(readBytes(size - Long.BYTES, Long.BYTES))
+                        .getLong(0))
+                .content();
     }
 
     StoredRecord readRecord(long position) {
-        int compressedBytes = readBytes(position, HEADER_BYTES).getInt(Integer.BYTES);
-        ByteBuffer buffer = readBytes(position, HEADER_BYTES + Integer.toUnsignedLong(compressedBytes));
-        if (compressedBytes == 0 || buffer.getInt(0) != computeChecksum(position, buffer.array(), buffer.capacity())) {
+        ByteBuffer header = ByteBuffer.wrap(readBytes(position, HEADER_BYTES));
+        int compressedBytes = header.getInt(Integer.BYTES);
+        byte[] encoded = readBytes(position, HEADER_BYTES + Integer.toUnsignedLong(compressedBytes));
+        if (compressedBytes == 0 || header.getInt(0) != computeChecksum(position, encoded, encoded.length)) {
             throw new CorruptSegmentException(firstOffset, position);
         }
-        byte[] content = new byte[buffer.getInt(2 * Integer.BYTES)];
-        LZ4.safeDecompressor().decompress(buffer.array(), HEADER_BYTES, compressedBytes, content, 0);
+        byte[] content = new byte[header.getInt(2 * Integer.BYTES)];
+        LZ4.safeDecompressor().decompress(encoded, HEADER_BYTES, compressedBytes, content, 0);
         return new StoredRecord(
                 Messages.parse(SegmentRecord.parser(), UnsafeByteOperations.unsafeWrap(content)),
-                position + buffer.capacity());
+                position + encoded.length);
     }
 
     void truncate(long newSize) {
@@ -84,13 +87,13 @@ final class SegmentFile implements AutoCloseable {
         return position;
     }
 
-    ByteBuffer readBytes(long position, long byteCount) {
+    byte[] readBytes(long position, long byteCount) {
         if (position < 0 || byteCount > Math.min(size - position, Integer.MAX_VALUE)) {
             throw new CorruptSegmentException(firstOffset, position);
         }
-        ByteBuffer buffer = ByteBuffer.allocate((int) byteCount);
-        file.read(position, buffer);
-        return buffer.clear();
+        byte[] content = new byte[(int) byteCount];
+        file.read(position, ByteBuffer.wrap(content));
+        return content;
     }
 
     private int computeChecksum(long position, byte[] encoded, int byteCount) {

@@ -21,6 +21,7 @@ public final class EntryProposer {
     private final Scheduler scheduler;
     private final ReplicatedLog log;
     private final long term;
+    private final long clockOffsetMicros;
     private final long maxHoldbackBytes;
     private final BooleanSupplier canStoreEvents;
     private final CycleEndTask proposal;
@@ -31,9 +32,14 @@ public final class EntryProposer {
     private long queuedBytes;
 
     public EntryProposer(
-            Scheduler scheduler, ReplicatedLog log, long maxHoldbackBytes, BooleanSupplier canStoreEvents) {
+            Scheduler scheduler,
+            ReplicatedLog log,
+            long clockOffsetMicros,
+            long maxHoldbackBytes,
+            BooleanSupplier canStoreEvents) {
         this.scheduler = scheduler;
         this.log = log;
+        this.clockOffsetMicros = clockOffsetMicros;
         this.maxHoldbackBytes = maxHoldbackBytes;
         this.canStoreEvents = canStoreEvents;
         term = log.getTerm();
@@ -80,7 +86,7 @@ public final class EntryProposer {
     private void proposeEntries() {
         while (hasInput() && log.getTerm() == term && log.canPropose() && canStoreEvents.getAsBoolean()) {
             var entry = FeedEntry.newBuilder()
-                    .setTimeMicros(scheduler.getWallMicros())
+                    .setTimeMicros(scheduler.getMonotonicMicros() + clockOffsetMicros)
                     .setMaxHoldbackBytes(maxHoldbackBytes);
             long entryBytes = 0;
             while (entryBytes < MAX_ENTRY_BYTES && !operationBatches.isEmpty()) {

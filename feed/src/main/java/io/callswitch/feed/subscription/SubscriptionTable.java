@@ -137,7 +137,7 @@ public final class SubscriptionTable {
     private static SubscriptionState.Builder connect(SubscriptionState current, Operation.Connect connect) {
         boolean sameInstance =
                 !connect.getInstanceId().isEmpty() && connect.getInstanceId().equals(current.getInstanceId());
-        boolean stale = sameInstance && connect.getAttempt() != current.getAttempt()
+        boolean stale = (sameInstance && connect.getAttempt() != current.getAttempt())
                 ? connect.getAttempt() < current.getAttempt()
                 : connect.getExpectedEpoch() < current.getConsumerEpoch();
         if (stale) {

@@ -1,0 +1,162 @@
+package io.callswitch.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Groups;
+import io.callswitch.replication.ReplicationCluster;
+import io.callswitch.testkit.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicaRecoveryTest {
+    @Test
+    void fullHoldbackQueuePausesOnlyTheShardsThatWait() {
+        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS);
+        cluster.publisher.setStopped(0, true);
+        for (int count = 0; count < 100; count++) {
+            cluster.script.joinCalls(cluster.script.createCall(1), cluster.script.createCall(0));
+        }
+        cluster.simulation.runFor(1_000_000);
+        assertThat(cluster.getMetric(cluster.getLeaderId(), "feed_paused_shards"))
+                .isEqualTo(1);
+
+        cluster.getMachine(cluster.getLeaderId()).crash();
+        String unrelatedCallId = cluster.script.createCall(2);
+        cluster.runUntil(() -> cluster.publisher.isCommitted(2));
+        assertThat(CallScript.parseEvent(cluster.appliedEvents.getLast()).getCallId())
+                .isEqualTo(unrelatedCallId);
+
+        cluster.publisher.setStopped(0, false);
+        cluster.waitUntilApplied();
+        cluster.script.assertDelivered(cluster.appliedEvents);
+    }
+
+    @Test
+    void deposedLeaderNeitherExposesItsSuffixNorAnswersReads() {
+        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS);
+        String leaderId = cluster.getLeaderId();
+        cluster.simulation
+                .getNetwork()
+                .partition(
+                        List.of(leaderId),
+                        cluster.nodes.getNodeIds().stream()
+                                .filter(nodeId -> !nodeId.equals(leaderId))
+                                .toList());
+        cluster.script.runRandomActions(cluster.simulation.getRandom(), 50);
+
+        assertThat(cluster.<Long>awaitError(cluster.getFeed(leaderId)::readEndOffset))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(cluster.getFeed(leaderId).getEndOffset()).isZero();
+        cluster.simulation.getNetwork().heal();
+        cluster.waitUntilApplied();
+        cluster.assertRetainedEvents(leaderId);
+        assertThat(cluster.<Long>awaitValue(cluster.getFeed(leaderId)::readEndOffset))
+                .isEqualTo(cluster.script.getEvents().size());
+    }
+
+    @Test
+    void emptyVoterCopiesEveryEventBeforeItsPromotion() {
+        var cluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS);
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(1_000_000);
+        cluster.getMachine("gateway-2").crash();
+        cluster.getMachine("gateway-2").getDisk().wipe();
+        cluster.nodes.startNodes();
+        ReplicationCluster.Node node = cluster.nodes.getNode("gateway-2");
+        var leaderLog =
+                cluster.nodes.getNode(cluster.getLeaderId()).replication().getLog(Groups.FEED);
+
+        cluster.runUntil(() -> leaderLog.getMembers().stream()
+                .anyMatch(member ->
+                        member.voter() && member.storageId() == node.storage().getStorageId()));
+        assertThat(cluster.getMetric("gateway-2", "feed_copied_events")).isGreaterThan(2000);
+        assertThat(cluster.getMetric("gateway-2", "feed_missing_events")).isZero();
+        cluster.assertRetainedEvents("gateway-2");
+    }
+
+    @Test
+    void rebuiltReplicaKnowsLiveCallsAndLineageWhoseEventsHaveExpired() {
+        var cluster = new FeedCluster(4, FeedCluster.SMALL_SETTINGS.withRetention(1_000_000, 1 << 30));
+        String ancestorId = cluster.script.createCall(0);
+        String descendantId = cluster.script.joinCalls(cluster.script.createCall(1), ancestorId);
+        for (int count = 0; count < 500; count++) {
+            cluster.script.endCall(cluster.script.createCall(2));
+        }
+        cluster.runUntil(() -> cluster.getFeed("gateway-4").getFloorOffset()
+                == cluster.script.getEvents().size());
+        cluster.getMachine("gateway-4").crash();
+        cluster.getMachine("gateway-4").getDisk().wipe();
+        cluster.startNodes();
+        cluster.waitUntilApplied();
+
+        var filter = Filter.newBuilder().addCallIds(ancestorId).build();
+        LiveCallsSnapshot snapshot =
+                cluster.awaitValue(callback -> cluster.getFeed("gateway-4").readLiveCalls(filter, callback));
+        assertThat(snapshot.offset()).isEqualTo(cluster.script.getEvents().size());
+        assertThat(snapshot.calls()).map(call -> call.getCall().getCallId()).containsExactly(descendantId);
+        assertThat(snapshot.descendants().ofCallIds()).contains(descendantId);
+        assertThat(cluster.getMetric("gateway-4", "feed_copied_checkpoints")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void replicasRepairDifferentCorruptSegmentsFromEachOther(int damagedNodeCount) {
+        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS);
+        publishShortCalls(cluster);
+        List<String> damagedNodeIds = cluster.nodes.getNodeIds().subList(0, damagedNodeCount);
+        damagedNodeIds.forEach(nodeId -> corruptSegment(cluster, nodeId, 2 * damagedNodeIds.indexOf(nodeId)));
+
+        for (String nodeId : damagedNodeIds) {
+            cluster.assertRetainedEvents(nodeId);
+            assertThat(cluster.getMetric(nodeId, "feed_damaged_segments")).isEqualTo(1);
+        }
+        cluster.publishRandomActions(100);
+        assertThat(cluster.getFeed("gateway-1").getFloorOffset()).isZero();
+    }
+
+    @Test
+    void eventsLostOnEveryReplicaExpireCursorsInsteadOfBeingSkipped() {
+        var cluster = new FeedCluster(6, FeedCluster.SMALL_SETTINGS, 1, 0);
+        var client = new SubscriptionClient(cluster, "gateway-1");
+        client.openConnection();
+        publishShortCalls(cluster);
+        corruptSegment(cluster, "gateway-1", 1);
+
+        cluster.assertRetainedEvents("gateway-1");
+        assertThat(cluster.getMetric("gateway-1", "feed_abandoned_gaps")).isEqualTo(1);
+        assertThat(cluster.getFeed("gateway-1").getFloorOffset()).isBetween(1L, 500L);
+        assertThat(cluster.awaitValue(client.get()).expired()).isTrue();
+    }
+
+    @Test
+    void gatewayWithAStalledDiskBecomesUnavailableAndCostsOnlyItself() {
+        var cluster = new FeedCluster(7, FeedCluster.SMALL_SETTINGS);
+        cluster.getMachine("gateway-4").getDisk().setStalled(true);
+        cluster.script.runRandomActions(cluster.simulation.getRandom(), 2000);
+        cluster.runUntil(
+                () -> cluster.appliedEvents.size() == cluster.script.getEvents().size()
+                        && !cluster.getFeed("gateway-4").isAvailable());
+        assertThat(cluster.getFeed("gateway-4").getEndOffset()).isLessThan(1000);
+
+        cluster.getMachine("gateway-4").getDisk().setStalled(false);
+        cluster.assertRetainedEvents("gateway-4");
+    }
+
+    private static void publishShortCalls(FeedCluster cluster) {
+        for (int count = 0; count < 1000; count++) {
+            cluster.script.endCall(cluster.script.createCall(count % 4));
+        }
+        cluster.waitUntilApplied();
+        cluster.simulation.runFor(1_000_000);
+    }
+
+    private static void corruptSegment(FeedCluster cluster, String nodeId, int segmentIndex) {
+        SimulatedDisk disk = cluster.getMachine(nodeId).getDisk();
+        String path = "events/" + disk.listDirectory("events").get(segmentIndex);
+        disk.flipBit(path, disk.findDataEnd(path) / 2, 3);
+    }
+}

@@ -1,0 +1,71 @@
+package io.callswitch.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.protocol.ErrorCode;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+    @Test
+    void eventsExpireByAgeOnlyUpToTheLowestCursor() {
+        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS.withRetention(10_000_000, 1 << 30));
+        var client = new SubscriptionClient(cluster, "gateway-4");
+        Feed feed = cluster.getFeed("gateway-4");
+        long epoch = client.openConnection();
+        cluster.publishRandomActions(500);
+        cluster.awaitValue(client.acknowledge(epoch, 100));
+
+        cluster.simulation.runFor(5_000_000);
+        assertThat(feed.getFloorOffset()).isZero();
+        cluster.simulation.runFor(10_000_000);
+        assertThat(feed.getFloorOffset()).isEqualTo(100);
+        assertThat(cluster.<EventBatch>awaitError(callback -> feed.readEvents(99, 100, callback)))
+                .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertThat(cluster.awaitError(client.seek(99))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        cluster.assertRetainedEvents("gateway-4");
+
+        cluster.awaitValue(client.acknowledge(epoch, feed.getEndOffset()));
+        cluster.simulation.runFor(2_000_000);
+        assertThat(feed.getFloorOffset()).isEqualTo(feed.getEndOffset());
+        assertThat(cluster.getMetric("gateway-4", "feed_stored_bytes")).isLessThan(8192);
+    }
+
+    @Test
+    void abandonedCursorGetsAWarningThenExpiresAndCannotFillTheDisk() {
+        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS.withRetention(86_400_000_000L, 40_000));
+        var client = new SubscriptionClient(cluster, "gateway-4");
+        FeedReplica feed = cluster.getFeed("gateway-4");
+        client.openConnection();
+        boolean warnedBeforeExpiry = false;
+        for (int round = 0; round < 60; round++) {
+            for (int count = 0; count < 30; count++) {
+                cluster.script.endCall(cluster.script.createCall(0));
+            }
+            cluster.simulation.runFor(1_000_000);
+            warnedBeforeExpiry |=
+                    feed.getFloorOffset() == 0 && !feed.getWarnings().isEmpty();
+            assertThat(cluster.getMetric("gateway-4", "feed_stored_bytes")).isLessThan(55_000);
+        }
+
+        assertThat(warnedBeforeExpiry).isTrue();
+        assertThat(cluster.awaitValue(client.get()).expired()).isTrue();
+        assertThat(feed.getWarnings()).singleElement().asString().contains("'invoices'", "expired");
+        cluster.simulation.runFor(2_000_000);
+        for (String nodeId : cluster.nodes.getNodeIds()) {
+            assertThat(cluster.getFeed(nodeId).getFloorOffset()).isEqualTo(feed.getFloorOffset());
+            cluster.assertRetainedEvents(nodeId);
+        }
+    }
+
+    @Test
+    void jumpsOfTheLeadersWallClockExpireNothing() {
+        var cluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS);
+        for (long jumpDays : new long[] {-10, 10, 10, -10}) {
+            cluster.publishRandomActions(20);
+            cluster.getMachine(cluster.getLeaderId()).jumpWallClock(jumpDays * 86_400_000_000L);
+            cluster.publishRandomActions(20);
+            cluster.simulation.runFor(3_000_000);
+        }
+        assertThat(cluster.getFeed("gateway-4").getFloorOffset()).isZero();
+    }
+}

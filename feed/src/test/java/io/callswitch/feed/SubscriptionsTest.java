@@ -1,0 +1,213 @@
+package io.callswitch.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import io.callswitch.testkit.LinkConditions;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SubscriptionsTest {
+    private final FeedCluster cluster = new FeedCluster(
+            1, new FeedSettings(86_400_000_000L, 1 << 30, 4096, 256, 2048, 2048, 3, 4, 5_000_000, 2_000_000));
+    private final SubscriptionClient voter = new SubscriptionClient(cluster, "gateway-2");
+    private final SubscriptionClient learner = new SubscriptionClient(cluster, "gateway-4");
+
+    @Test
+    void putIsIdempotentAndRefusesAnotherFilter() {
+        cluster.publishRandomActions(10);
+        long endOffset = cluster.appliedEvents.size();
+        cluster.awaitValue(voter.put(
+                Filter.newBuilder().addQueues("sales").addQueues("support").build(), false));
+        cluster.publishRandomActions(10);
+
+        assertThat(cluster.awaitValue(learner.put(
+                                Filter.newBuilder()
+                                        .addQueues("support")
+                                        .addQueues("sales")
+                                        .build(),
+                                false))
+                        .ackedOffset())
+                .isEqualTo(endOffset);
+        assertThat(cluster.awaitError(learner.put())).isEqualTo(ErrorCode.SUBSCRIPTION_CONFLICT);
+    }
+
+    @Test
+    void namesAndQuotasBelongToOneApplication() {
+        cluster.awaitValue(createClient("billing", "b").put());
+        cluster.awaitValue(createClient("billing", "a").put());
+        assertThat(cluster.awaitError(createClient("billing", "c").put())).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(cluster.awaitError(createClient("crm", "a").delete())).isEqualTo(ErrorCode.SUBSCRIPTION_NOT_FOUND);
+        assertThat(cluster.awaitError(createClient("crm", "").put())).isEqualTo(ErrorCode.INVALID_REQUEST);
+        cluster.awaitValue(createClient("crm", "a").put());
+        assertThat(cluster.awaitError(createClient("crm", "b").put())).isEqualTo(ErrorCode.OVERLOADED);
+
+        List<Subscription> listed =
+                cluster.awaitValue(callback -> voter.getSubscriptions().list("billing", callback));
+        assertThat(listed).map(subscription -> subscription.key().name()).containsExactly("a", "b");
+        cluster.awaitValue(createClient("billing", "a").delete());
+        cluster.awaitValue(createClient("billing", "c").put());
+    }
+
+    @Test
+    void connectSeekAndDeleteFenceTheOlderEpochAndNeverReuseOne() {
+        cluster.publishRandomActions(20);
+        long firstEpoch = voter.openConnection();
+        List<FeedListener.Cause> causes = new ArrayList<>();
+        cluster.getFeed(voter.nodeId()).addListener(new FeedListener() {
+            @Override
+            public void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {
+                causes.add(cause);
+            }
+        });
+        long secondEpoch = learner.openConnection();
+        assertThat(cluster.awaitError(voter.acknowledge(firstEpoch, 5))).isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
+        cluster.awaitValue(voter.acknowledge(secondEpoch, 9));
+        assertThat(cluster.awaitValue(voter.acknowledge(secondEpoch, 5)).ackedOffset())
+                .isEqualTo(9);
+
+        Subscription moved = cluster.awaitValue(learner.seek(2));
+        assertThat(moved.ackedOffset()).isEqualTo(2);
+        assertThat(cluster.awaitError(voter.acknowledge(secondEpoch, 5))).isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
+
+        cluster.awaitValue(voter.delete());
+        assertThat(causes)
+                .containsExactly(FeedListener.Cause.CONNECT, FeedListener.Cause.SEEK, FeedListener.Cause.DELETE);
+        assertThat(voter.openConnection()).isGreaterThan(moved.consumerEpoch());
+    }
+
+    @Test
+    void refusesOffsetsThatTheFeedHasNotReached() {
+        long epoch = learner.openConnection();
+        assertThat(cluster.awaitError(learner.acknowledge(epoch, 1))).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(cluster.awaitError(learner.acknowledge(epoch, 0, 1))).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(cluster.awaitError(learner.seek(1))).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(cluster.awaitError(learner.seek(-1))).isEqualTo(ErrorCode.INVALID_REQUEST);
+    }
+
+    @Test
+    void capsOffsetsAboveTheCursorButAcceptsTheOneThatFillsTheGap() {
+        cluster.publishRandomActions(20);
+        long epoch = learner.openConnection();
+        assertThat(cluster.awaitValue(learner.acknowledge(epoch, 0, 7, 3, 2, 3, 5))
+                        .ackedOffsetsAboveCursor()
+                        .toLongArray())
+                .containsExactly(2, 3, 5, 7);
+        assertThat(cluster.awaitError(learner.acknowledge(epoch, 0, 9))).isEqualTo(ErrorCode.OVERLOADED);
+
+        Subscription advanced = cluster.awaitValue(learner.acknowledge(epoch, 0, 1));
+        assertThat(advanced.ackedOffset()).isEqualTo(3);
+        assertThat(advanced.ackedOffsetsAboveCursor().toLongArray()).containsExactly(5, 7);
+    }
+
+    @Test
+    void acknowledgesCallsThroughAnotherGateway() {
+        String firstCallId = cluster.script.createCall(0);
+        String secondCallId = cluster.script.createCall(0);
+        cluster.script.updateCall(secondCallId);
+        cluster.script.updateCall(secondCallId);
+        cluster.waitUntilApplied();
+        long epoch = learner.openConnection();
+
+        assertThat(cluster.awaitValue(voter.acknowledgeCall(epoch, secondCallId, 2))
+                        .ackedOffsetsAboveCursor()
+                        .toLongArray())
+                .containsExactly(2, 3);
+        assertThat(cluster.awaitError(voter.acknowledgeCall(epoch, firstCallId, 2)))
+                .isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(cluster.awaitValue(voter.acknowledgeCall(epoch, firstCallId, 1))
+                        .ackedOffset())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void stalledConnectDoesNotDisplaceANewerOne() {
+        learner.openConnection();
+        List<Result<Subscription>> stalledResults = new ArrayList<>();
+        learner.connect("", 0).accept(stalledResults::add);
+        cluster.getMachine(learner.nodeId()).pause();
+        long newerEpoch = voter.openConnection();
+        cluster.getMachine(learner.nodeId()).resume();
+        cluster.runUntil(() -> !stalledResults.isEmpty());
+
+        assertThat(stalledResults.getFirst()).isInstanceOf(Result.Failure.class);
+        assertThat(cluster.awaitValue(learner.get()).consumerEpoch()).isEqualTo(newerEpoch);
+    }
+
+    @Test
+    void dropsConnectOfAnEarlierAttemptOrAClosedSocket() {
+        cluster.awaitValue(voter.put());
+        long epoch = cluster.awaitValue(voter.connect("instance-1", 2)).consumerEpoch();
+        assertThat(cluster.awaitError(voter.connect("instance-1", 1))).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(cluster.<Subscription>awaitError(
+                        callback -> voter.getSubscriptions().connect(voter.key(), "", 0, () -> true, callback)))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(cluster.awaitValue(learner.get()).consumerEpoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void duplicatedAndDelayedSeekAppliesOnce() {
+        cluster.publishRandomActions(20);
+        cluster.simulation
+                .getNetwork()
+                .setConditions(
+                        LinkConditions.createDefault().withDuplication(0.9).withReordering(0.5, 200_000));
+        cluster.awaitValue(learner.put());
+        for (int round = 0; round < 20; round++) {
+            long epoch = cluster.awaitValue(learner.seek(1)).consumerEpoch();
+            cluster.awaitValue(learner.acknowledge(epoch, 10));
+        }
+        cluster.simulation.runFor(1_000_000);
+
+        Subscription subscription = cluster.awaitValue(voter.get());
+        assertThat(subscription.ackedOffset()).isEqualTo(10);
+        assertThat(subscription.consumerEpoch()).isEqualTo(20);
+    }
+
+    @Test
+    void acknowledgmentCompletesAcrossALeaderCrashAndSurvivesPowerLoss() {
+        cluster.publishRandomActions(20);
+        long epoch = learner.openConnection();
+        cluster.getMachine(cluster.getLeaderId()).crash();
+        cluster.awaitValue(learner.acknowledge(epoch, 7, 9));
+        cluster.nodes
+                .getActiveNodes()
+                .forEach(node -> cluster.getMachine(node.getId()).losePower());
+        cluster.startNodes();
+
+        Subscription subscription = cluster.awaitValue(voter.acknowledge(epoch, 8));
+        assertThat(subscription.ackedOffset()).isEqualTo(9);
+    }
+
+    @Test
+    void isolatedGatewayReportsAnUnknownOutcomeAndThenRefuses() {
+        long epoch = learner.openConnection();
+        cluster.simulation.getNetwork().isolate(learner.nodeId());
+        assertThat(cluster.awaitError(learner.acknowledge(epoch, 0))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(cluster.getFeed(learner.nodeId()).isAvailable()).isFalse();
+        assertThat(cluster.awaitError(learner.acknowledge(epoch, 0))).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void reportsLagInEventsAndSeconds() {
+        long epoch = learner.openConnection();
+        cluster.publishRandomActions(10);
+        cluster.simulation.runFor(90_000_000);
+
+        Subscription subscription = cluster.awaitValue(learner.acknowledge(epoch, 3));
+        assertThat(subscription.lagEvents()).isEqualTo(cluster.appliedEvents.size() - 3);
+        assertThat(subscription.lagMicros()).isBetween(90_000_000L, 91_000_000L);
+        assertThat(cluster.getMetric(learner.nodeId(), "subscription_lag_seconds", "billing", "invoices"))
+                .isBetween(90.0, 91.0);
+        assertThat(cluster.awaitValue(learner.acknowledge(epoch, cluster.appliedEvents.size()))
+                        .lagMicros())
+                .isZero();
+    }
+
+    private SubscriptionClient createClient(String application, String name) {
+        return new SubscriptionClient(cluster, "gateway-4", new SubscriptionKey(application, name));
+    }
+}

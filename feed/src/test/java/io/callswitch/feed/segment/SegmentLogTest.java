@@ -1,0 +1,223 @@
+package io.callswitch.feed.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.feed.CallScript;
+import io.callswitch.feed.Descendants;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.FeedSettings;
+import io.callswitch.feed.JournalPage;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ProblemException;
+import io.callswitch.testkit.SimulatedDisk;
+import io.callswitch.testkit.SimulatedMachine;
+import io.callswitch.testkit.Simulation;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class SegmentLogTest {
+    private static final FeedSettings SETTINGS = FeedSettings.createDefault().withSizes(1024, 256, 2048, 2048);
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedMachine machine = simulation.addMachine("gateway-1");
+    private final SimulatedDisk disk = machine.getDisk();
+    private final CallScript script = new CallScript(2);
+
+    @Test
+    void readsFromEveryOffsetAfterRestart() {
+        script.runRandomActions(simulation.getRandom(), 500);
+        appendScript(openLog());
+
+        SegmentLog log = openLog();
+        for (int offset = 0; offset < script.getEvents().size(); offset++) {
+            EventBatch batch = log.readEvents(offset, Long.MAX_VALUE, 500);
+            assertThat(batch.events()).isNotEmpty().isEqualTo(script.getEvents().subList(offset, (int)
+                    batch.getLastOffset()));
+        }
+        assertThat(listSegmentFiles()).hasSizeGreaterThan(3);
+    }
+
+    @Test
+    void pagesThroughOneCallAcrossSegmentsAndNamesItsSuccessor() {
+        String callId = script.createCall(0);
+        for (int sequence = 2; sequence <= 200; sequence++) {
+            script.updateCall(callId);
+            script.endCall(script.createCall(1));
+        }
+        String successorId = script.joinCalls(script.createCall(1), callId);
+        var queries = new CallQueries(appendScript(openLog()), 0);
+
+        for (int afterSequence = 0; afterSequence <= 201; afterSequence++) {
+            JournalPage page = queries.readJournal(callId, afterSequence, 7);
+            assertThat(page.entries()).hasSize(Math.clamp(200 - afterSequence, 0, 7));
+            assertThat(page.hasMore()).isEqualTo(afterSequence < 193);
+            assertThat(page.successors()).isEqualTo(page.hasMore() ? List.of() : List.of(successorId));
+            long expectedSequence = afterSequence;
+            for (JournalPage.Entry entry : page.entries()) {
+                assertThat(entry.event()).isEqualTo(script.getEvents().get((int) entry.offset() - 1));
+                assertThat(CallScript.parseEvent(entry.event()).getSequence()).isEqualTo(++expectedSequence);
+            }
+        }
+        assertThatThrownBy(() -> queries.readJournal("c0-zzzz", 0, 7))
+                .isInstanceOf(ProblemException.class)
+                .hasMessageContaining("c0-zzzz");
+    }
+
+    @Test
+    void findsEveryCallInASealedIndexOfManyPages() {
+        for (int count = 0; count < 3000; count++) {
+            script.createCall(0);
+        }
+        SegmentLog log = appendScript(new SegmentLog(disk, SETTINGS.withSizes(1 << 20, 256, 2048, 2048)));
+        log.removeThrough(1);
+
+        assertThat(listSegmentFiles()).hasSize(2);
+        for (String callId : script.getLiveCallIds()) {
+            assertThat(new CallQueries(log, 0).readJournal(callId, 0, 10).entries())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void keepsLineageOfLiveCallsPastRetentionAndForgetsItAfterTheyEnd() {
+        String ancestorId = script.createCall(0);
+        List<String> targets = script.splitCall(script.joinCalls(script.createCall(1), ancestorId));
+        script.endCall(targets.getFirst());
+        var filter = Filter.newBuilder()
+                .addCallIds(ancestorId)
+                .addInteractionIds(script.getInteractionId(ancestorId))
+                .build();
+        appendScript(openLog()).removeThrough(script.getEvents().size());
+
+        Descendants descendants =
+                openLog().findDescendants(filter, script.getEvents().size());
+        assertThat(descendants.ofCallIds()).contains(targets.getLast());
+        assertThat(descendants.ofInteractionIds()).contains(targets.getLast());
+        assertLiveCalls(openLog());
+        assertThatThrownBy(() -> openLog().readEvents(0, 1, 100)).hasMessageContaining("retention floor");
+
+        script.endCall(targets.getLast());
+        appendScript(openLog()).removeThrough(script.getEvents().size());
+        assertThat(openLog().readFirstCheckpoint().getLineage().getSerializedSize())
+                .isZero();
+    }
+
+    @Test
+    void keepsSyncedEventsWhenPowerFailsAtAnyOperationAndAgainInRecovery() {
+        script.runRandomActions(simulation.getRandom(), 150);
+        int eventCount = script.getEvents().size();
+        var syncedOffset = new AtomicLong();
+        for (int operationCount = 0; syncedOffset.get() < eventCount; operationCount++) {
+            disk.wipe();
+            syncedOffset.set(0);
+            runUntilPowerLoss(operationCount, () -> {
+                SegmentLog log = openLog();
+                for (int end = 20; end < eventCount + 20; end += 20) {
+                    log.appendEvents(List.of(
+                            new EventBatch(1, script.getEvents().subList(0, Math.min(end, eventCount)))));
+                    log.syncIfReached(log.getLastOffset());
+                    syncedOffset.set(log.getLastOffset());
+                    log.removeThrough(end / 3);
+                }
+            });
+            runUntilPowerLoss(operationCount % 12, () -> openLog().getLastOffset());
+
+            SegmentLog log = openLog();
+            assertThat(log.getLastOffset()).isGreaterThanOrEqualTo(syncedOffset.get());
+            assertThat(log.getFirstOffset()).isLessThanOrEqualTo((syncedOffset.get() + 20) / 3 + 1);
+            assertHoldsScript(appendScript(log));
+        }
+    }
+
+    @Test
+    void neverReturnsDamagedEventsAndKeepsLaterSegments() {
+        script.runRandomActions(simulation.getRandom(), 150);
+        appendScript(openLog()).syncIfReached(script.getEvents().size());
+        SimulatedDisk.Backup backup = disk.createBackup();
+        int cutCount = 0;
+        List<String> paths = listSegmentFiles();
+        List<Long> eventCounts = openLog().getSegmentsAfter(0).stream()
+                .map(segment -> segment.getLastOffset() - segment.getFirstOffset() + 1)
+                .toList();
+        for (String path : paths) {
+            for (long position = 0; position < disk.findDataEnd(path); position += 37) {
+                disk.flipBit(path, position, (int) (position % 8));
+                SegmentLog log = openLog();
+                try {
+                    readAllEvents(log);
+                } catch (CorruptSegmentException damage) {
+                    log.cutAtDamage(damage);
+                }
+                int copiedCount = 0;
+                for (; log.getLastOffset() < script.getEvents().size(); copiedCount++) {
+                    log.appendEvents(List.of(new EventBatch(
+                            log.getLastOffset() + 1, List.of(script.getEvents().get((int) log.getLastOffset())))));
+                }
+                if (copiedCount > 0) {
+                    cutCount++;
+                    assertThat(disk.listDirectory("events/quarantine")).isNotEmpty();
+                }
+                assertThat(copiedCount)
+                        .isLessThanOrEqualTo(
+                                eventCounts.get(paths.indexOf(path)).intValue());
+                assertThat(log.getFirstOffset()).isEqualTo(1);
+                assertHoldsScript(log);
+                disk.restoreBackup(backup);
+            }
+        }
+        assertThat(cutCount).isGreaterThan(100);
+    }
+
+    private void runUntilPowerLoss(int operationCount, Runnable work) {
+        disk.losePowerAfterOperations(operationCount);
+        boolean completed = machine.tryStart(_ -> {
+                    work.run();
+                    return true;
+                })
+                .isPresent();
+        disk.cancelPowerLoss();
+        if (completed) {
+            machine.losePower();
+        }
+    }
+
+    private SegmentLog openLog() {
+        return new SegmentLog(disk, SETTINGS);
+    }
+
+    private SegmentLog appendScript(SegmentLog log) {
+        log.appendEvents(List.of(new EventBatch(1, script.getEvents())));
+        return log;
+    }
+
+    private List<String> listSegmentFiles() {
+        return disk.listFiles().stream()
+                .filter(path -> path.endsWith(".segment"))
+                .toList();
+    }
+
+    private void assertHoldsScript(SegmentLog log) {
+        assertThat(readAllEvents(log))
+                .isEqualTo(script.getEvents()
+                        .subList(
+                                (int) log.getFirstOffset() - 1,
+                                script.getEvents().size()));
+        assertLiveCalls(log);
+    }
+
+    private void assertLiveCalls(SegmentLog log) {
+        assertThat(log.copyLiveCalls(Filter.getDefaultInstance()).calls())
+                .map(call -> call.getCall().getCallId())
+                .containsExactlyInAnyOrderElementsOf(script.getLiveCallIds());
+    }
+
+    private static List<ByteString> readAllEvents(SegmentLog log) {
+        return log.getLastOffset() < log.getFirstOffset()
+                ? List.of()
+                : log.readEvents(log.getFirstOffset() - 1, Long.MAX_VALUE, Integer.MAX_VALUE)
+                        .events();
+    }
+}
