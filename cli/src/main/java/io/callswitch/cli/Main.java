@@ -14,6 +14,9 @@ import io.callswitch.cli.cluster.TokenCommand;
 import io.callswitch.cli.cluster.UndrainCommand;
 import io.callswitch.cli.cluster.UpCommand;
 import io.callswitch.cli.support.ErrorPrinter;
+import io.callswitch.cli.testing.BenchCommand;
+import io.callswitch.cli.testing.CheckCommand;
+import io.callswitch.cli.testing.DemoCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,6 +31,7 @@ import picocli.CommandLine.Command;
         usageHelpAutoWidth = true,
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             InitCommand.class,
             NodeCommand.class,
@@ -41,6 +45,8 @@ import picocli.CommandLine.Command;
             CallCommand.class,
             TailCommand.class,
             JournalCommand.class,
+            BenchCommand.class,
+            CheckCommand.class,
             AutoComplete.GenerateCompletion.class,
             CommandLine.HelpCommand.class,
         })

@@ -174,9 +174,9 @@ public final class CallswitchClient implements AutoCloseable {
         String path = Paths.formatResource("calls", callId) + "/events?after_sequence=" + afterSequence;
         return sendGatewayRequest("GET", path, null).thenCompose(page -> {
             page.path("events").forEach(event -> events.add(Event.fromJson(Json.MAPPER.writeValueAsBytes(event))));
-            return page.path("events").isEmpty()
+            return !page.path("has_more").asBoolean()
                     ? CompletableFuture.completedFuture(events)
-                    : readJournalPages(callId, events.get(events.size() - 1).getSequence(), events);
+                    : readJournalPages(callId, page.path("next_after_sequence").asLong(), events);
         });
     }
 

@@ -3,6 +3,8 @@ package io.callswitch.client;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
 import io.callswitch.client.transport.Paths;
+import io.netty.handler.codec.http.QueryStringEncoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,11 +30,7 @@ public final class Subscriptions {
     }
 
     public CompletableFuture<List<Subscription>> listSubscriptions() {
-        return client.sendGatewayRequest("GET", "/v1/subscriptions", null)
-                .thenApply(json -> json.path("subscriptions")
-                        .valueStream()
-                        .map(Subscription::new)
-                        .toList());
+        return readPages("/v1/subscriptions", new ArrayList<>());
     }
 
     /** Moves the cursor to {@code offset}, which supersedes the connected consumer. */
@@ -43,6 +41,18 @@ public final class Subscriptions {
 
     public CompletableFuture<JsonNode> deleteSubscription(String name) {
         return client.sendGatewayRequest("DELETE", formatPath(name), null);
+    }
+
+    private CompletableFuture<List<Subscription>> readPages(String path, List<Subscription> subscriptions) {
+        return client.sendGatewayRequest("GET", path, null).thenCompose(page -> {
+            page.path("subscriptions").forEach(json -> subscriptions.add(new Subscription(json)));
+            if (!page.path("has_more").asBoolean()) {
+                return CompletableFuture.completedFuture(subscriptions);
+            }
+            var query = new QueryStringEncoder("/v1/subscriptions");
+            query.addParam("after", page.path("next_after").asString());
+            return readPages(query.toString(), subscriptions);
+        });
     }
 
     private static String formatPath(String name) {

@@ -6,9 +6,7 @@ import io.callswitch.transport.HostPort;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,13 +121,7 @@ public final class LocalCluster implements AutoCloseable {
     public void wipeNode(String nodeId) {
         killNode(nodeId);
         Path dataDirectory = Path.of(getClusterFile().getNode(nodeId).dataDir());
-        FileOperations.runUnchecked("delete", dataDirectory, () -> {
-            try (Stream<Path> paths = Files.walk(dataDirectory)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            }
-        });
+        FileOperations.deleteRecursively(dataDirectory);
     }
 
     /** Cuts the node off from all nodes and trunks. Its HTTP port stays reachable. */

@@ -30,10 +30,15 @@ public final class Sockets {
         return USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
+    /** Returns the class of the client sockets that an {@link EventLoopScheduler} can serve. */
+    public static Class<? extends Channel> getChannelClass() {
+        return USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+    }
+
     public static Bootstrap createClientBootstrap(EventLoopScheduler scheduler, Consumer<Channel> initializer) {
         return new Bootstrap()
                 .group(scheduler.getEventLoop())
-                .channel(USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channel(getChannelClass())
                 .handler(createInitializer(initializer));
     }
 

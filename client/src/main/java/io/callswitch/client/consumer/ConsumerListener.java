@@ -11,8 +11,8 @@ public interface ConsumerListener {
     /** Called when a connection, or an attempt to connect, fails and the consumer is about to try again. */
     default void onDisconnected(CallswitchException cause) {}
 
-    /** Called when the gateway reports that it has sent every matching event through {@code scannedOffset}. */
-    default void onHeartbeat(long scannedOffset) {}
+    /** Called at a heartbeat if the handler has processed every matching event through {@code scannedOffset}. */
+    default void onCaughtUp(long scannedOffset) {}
 
     /** Called when the cluster has saved the cursor {@code ackedOffset}. */
     default void onAcknowledged(long ackedOffset) {}

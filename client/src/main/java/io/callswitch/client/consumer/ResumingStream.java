@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 final class ResumingStream implements MessageConnection.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResumingStream.class);
     private static final long READY_TIMEOUT_MILLIS = 3_000;
-    private static final long IDLE_TIMEOUT_MILLIS = 20_000;
+    private static final long IDLE_TIMEOUT_MILLIS = 5_000;
     private static final long MAX_BACKOFF_MILLIS = 1_000;
 
     private final EventLoop loop;
@@ -206,7 +206,9 @@ final class ResumingStream implements MessageConnection.Listener {
                 connectionOffset = Math.max(connectionOffset, scannedOffset);
                 receivedOffset = Math.max(receivedOffset, connectionOffset);
                 sink.onReadComplete();
-                options.listener().onHeartbeat(scannedOffset);
+                if (sink.getResumeOffset() == receivedOffset && connectionOffset == receivedOffset) {
+                    options.listener().onCaughtUp(scannedOffset);
+                }
             }
             case "acked" -> sink.onAcknowledged(message.path("acked_offset").asLong());
             case "superseded" ->

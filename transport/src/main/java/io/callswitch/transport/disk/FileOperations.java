@@ -2,7 +2,10 @@ package io.callswitch.transport.disk;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
 
 /** Turns an {@link IOException} into an unchecked one that names the operation and the file. */
 public final class FileOperations {
@@ -25,6 +28,16 @@ public final class FileOperations {
             String reason = exception.getClass().getSimpleName() + ": " + exception.getMessage();
             throw new UncheckedIOException("Cannot " + verb + " " + path + " (" + reason + ")", exception);
         }
+    }
+
+    public static void deleteRecursively(Path directory) {
+        runUnchecked("delete", directory, () -> {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        });
     }
 
     public static void runUnchecked(String verb, Path path, Action action) {

@@ -1,0 +1,131 @@
+package io.callswitch.bench;
+
+import io.callswitch.bench.cluster.TargetCluster;
+import io.callswitch.bench.report.BenchResult;
+import io.callswitch.bench.workload.Fault;
+import io.callswitch.bench.workload.Workload;
+import io.callswitch.bench.workload.Workloads;
+import io.callswitch.checker.Checker;
+import io.callswitch.checker.CheckerSettings;
+import io.callswitch.launcher.ClusterFile;
+import io.callswitch.launcher.ClusterPlan;
+import io.callswitch.launcher.LaunchException;
+import io.callswitch.launcher.LocalCluster;
+import io.callswitch.launcher.NodePlan;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.transport.disk.FileOperations;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The entry point of the checked load generator. */
+public final class Bench {
+    private final BenchOptions options;
+    private final BenchListener listener;
+    private final Workload workload;
+    private final List<Fault> faults;
+
+    private Bench(BenchOptions options, BenchListener listener) {
+        this.options = options;
+        this.listener = listener;
+        workload = Workloads.loadWorkload(options.workload());
+        faults = options.injectFaults() ? workload.faults() : List.of();
+    }
+
+    /** Runs a workload to its end. */
+    public static BenchResult runWorkload(BenchOptions options, BenchListener listener) {
+        var bench = new Bench(options, listener);
+        return switch (options.target()) {
+            case BenchOptions.NewCluster target -> bench.runOnNewCluster(target);
+            case BenchOptions.RunningCluster target ->
+                bench.runOnRunningCluster(ClusterFile.read(target.clusterFile()));
+        };
+    }
+
+    private BenchResult runOnRunningCluster(ClusterFile clusterFile) {
+        for (Fault fault : faults) {
+            if (fault.type().needsLocalCluster()) {
+                throw new LaunchException("The fault " + fault.type().getName()
+                        + " needs a cluster that bench starts. Pass --no-faults, and inject it yourself.");
+            }
+        }
+        checkFaultTargets(clusterFile.nodes().stream().map(ClusterFile.Node::id).toList());
+        return runOnCluster(clusterFile, null);
+    }
+
+    private BenchResult runOnNewCluster(BenchOptions.NewCluster target) {
+        checkFaultTargets(target.plan().nodes().stream().map(NodePlan::id).toList());
+        Path directory = target.directory() != null ? target.directory() : createTemporaryDirectory();
+        listener.onStatus("Starting " + target.plan().nodes().size() + " nodes in " + directory);
+        BenchResult result;
+        try (var local = LocalCluster.start(
+                target.plan(),
+                directory,
+                new LocalCluster.Options(false, findIsolatableNodeIds(target.plan()), target.jvmOptions()))) {
+            result = runOnCluster(local.getClusterFile(), local);
+        }
+        if (!result.passed()) {
+            listener.onStatus("The nodes' logs and data remain in " + directory);
+        } else if (target.directory() == null) {
+            FileOperations.deleteRecursively(directory);
+        }
+        return result;
+    }
+
+    private BenchResult runOnCluster(ClusterFile clusterFile, @Nullable LocalCluster local) {
+        Path historyFile = options.historyFile();
+        try (var cluster = new TargetCluster(clusterFile, local);
+                OutputStream history = historyFile == null
+                        ? null
+                        : FileOperations.callUnchecked(
+                                "create", historyFile, () -> Files.newOutputStream(historyFile));
+                var checkerPool = new ForkJoinPool(options.threadCount() + 1);
+                var run = new BenchRun(
+                        options,
+                        workload,
+                        cluster,
+                        new Checker(CheckerSettings.createDefault(), history, checkerPool),
+                        listener)) {
+            return run.runStages(faults);
+        } catch (IOException exception) {
+            throw new LaunchException("Cannot write " + historyFile + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    private void checkFaultTargets(List<String> nodeIds) {
+        List<String> selectors = List.of(Fault.FEED_LEADER, Fault.EACH_NODE, Fault.ALL_NODES);
+        for (Fault fault : faults) {
+            if (fault.type() != Fault.Type.PAUSE_CONSUMERS
+                    && !selectors.contains(fault.target())
+                    && !nodeIds.contains(fault.target())) {
+                throw new LaunchException(options.workload() + ": faults.target: " + fault.target() + " is not one of "
+                        + nodeIds + " or " + selectors + ".");
+            }
+        }
+    }
+
+    private Set<String> findIsolatableNodeIds(ClusterPlan plan) {
+        List<String> targets = faults.stream()
+                .filter(fault -> fault.type() == Fault.Type.ISOLATE)
+                .map(Fault::target)
+                .toList();
+        return plan.nodes().stream()
+                .filter(node -> targets.contains(node.id())
+                        || targets.contains(Fault.EACH_NODE)
+                        || (targets.contains(Fault.FEED_LEADER) && node.roles().contains(Role.SEQUENCER)))
+                .map(NodePlan::id)
+                .collect(Collectors.toSet());
+    }
+
+    private static Path createTemporaryDirectory() {
+        Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+        return FileOperations.callUnchecked(
+                "create a directory in", parent, () -> Files.createTempDirectory(parent, "callswitch-bench-"));
+    }
+}

@@ -1,0 +1,52 @@
+package io.callswitch.bench;
+
+import io.callswitch.launcher.ClusterPlan;
+import io.callswitch.launcher.LaunchException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a workload.
+ *
+ * @param workload a built-in name or a file
+ * @param durationSeconds the length of the measurement, or null for the workload's; faults may extend it
+ * @param threadCount the number of generator threads, and also of consumer threads
+ * @param injectFaults false to leave the workload's faults out
+ * @param historyFile where to record everything that the checker sees
+ */
+public record BenchOptions(
+        String workload,
+        Target target,
+        double scale,
+        @Nullable Double durationSeconds,
+        long seed,
+        int threadCount,
+        boolean injectFaults,
+        @Nullable Path historyFile) {
+    public BenchOptions {
+        if (!(scale > 0 && scale <= 100)) {
+            throw new LaunchException("The scale must be above 0 and at most 100, but is " + scale + ".");
+        }
+        if (durationSeconds != null && !(durationSeconds >= 1 && Double.isFinite(durationSeconds))) {
+            throw new LaunchException("The duration must be at least 1 second, but is " + durationSeconds + ".");
+        }
+        if (threadCount < 1 || threadCount > 256) {
+            throw new LaunchException("The thread count must be from 1 to 256, but is " + threadCount + ".");
+        }
+    }
+
+    /** The cluster to load. */
+    public sealed interface Target {}
+
+    /** A new local cluster. Without a {@code directory}, it uses a temporary one that is deleted if the run passes. */
+    public record NewCluster(ClusterPlan plan, @Nullable Path directory, List<String> jvmOptions) implements Target {}
+
+    /** A cluster that is already running. */
+    public record RunningCluster(Path clusterFile) implements Target {}
+
+    /** Returns a thread count with which the generator uses at most half of this machine's cores. */
+    public static int getDefaultThreadCount() {
+        return Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+    }
+}

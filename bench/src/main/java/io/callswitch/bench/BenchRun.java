@@ -1,0 +1,167 @@
+package io.callswitch.bench;
+
+import io.callswitch.bench.cluster.ServerMetrics;
+import io.callswitch.bench.cluster.TargetCluster;
+import io.callswitch.bench.consumers.ConsumerFleet;
+import io.callswitch.bench.consumers.FeedCounts;
+import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.bench.report.BenchResult;
+import io.callswitch.bench.report.Measurements;
+import io.callswitch.bench.traffic.Traffic;
+import io.callswitch.bench.traffic.TrafficPlan;
+import io.callswitch.bench.workload.Fault;
+import io.callswitch.bench.workload.Workload;
+import io.callswitch.checker.Checker;
+import io.callswitch.checker.Verdict;
+import io.callswitch.launcher.LaunchException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** The stages of one run: fill, warm-up, measurement with faults, and the final check. */
+final class BenchRun implements AutoCloseable {
+    private static final double POLL_SECONDS = 0.1;
+    private static final int PROGRESS_TIMEOUT_SECONDS = 30;
+    private static final int SCRAPE_INTERVAL_SECONDS = 5;
+    private static final int SECONDS_AFTER_LAST_FAULT = 3;
+    private static final int COLD_START_SECONDS = 60;
+
+    private final BenchOptions options;
+    private final Checker checker;
+    private final BenchListener listener;
+    private final RunClock clock = new RunClock();
+    private final TrafficPlan plan;
+    private final ConsumerFleet consumers;
+    private final Traffic traffic;
+    private final ServerMetrics metrics;
+    private final FaultInjector injector;
+    private final Timeline timeline;
+    private final ScheduledExecutorService samplers = Executors.newScheduledThreadPool(2);
+    private final List<String> errors = new ArrayList<>();
+
+    BenchRun(BenchOptions options, Workload workload, TargetCluster cluster, Checker checker, BenchListener listener) {
+        this.options = options;
+        this.checker = checker;
+        this.listener = listener;
+        plan = new TrafficPlan(
+                workload,
+                options.scale(),
+                cluster.getClusterFile().getNodesWithRole("switch").size(),
+                Objects.requireNonNullElse(options.durationSeconds(), TrafficPlan.sumPhaseSeconds(workload)));
+        consumers = new ConsumerFleet(cluster, plan, clock, checker, options.threadCount());
+        traffic = new Traffic(cluster, plan, clock, checker, options.threadCount(), options.seed());
+        metrics = new ServerMetrics(cluster);
+        injector = new FaultInjector(cluster, consumers, checker, metrics, clock, listener);
+        timeline = new Timeline(clock, consumers, listener);
+    }
+
+    BenchResult runStages(List<Fault> faults) {
+        listener.onStatus("Connecting the consumers");
+        consumers.connectConsumers();
+        int firstSecond = RunClock.toSecondIndex(clock.getMicros());
+        warmUp();
+        Measurements.Interval interval = measureInterval(faults);
+        long endMicros = clock.getMicros();
+        Verdict verdict = finishHistory();
+        errors.addAll(consumers.listFailures());
+        var measurements = new Measurements(
+                interval,
+                traffic.collectStatistics(),
+                consumers.collectStatistics(),
+                consumers.getFeedCounts(),
+                consumers.getLatency(firstSecond, firstSecond + COLD_START_SECONDS - 1),
+                injector.collectResults(endMicros),
+                timeline.collectSeconds());
+        return measurements.createResult(options.workload(), plan, options.seed(), verdict, errors);
+    }
+
+    @Override
+    public void close() {
+        samplers.shutdownNow();
+        samplers.close();
+        traffic.close();
+        consumers.close();
+    }
+
+    private void warmUp() {
+        listener.onStatus("Setting up " + plan.getLiveCallCount() + " calls");
+        var _ = samplers.scheduleWithFixedDelay(timeline::sampleSecond, 0, 1, TimeUnit.MILLISECONDS);
+        traffic.startFill();
+        clock.sleepFor(plan.workload().fillSeconds());
+        waitUntil("the initial calls", () -> traffic.getUnfilledCount() == 0);
+        listener.onStatus("Warming up");
+        long startMicros = clock.getMicros();
+        traffic.startArrivals(startMicros);
+        clock.sleepUntil(startMicros + RunClock.toMicros(plan.workload().warmUpSeconds()));
+    }
+
+    private Measurements.Interval measureInterval(List<Fault> faults) {
+        listener.onStatus("Measuring");
+        metrics.scrapeNodes();
+        var _ = samplers.scheduleWithFixedDelay(
+                metrics::scrapeNodes, SCRAPE_INTERVAL_SECONDS, SCRAPE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        double startCpuSeconds = getOwnCpuSeconds();
+        FeedCounts startCounts = consumers.getFeedCounts();
+        clock.startMeasurement();
+        long endMicros = clock.getMicros() + RunClock.toMicros(plan.durationSeconds());
+        try {
+            faults.forEach(injector::runFault);
+            clock.sleepFor(faults.isEmpty() ? 0 : SECONDS_AFTER_LAST_FAULT);
+            clock.sleepUntil(endMicros);
+        } catch (LaunchException | CompletionException failure) {
+            errors.add("A fault or its repair failed: " + failure.getMessage());
+        }
+        FeedCounts endCounts = consumers.getFeedCounts();
+        clock.endMeasurement();
+        double generatorCpuSeconds = getOwnCpuSeconds() - startCpuSeconds;
+        samplers.shutdownNow();
+        metrics.scrapeNodes();
+        traffic.stopActions();
+        return new Measurements.Interval(
+                clock.getMeasuredSeconds(), startCounts, endCounts, metrics.getTotalsByNodeId(), generatorCpuSeconds);
+    }
+
+    private Verdict finishHistory() {
+        listener.onStatus("Ending the calls and checking the history");
+        if (waitUntil("the outcome of every action", () -> traffic.getPendingActionCount() == 0)) {
+            traffic.hangUpCalls();
+            waitUntil("the release of every phone", () -> traffic.getPendingActionCount() + traffic.getLegCount() == 0);
+        }
+        waitUntil("the events of all confirmed actions", checker::hasAllConfirmedEvents);
+        long headOffset = checker.getHeadOffset();
+        waitUntil("every consumer to reach offset " + headOffset, () -> checker.hasDeliveredThrough(headOffset));
+        try {
+            consumers.stopConsumers();
+        } catch (CompletionException failure) {
+            errors.add("Cannot read the subscriptions' cursors: " + failure.getMessage());
+        }
+        return checker.finish(headOffset);
+    }
+
+    /** Waits for as long as events keep arriving. Returns false, and records an error, if {@code condition} stays false. */
+    private boolean waitUntil(String description, BooleanSupplier condition) {
+        long lastOffsetSum = -1;
+        long deadlineMicros = 0;
+        while (!condition.getAsBoolean()) {
+            long offsetSum = consumers.sumProcessedOffsets();
+            if (offsetSum != lastOffsetSum) {
+                lastOffsetSum = offsetSum;
+                deadlineMicros = clock.getMicros() + RunClock.toMicros(PROGRESS_TIMEOUT_SECONDS);
+            } else if (clock.getMicros() > deadlineMicros) {
+                errors.add("No event arrived for " + PROGRESS_TIMEOUT_SECONDS + " s while waiting for " + description);
+                return false;
+            }
+            clock.sleepFor(POLL_SECONDS);
+        }
+        return true;
+    }
+
+    private static double getOwnCpuSeconds() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+    }
+}

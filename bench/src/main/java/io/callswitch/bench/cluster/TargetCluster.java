@@ -1,0 +1,139 @@
+package io.callswitch.bench.cluster;
+
+import io.callswitch.bench.workload.Workload;
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.ClientBuilder;
+import io.callswitch.launcher.ClusterFile;
+import io.callswitch.launcher.LaunchException;
+import io.callswitch.launcher.LocalCluster;
+import io.callswitch.server.ProcessLifecycle;
+import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.Sockets;
+import java.net.URI;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** The cluster under test, and the clients that operate and monitor it. */
+public final class TargetCluster implements AutoCloseable {
+    private static final long CYCLE_INTERVAL_MICROS = 500;
+    private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ClusterFile clusterFile;
+    private final @Nullable LocalCluster localCluster;
+    private final String runId = "bench-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    private final List<URI> entryNodeUrls;
+    private final EventLoopScheduler scheduler = startScheduler("control");
+    private final CallswitchClient client;
+    private final Map<String, CallswitchClient> clientsByNodeId = new LinkedHashMap<>();
+
+    /** {@code localCluster} is null for a cluster whose processes this run does not control. */
+    public TargetCluster(ClusterFile clusterFile, @Nullable LocalCluster localCluster) {
+        this.clusterFile = clusterFile;
+        this.localCluster = localCluster;
+        entryNodeUrls = Stream.concat(getUrls("switch").stream(), getUrls("gateway").stream())
+                .distinct()
+                .toList();
+        client = configureClient(scheduler).build();
+        clusterFile
+                .nodes()
+                .forEach(node -> clientsByNodeId.put(
+                        node.id(),
+                        configureClient(scheduler)
+                                .nodeUrls(node.url())
+                                .requestTimeout(SCRAPE_TIMEOUT)
+                                .failoverTimeout(SCRAPE_TIMEOUT)
+                                .build()));
+    }
+
+    /** Starts an event loop that batches its wake-ups under load. */
+    public static EventLoopScheduler startScheduler(String name) {
+        return EventLoopScheduler.start(name, CYCLE_INTERVAL_MICROS, ProcessLifecycle::haltAfterFatalError);
+    }
+
+    public ClusterFile getClusterFile() {
+        return clusterFile;
+    }
+
+    /** Returns the prefix of this run's trunks and subscriptions. */
+    public String getRunId() {
+        return runId;
+    }
+
+    public boolean isLocal() {
+        return localCluster != null;
+    }
+
+    public LocalCluster getLocalCluster() {
+        return Objects.requireNonNull(localCluster);
+    }
+
+    public CallswitchClient getClient() {
+        return client;
+    }
+
+    public int getEntryNodeCount() {
+        return entryNodeUrls.size();
+    }
+
+    public List<String> getNodeIds() {
+        return List.copyOf(clientsByNodeId.keySet());
+    }
+
+    /** Returns the URL of the gateway {@code nodeId}, or of every gateway if that is null. */
+    public List<URI> getGatewayUrls(@Nullable String nodeId) {
+        if (nodeId == null) {
+            return getUrls("gateway");
+        }
+        if (!clusterFile.getNode(nodeId).roles().contains("gateway")) {
+            throw new LaunchException(
+                    "A consumer group names the gateway " + nodeId + ", which does not have that role.");
+        }
+        return List.of(URI.create(clusterFile.getNode(nodeId).url()));
+    }
+
+    /** Configures a client that runs on {@code clientScheduler}. */
+    public ClientBuilder configureClient(EventLoopScheduler clientScheduler, Workload.Retries retries) {
+        return configureClient(clientScheduler)
+                .requestTimeout(Duration.ofMillis(retries.timeoutMs()))
+                .failoverTimeout(Duration.ofMillis(retries.failoverTimeoutMs()));
+    }
+
+    CompletableFuture<String> fetchMetrics(String nodeId) {
+        return Objects.requireNonNull(clientsByNodeId.get(nodeId))
+                .sendRequest("GET", "/metrics", null)
+                .thenApply(JsonNode::asString);
+    }
+
+    @Override
+    public void close() {
+        scheduler.runAndWait(() -> {
+            client.close();
+            clientsByNodeId.values().forEach(CallswitchClient::close);
+        });
+        scheduler.close();
+    }
+
+    private ClientBuilder configureClient(EventLoopScheduler clientScheduler) {
+        ClientBuilder builder = CallswitchClient.builder()
+                .token(clusterFile.token())
+                .nodeUrls(entryNodeUrls)
+                .gatewayUrls(getUrls("gateway"))
+                .eventLoops(clientScheduler.getEventLoop(), Sockets.getChannelClass());
+        return clusterFile.tls() == null
+                ? builder
+                : builder.caCertificate(clusterFile.tls().caCertificate());
+    }
+
+    private List<URI> getUrls(String role) {
+        return clusterFile.getNodesWithRole(role).stream()
+                .map(node -> URI.create(node.url()))
+                .toList();
+    }
+}

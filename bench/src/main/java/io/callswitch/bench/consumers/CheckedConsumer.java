@@ -1,0 +1,56 @@
+package io.callswitch.bench.consumers;
+
+import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.checker.ConsumerRecorder;
+import io.callswitch.client.consumer.ConsumerBuilder;
+import io.callswitch.client.consumer.ConsumerListener;
+import io.callswitch.client.consumer.EventConsumer;
+import io.callswitch.client.model.Event;
+import java.net.URI;
+import java.util.function.Consumer;
+
+/** One consumer whose connections, events and acknowledgments are recorded in the checker. */
+final class CheckedConsumer {
+    final String name;
+    final String groupName;
+    final ConsumerRecorder recorder;
+    final EventConsumer consumer;
+    private volatile long lastConnectionMicros;
+
+    CheckedConsumer(
+            String name,
+            String groupName,
+            ConsumerRecorder recorder,
+            RunClock clock,
+            ConsumerBuilder builder,
+            Consumer<Event> measurement) {
+        this.name = name;
+        this.groupName = groupName;
+        this.recorder = recorder;
+        var listener = new ConsumerListener() {
+            @Override
+            public void onConnected(URI gatewayUrl, long consumerEpoch, long afterOffset) {
+                lastConnectionMicros = clock.getMicros();
+                recorder.recordConnection(consumerEpoch, afterOffset);
+            }
+
+            @Override
+            public void onCaughtUp(long scannedOffset) {
+                recorder.recordProgress(scannedOffset);
+            }
+
+            @Override
+            public void onAcknowledged(long ackedOffset) {
+                recorder.recordConfirmedAck(ackedOffset);
+            }
+        };
+        consumer = builder.handleOnIoThread().listener(listener).start(event -> {
+            measurement.accept(event);
+            recorder.recordEvent(event.getBytes());
+        });
+    }
+
+    long getLastConnectionMicros() {
+        return lastConnectionMicros;
+    }
+}

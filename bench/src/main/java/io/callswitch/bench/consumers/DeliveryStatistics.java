@@ -1,0 +1,91 @@
+package io.callswitch.bench.consumers;
+
+import io.callswitch.bench.measurement.Latency;
+import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.bench.measurement.Stamps;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.IntCountsHistogram;
+
+/** The latencies that one consumer thread, or all together, observed. An action belongs to its scheduled time. */
+public final class DeliveryStatistics {
+    private static final int TIMELINE_SIGNIFICANT_DIGITS = 2;
+
+    private final Map<String, Group> groups = new LinkedHashMap<>();
+    private final List<IntCountsHistogram> liveLatenciesBySecond = new ArrayList<>();
+
+    /** One consumer group's part of the measurement. */
+    public static final class Group {
+        private final Histogram latencies = Latency.createHistogram();
+        private final Histogram transferLatencies = Latency.createHistogram();
+        private int consumerCount;
+        private long deliveryCount;
+
+        public Histogram getLatencies() {
+            return latencies;
+        }
+
+        public Histogram getTransferLatencies() {
+            return transferLatencies;
+        }
+
+        public int getConsumerCount() {
+            return consumerCount;
+        }
+
+        public long getDeliveryCount() {
+            return deliveryCount;
+        }
+    }
+
+    public Group getGroup(String name) {
+        return groups.computeIfAbsent(name, _ -> new Group());
+    }
+
+    Group addConsumer(String groupName) {
+        Group group = getGroup(groupName);
+        group.consumerCount++;
+        return group;
+    }
+
+    void recordDelivery(Group group, boolean live, long stamp, RunClock clock) {
+        long nowMicros = clock.getMicros();
+        if (clock.isMeasured(nowMicros)) {
+            group.deliveryCount++;
+        }
+        long scheduledMicros = Stamps.getScheduledMicros(stamp);
+        if (stamp == Stamps.ABSENT || scheduledMicros > nowMicros) {
+            return;
+        }
+        long latencyMicros = nowMicros - scheduledMicros;
+        if (live) {
+            getSecond(RunClock.toSecondIndex(scheduledMicros)).recordValue(latencyMicros);
+        }
+        if (clock.isMeasured(scheduledMicros)) {
+            group.latencies.recordValue(latencyMicros);
+            if (Stamps.isTransfer(stamp)) {
+                group.transferLatencies.recordValue(latencyMicros);
+            }
+        }
+    }
+
+    IntCountsHistogram getSecond(int secondIndex) {
+        while (liveLatenciesBySecond.size() <= secondIndex) {
+            liveLatenciesBySecond.add(new IntCountsHistogram(TIMELINE_SIGNIFICANT_DIGITS));
+        }
+        return liveLatenciesBySecond.get(secondIndex);
+    }
+
+    void addGroups(DeliveryStatistics other) {
+        other.groups.forEach((name, source) -> {
+            Group target = getGroup(name);
+            target.latencies.add(source.latencies);
+            target.transferLatencies.add(source.transferLatencies);
+            target.consumerCount += source.consumerCount;
+            target.deliveryCount += source.deliveryCount;
+        });
+    }
+}

@@ -1,0 +1,63 @@
+package io.callswitch.bench.consumers;
+
+import io.callswitch.bench.traffic.TrafficPlan;
+import io.callswitch.bench.workload.ConsumerGroup;
+import io.callswitch.client.model.EventType;
+import io.callswitch.client.model.Filter;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Divides queues, agents or event types among a group's consumers. */
+final class GroupFilters {
+    private GroupFilters() {}
+
+    /** Returns one filter for each consumer of {@code group}. */
+    static List<Filter> createFilters(ConsumerGroup group, TrafficPlan plan) {
+        Stream<String> agentIds = IntStream.range(0, plan.getAgentCount()).mapToObj(TrafficPlan::formatAgentId);
+        return switch (group.filter()) {
+            case NONE -> Collections.nCopies(group.count(), Filter.ALL);
+            case QUEUE ->
+                divideValues(
+                        group,
+                        IntStream.range(0, plan.workload().queues())
+                                .mapToObj(TrafficPlan::formatQueue)
+                                .toList(),
+                        Filter.ALL::withQueues);
+            case AGENT -> divideValues(group, agentIds.toList(), Filter.ALL::withAgentIds);
+            case TYPE ->
+                divideValues(
+                        group,
+                        Arrays.stream(EventType.values())
+                                .filter(type -> type != EventType.UNKNOWN)
+                                .map(EventType::getName)
+                                .toList(),
+                        Filter.ALL::withTypes);
+            case EACH_AGENT -> agentIds.map(Filter.ALL::withAgentIds).toList();
+        };
+    }
+
+    /** Assigns round-robin, and repeats values until no consumer has an empty filter, which would match everything. */
+    private static List<Filter> divideValues(
+            ConsumerGroup group, List<String> values, Function<String[], Filter> createFilter) {
+        if (group.count() == 0) {
+            return List.of();
+        }
+        List<Set<String>> valuesByConsumer = Stream.<Set<String>>generate(LinkedHashSet::new)
+                .limit(group.count())
+                .toList();
+        for (int index = 0; index < Math.max(group.count(), values.size() * group.consumersPerValue()); index++) {
+            valuesByConsumer
+                    .get(index % group.count())
+                    .add(values.get(index / group.consumersPerValue() % values.size()));
+        }
+        return valuesByConsumer.stream()
+                .map(assigned -> createFilter.apply(assigned.toArray(String[]::new)))
+                .toList();
+    }
+}

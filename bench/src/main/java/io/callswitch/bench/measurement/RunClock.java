@@ -1,0 +1,56 @@
+package io.callswitch.bench.measurement;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** The one clock of a run, in microseconds from its start, and the interval that is measured. Thread-safe. */
+public final class RunClock {
+    public static final long MICROS_PER_SECOND = 1_000_000;
+
+    private final long startNanos = System.nanoTime();
+    private volatile long measurementStartMicros = Long.MAX_VALUE;
+    private volatile long measurementEndMicros = Long.MAX_VALUE;
+
+    public static long toMicros(double seconds) {
+        return (long) (seconds * MICROS_PER_SECOND);
+    }
+
+    public static int toSecondIndex(long micros) {
+        return (int) (micros / MICROS_PER_SECOND);
+    }
+
+    public long getMicros() {
+        return (System.nanoTime() - startNanos) / 1_000;
+    }
+
+    public void startMeasurement() {
+        measurementStartMicros = getMicros();
+    }
+
+    public void endMeasurement() {
+        measurementEndMicros = getMicros();
+    }
+
+    public boolean isMeasured(long micros) {
+        return measurementStartMicros <= micros && micros < measurementEndMicros;
+    }
+
+    /** Returns the length of the measurement, which must have ended. */
+    public double getMeasuredSeconds() {
+        return (double) (measurementEndMicros - measurementStartMicros) / MICROS_PER_SECOND;
+    }
+
+    public void sleepUntil(long micros) {
+        while (getMicros() < micros) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new CancellationException("The run was interrupted");
+            }
+            LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(micros - getMicros()));
+        }
+    }
+
+    public void sleepFor(double seconds) {
+        sleepUntil(getMicros() + toMicros(seconds));
+    }
+}

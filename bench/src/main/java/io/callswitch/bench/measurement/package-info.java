@@ -1,0 +1,5 @@
+/** The clock, stamps and histograms that latency is measured with. */
+@NullMarked
+package io.callswitch.bench.measurement;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,74 @@
+package io.callswitch.bench.traffic;
+
+import io.callswitch.bench.measurement.Latency;
+import java.util.ArrayList;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** What one generator thread, or all together, sent during the measurement. Failures count during the whole run. */
+public final class ActionStatistics {
+    private static final int MAX_FAILURE_EXAMPLES = 5;
+
+    private final Histogram schedulingDelays = Latency.createHistogram();
+    private final Histogram commandLatencies = Latency.createHistogram();
+    private final List<String> failureExamples = new ArrayList<>();
+    private long transferCount;
+    private long failureCount;
+    private long skippedActivityCount;
+
+    void recordAction(long schedulingDelayMicros, boolean transfer) {
+        schedulingDelays.recordValue(Math.max(0, schedulingDelayMicros));
+        transferCount += transfer ? 1 : 0;
+    }
+
+    void recordCommandLatency(long micros) {
+        commandLatencies.recordValue(micros);
+    }
+
+    void recordSkippedActivity() {
+        skippedActivityCount++;
+    }
+
+    void recordFailure(String description) {
+        if (failureCount++ < MAX_FAILURE_EXAMPLES) {
+            failureExamples.add(description);
+        }
+    }
+
+    void addAll(ActionStatistics other) {
+        schedulingDelays.add(other.schedulingDelays);
+        commandLatencies.add(other.commandLatencies);
+        failureExamples.addAll(other.failureExamples);
+        transferCount += other.transferCount;
+        failureCount += other.failureCount;
+        skippedActivityCount += other.skippedActivityCount;
+    }
+
+    public long getActionCount() {
+        return schedulingDelays.getTotalCount();
+    }
+
+    public long getTransferCount() {
+        return transferCount;
+    }
+
+    public long getFailureCount() {
+        return failureCount;
+    }
+
+    public long getSkippedActivityCount() {
+        return skippedActivityCount;
+    }
+
+    public List<String> getFailureExamples() {
+        return List.copyOf(failureExamples);
+    }
+
+    public Latency getSchedulingDelay() {
+        return Latency.fromHistogram(schedulingDelays);
+    }
+
+    public Latency getCommandLatency() {
+        return Latency.fromHistogram(commandLatencies);
+    }
+}

@@ -1,0 +1,88 @@
+package io.callswitch.bench.traffic;
+
+import io.callswitch.checker.Checker;
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.model.Command;
+import io.callswitch.client.model.CommandResult;
+import io.callswitch.client.model.Json;
+import io.callswitch.client.model.RequestIds;
+import io.callswitch.transport.EventLoopScheduler;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Sends commands, some of them twice, and records them and their outcomes in the checker. */
+final class CheckedCommands {
+    // Spans a command's usual latency, so that some duplicates race the original and others follow its outcome.
+    private static final long MAX_DUPLICATE_DELAY_MICROS = 10_000;
+
+    private final EventLoopScheduler scheduler;
+    private final CallswitchClient client;
+    private final Checker checker;
+    private final RandomGenerator random;
+    private final double duplicateFraction;
+    private int pendingCount;
+
+    CheckedCommands(
+            EventLoopScheduler scheduler,
+            CallswitchClient client,
+            Checker checker,
+            RandomGenerator random,
+            double duplicateFraction) {
+        this.scheduler = scheduler;
+        this.client = client;
+        this.checker = checker;
+        this.random = random;
+        this.duplicateFraction = duplicateFraction;
+    }
+
+    /** Sends {@code command} to {@code callId}, or creates a call if that is null. */
+    void sendCommand(
+            @Nullable String callId,
+            Command command,
+            Consumer<CommandResult> onSuccess,
+            Consumer<CallswitchException> onFailure) {
+        String requestId = RequestIds.generateId();
+        Command identified = command.withRequestId(requestId);
+        pendingCount++;
+        sendRequest(callId, requestId, identified, onSuccess, onFailure);
+        if (random.nextDouble() < duplicateFraction) {
+            pendingCount++;
+            scheduler.schedule(
+                    random.nextLong(MAX_DUPLICATE_DELAY_MICROS),
+                    () -> sendRequest(callId, requestId, identified, _ -> {}, _ -> {}));
+        }
+    }
+
+    int getPendingCount() {
+        return pendingCount;
+    }
+
+    private void sendRequest(
+            @Nullable String callId,
+            String requestId,
+            Command command,
+            Consumer<CommandResult> onSuccess,
+            Consumer<CallswitchException> onFailure) {
+        checker.recordCommand(requestId, command.getType());
+        CompletableFuture<CommandResult> response =
+                callId == null ? client.createCall(command) : client.sendCommand(callId, command);
+        var _ = response.whenComplete((result, error) -> scheduler.runGuarded(() -> {
+            pendingCount--;
+            if (error == null) {
+                checker.recordResponse(requestId, 200, Json.MAPPER.writeValueAsBytes(result.json()));
+                onSuccess.accept(result);
+            } else if (error.getCause() instanceof CallswitchException failure) {
+                if (failure.getStatus() != 0) {
+                    checker.recordResponse(
+                            requestId, failure.getStatus(), Json.MAPPER.writeValueAsBytes(failure.getProblem()));
+                }
+                onFailure.accept(failure);
+            } else {
+                throw new IllegalStateException("Unexpected failure of " + command, error);
+            }
+        }));
+    }
+}

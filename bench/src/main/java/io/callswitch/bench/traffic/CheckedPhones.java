@@ -1,0 +1,108 @@
+package io.callswitch.bench.traffic;
+
+import io.callswitch.checker.Checker;
+import io.callswitch.launcher.TrunkRuntime;
+import io.callswitch.phones.PhoneRecord;
+import io.callswitch.phones.TrunkClient;
+import io.callswitch.phones.TrunkLeg;
+import io.callswitch.phones.TrunkSettings;
+import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.Signal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One trunk's scripted phones, recorded in the checker. Each leg has at most one signal in progress. */
+final class CheckedPhones implements TrunkClient.Listener {
+    private final String trunkName;
+    private final Checker checker;
+    private final TrunkClient trunk;
+    private final Map<String, Runnable> directiveCallbacks = new HashMap<>();
+    private final Map<String, Runnable> confirmationCallbacks = new HashMap<>();
+
+    CheckedPhones(TrunkRuntime runtime, String trunkName, Checker checker) {
+        this.trunkName = trunkName;
+        this.checker = checker;
+        trunk = new TrunkClient(
+                runtime.getScheduler(),
+                runtime.getNetwork(),
+                runtime.getSwitchNodeIds(),
+                TrunkSettings.createDefault(),
+                this);
+    }
+
+    String getTrunkName() {
+        return trunkName;
+    }
+
+    /** Returns whether the phone has the directive that {@code signal} reacts to. */
+    boolean hasDirectiveFor(Signal.Builder signal) {
+        TrunkLeg leg = trunk.getLeg(signal.getLegId());
+        Directive directive = leg == null ? null : leg.getDirective();
+        return directive != null
+                && directive.getState() != Directive.State.RELEASE
+                && (signal.getPlaybackId().isEmpty()
+                        || directive.getPlaybacksList().stream()
+                                .anyMatch(playback -> playback.getPlaybackId().equals(signal.getPlaybackId())));
+    }
+
+    void runAfterNextDirective(String legId, Runnable callback) {
+        directiveCallbacks.put(legId, callback);
+    }
+
+    /** Sends a signal for which {@link #hasDirectiveFor} is true. */
+    void sendSignal(Signal.Builder builder, Runnable onConfirmed) {
+        // The trunk flushes at the end of the cycle, so the checker still learns of the signal first.
+        Signal signal = trunk.sendSignal(Objects.requireNonNull(trunk.getLeg(builder.getLegId())), builder);
+        checker.recordSignal(
+                signal.getLegId(),
+                signal.getSignalSequence(),
+                signal.getType().name().toLowerCase(Locale.ROOT),
+                signal.getOccurredAtMicros());
+        confirmationCallbacks.put(signal.getLegId(), onConfirmed);
+    }
+
+    int getPendingCount() {
+        return confirmationCallbacks.size() + directiveCallbacks.size();
+    }
+
+    List<String> listLegsWithoutDirective() {
+        return List.copyOf(directiveCallbacks.keySet());
+    }
+
+    /** Returns the calls that have a phone which is not released. */
+    List<String> listLiveCallIds() {
+        return trunk.getLegs().stream()
+                .filter(leg -> !leg.isReleased())
+                .map(TrunkLeg::getCallId)
+                .distinct()
+                .toList();
+    }
+
+    int getLegCount() {
+        return trunk.getLegs().size();
+    }
+
+    @Override
+    public void onDirective(TrunkLeg leg, @Nullable Directive previous) {
+        Runnable callback = directiveCallbacks.remove(leg.getLegId());
+        if (callback != null) {
+            callback.run();
+        }
+    }
+
+    @Override
+    public void onSignalConfirmed(Signal signal) {
+        checker.recordSignalConfirmation(signal.getLegId(), signal.getSignalSequence());
+        Objects.requireNonNull(confirmationCallbacks.remove(signal.getLegId())).run();
+    }
+
+    @Override
+    public void onLegFinished(PhoneRecord phone) {
+        checker.recordPhone(new io.callswitch.checker.PhoneRecord(
+                phone.legId(), phone.answeredAtMicros(), phone.hungUpAtMicros(), phone.playbackIds()));
+    }
+}

@@ -1,0 +1,102 @@
+package io.callswitch.bench.traffic;
+
+import io.callswitch.bench.cluster.TargetCluster;
+import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.bench.workload.Workload;
+import io.callswitch.checker.Checker;
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.model.Command;
+import io.callswitch.launcher.TrunkRuntime;
+import io.callswitch.transport.EventLoopScheduler;
+import java.util.Iterator;
+import java.util.SplittableRandom;
+
+/** One thread's client, trunk and sessions. They share its event loop, so an action needs no thread hand-off. */
+final class Generator {
+    private static final int CONCURRENT_HANGUP_COUNT = 128;
+
+    final EventLoopScheduler scheduler;
+    final Sessions sessions;
+    private final TrunkRuntime runtime;
+    private final CallswitchClient client;
+    private final StepRunner runner;
+
+    /** What all generators of a run share. */
+    record Context(TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int threadCount) {}
+
+    /** Must run on the scheduler of {@code runtime}, as must every method but {@link #close}. */
+    Generator(Context context, TrunkRuntime runtime, String trunkName, SplittableRandom random) {
+        this.runtime = runtime;
+        scheduler = runtime.getScheduler();
+        Workload workload = context.plan().workload();
+        var entryNodes = WeightedChoice.createZipf(
+                context.cluster().getEntryNodeCount(), workload.distributions().entryNodeExponent());
+        client = context.cluster()
+                .configureClient(scheduler, workload.retries())
+                .commandTransport(workload.commandTransport())
+                .nodeSelector(() -> entryNodes.drawIndex(random))
+                .build();
+        runner = new StepRunner(
+                context.clock(),
+                new Timers(scheduler, context.clock()),
+                new RandomValues(context.plan(), random.split()),
+                new CheckedCommands(
+                        scheduler,
+                        client,
+                        context.checker(),
+                        random,
+                        workload.retries().duplicateFraction()),
+                new CheckedPhones(runtime, trunkName, context.checker()),
+                new ActionStatistics());
+        sessions = new Sessions(context.plan(), 1.0 / context.threadCount(), runner);
+    }
+
+    void stopActions() {
+        runner.timers().stop();
+    }
+
+    int getPendingActionCount() {
+        return runner.commands().getPendingCount() + runner.phones().getPendingCount();
+    }
+
+    int getLegCount() {
+        return runner.phones().getLegCount();
+    }
+
+    void hangUpCalls() {
+
+        Iterator<String> callIds = runner.phones().listLiveCallIds().iterator();
+        for (int index = 0; index < CONCURRENT_HANGUP_COUNT; index++) {
+            hangUpNextCall(callIds);
+        }
+    }
+
+    void addStatisticsTo(ActionStatistics total) {
+        total.addAll(runner.statistics());
+        runner.phones()
+                .listLegsWithoutDirective()
+                .forEach(legId -> total.recordFailure(
+                        "signal of leg " + legId + ": the leg is released, or its directive never arrived"));
+    }
+
+    void close() {
+        scheduler.runAndWait(client::close);
+        runtime.close();
+    }
+
+    private void hangUpNextCall(Iterator<String> callIds) {
+        if (!callIds.hasNext()) {
+            return;
+        }
+        String callId = callIds.next();
+        runner.commands().sendCommand(callId, Command.hangup(), _ -> hangUpNextCall(callIds), failure -> {
+            // The directive about a call's end or successor may still have been in flight.
+            if (failure.getCode().equals("call_superseded")) {
+                hangUpNextCall(failure.getSuccessors().iterator());
+            } else if (!failure.getCode().equals("call_ended")) {
+                runner.statistics().recordFailure("final hangup of " + callId + ": " + failure.getMessage());
+            }
+            scheduler.execute(() -> hangUpNextCall(callIds));
+        });
+    }
+}

@@ -1,0 +1,72 @@
+package io.callswitch.bench.traffic;
+
+import io.callswitch.bench.measurement.Stamps;
+import io.callswitch.bench.workload.Workload;
+import java.util.SplittableRandom;
+
+/** One generator thread's seeded draws. */
+final class RandomValues {
+    private static final String ALPHABET =
+            "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789     eeeettaaoinsr-_.,:";
+    // Larger than the window of a compressor, so that payloads do not look like repeats.
+    private static final int TEXT_POOL_LENGTH = 4 << 20;
+
+    final SplittableRandom random;
+    private final TrafficPlan plan;
+    private final WeightedChoice queues;
+    private final String textPool;
+
+    RandomValues(TrafficPlan plan, SplittableRandom random) {
+        this.plan = plan;
+        this.random = random;
+        queues = WeightedChoice.createZipf(
+                plan.workload().queues(), plan.workload().distributions().queueExponent());
+        var text = new StringBuilder(TEXT_POOL_LENGTH);
+        random.ints(TEXT_POOL_LENGTH, 0, ALPHABET.length()).forEach(index -> text.append(ALPHABET.charAt(index)));
+        textPool = text.toString();
+    }
+
+    double drawLognormal(double mean, double sigma) {
+        return mean * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
+    }
+
+    double drawDuration(double mean) {
+        return mean == 0
+                ? 0
+                : drawLognormal(mean, plan.workload().distributions().durationSigma());
+    }
+
+    /** Draws what is left of a duration that is in progress at a random time. Long ones are likelier to be. */
+    double drawResidualDuration(double mean) {
+        double sigma = plan.workload().distributions().durationSigma();
+        return random.nextDouble() * drawDuration(mean * Math.exp(sigma * sigma));
+    }
+
+    String drawQueue() {
+        return TrafficPlan.formatQueue(queues.drawIndex(random));
+    }
+
+    String drawAgentId() {
+        return TrafficPlan.formatAgentId(random.nextInt(plan.getAgentCount()));
+    }
+
+    String drawPhoneNumber() {
+        return "+1" + random.nextLong(2_000_000_000L, 10_000_000_000L);
+    }
+
+    String drawDigit() {
+        return Integer.toString(random.nextInt(10));
+    }
+
+    /** Draws an action's application data, less the bytes of its stamp. */
+    String drawPayload() {
+        Workload.Payload payload = plan.workload().payload();
+        int length = Math.clamp(
+                        Math.round(drawLognormal(payload.meanBytes(), payload.sigma())),
+                        Stamps.LENGTH + 1,
+                        payload.maxBytes())
+                - Stamps.LENGTH;
+        int start = random.nextInt(TEXT_POOL_LENGTH - length);
+        return textPool.substring(start, start + length);
+    }
+}

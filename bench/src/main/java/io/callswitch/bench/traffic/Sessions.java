@@ -1,0 +1,175 @@
+package io.callswitch.bench.traffic;
+
+import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.bench.workload.Activity;
+import io.callswitch.bench.workload.Flow;
+import io.callswitch.bench.workload.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.ToDoubleFunction;
+
+/** One generator thread's share of the sessions: their arrivals, conversations and activities. */
+final class Sessions {
+    private static final int NOT_IDLE = -1;
+
+    private final TrafficPlan plan;
+    private final double share;
+    private final StepRunner runner;
+    private final Timers timers;
+    private final RandomValues values;
+    private final double[] conversationSecondsByPhase;
+    private final double maxActivityWeight;
+    private final List<Session> idleSessions = new ArrayList<>();
+    private int unfilledCount;
+    private long warmUpStartMicros;
+
+    /** {@code share} is this thread's fraction of all traffic. */
+    Sessions(TrafficPlan plan, double share, StepRunner runner) {
+        this.plan = plan;
+        this.share = share;
+        this.runner = runner;
+        timers = runner.timers();
+        values = runner.random();
+        conversationSecondsByPhase = plan.workload().phases().stream()
+                .mapToDouble(plan::getMeanConversationSeconds)
+                .toArray();
+        double sigma = plan.workload().distributions().activitySigma();
+        maxActivityWeight = Math.exp(3 * sigma - sigma * sigma / 2);
+    }
+
+    /** Sets up, evenly over the fill time, the conversations that are in progress when the first phase is steady. */
+    void startFill() {
+        Phase phase = plan.workload().phases().getFirst();
+        List<String> names = phase.flowsPerSecond().keySet().stream()
+                .filter(name -> plan.getFlow(name).hasConversation())
+                .toList();
+        var flows = new WeightedChoice(names.stream().mapToDouble(name -> plan.getFlowRate(phase, name)));
+        unfilledCount = (int) Math.round(plan.getConversationRate(phase) * conversationSecondsByPhase[0] * share);
+        long fillStartMicros = timers.getMicros();
+        for (int index = 0; index < unfilledCount; index++) {
+            var session = new Session(plan.getFlow(names.get(flows.drawIndex(values.random))));
+            long startMicros =
+                    fillStartMicros + RunClock.toMicros(plan.workload().fillSeconds() * index / unfilledCount);
+            runner.runSteps(session.flow.setup(), session.variables, startMicros, succeeded -> {
+                unfilledCount--;
+                session.continueConversation(succeeded);
+            });
+        }
+    }
+
+    int getUnfilledCount() {
+        return unfilledCount;
+    }
+
+    /** Starts the arrivals. The filled conversations get residual lengths, so every rate is steady from the start. */
+    void startArrivals(long startMicros) {
+        warmUpStartMicros = startMicros;
+        idleSessions.forEach(session -> session.scheduleTeardown(
+                startMicros + RunClock.toMicros(values.drawResidualDuration(conversationSecondsByPhase[0]))));
+        plan.workload()
+                .flows()
+                .forEach((name, flow) ->
+                        startProcess(phase -> plan.getFlowRate(phase, name), micros -> startSession(flow, micros)));
+        for (Activity activity : plan.workload().activities().values()) {
+            startProcess(phase -> plan.getActivityRate(phase, activity), micros -> startActivity(activity, micros));
+        }
+    }
+
+    private void startProcess(ToDoubleFunction<Phase> rate, LongConsumer onArrival) {
+        scheduleArrival(
+                new PoissonArrivals(plan, values.random.split(), phase -> rate.applyAsDouble(phase) * share),
+                onArrival);
+    }
+
+    /** Starts every arrival that is already due, so that a late thread never lowers the rate. */
+    private void scheduleArrival(PoissonArrivals arrivals, LongConsumer onArrival) {
+        long nowMicros = timers.getMicros();
+        for (double seconds = arrivals.drawNextSeconds();
+                Double.isFinite(seconds);
+                seconds = arrivals.drawNextSeconds()) {
+            long micros = warmUpStartMicros + RunClock.toMicros(seconds);
+            if (micros > nowMicros) {
+                timers.scheduleAt(micros, () -> {
+                    onArrival.accept(micros);
+                    scheduleArrival(arrivals, onArrival);
+                });
+                return;
+            }
+            onArrival.accept(micros);
+        }
+    }
+
+    private void startSession(Flow flow, long micros) {
+        double meanSeconds = conversationSecondsByPhase[plan.findPhaseIndex((micros - warmUpStartMicros) / 1e6)];
+        var session = new Session(flow);
+        runner.runSteps(flow.setup(), session.variables, micros, succeeded -> {
+            if (succeeded && flow.hasConversation()) {
+                session.continueConversation(true);
+                session.scheduleTeardown(timers.getMicros() + RunClock.toMicros(values.drawDuration(meanSeconds)));
+            }
+        });
+    }
+
+    private void startActivity(Activity activity, long micros) {
+        if (idleSessions.isEmpty()) {
+            if (runner.clock().isMeasured(micros)) {
+                runner.statistics().recordSkippedActivity();
+            }
+            return;
+        }
+        // Rejection sampling selects a session in proportion to its weight.
+        Session session;
+        do {
+            session = idleSessions.get(values.random.nextInt(idleSessions.size()));
+        } while (values.random.nextDouble(maxActivityWeight) >= session.activityWeight);
+        session.leaveIdleSessions();
+        runner.runSteps(activity.steps(), session.variables, micros, session::continueConversation);
+    }
+
+    /** One customer. It is idle while it is in its conversation and runs no activity. A failed step abandons it. */
+    private final class Session {
+        private final Flow flow;
+        private final Variables variables = new Variables(values);
+        private final double activityWeight =
+                values.drawLognormal(1, plan.workload().distributions().activitySigma());
+        private int idleIndex = NOT_IDLE;
+        private boolean teardownDue;
+
+        Session(Flow flow) {
+            this.flow = flow;
+        }
+
+        void continueConversation(boolean succeeded) {
+            if (succeeded && teardownDue) {
+                startTeardown(timers.getMicros());
+            } else if (succeeded) {
+                idleIndex = idleSessions.size();
+                idleSessions.add(this);
+            }
+        }
+
+        void scheduleTeardown(long micros) {
+            timers.scheduleAt(micros, () -> {
+                teardownDue = true;
+                if (idleIndex != NOT_IDLE) {
+                    leaveIdleSessions();
+                    startTeardown(micros);
+                }
+            });
+        }
+
+        void leaveIdleSessions() {
+            Session last = idleSessions.removeLast();
+            if (idleIndex < idleSessions.size()) {
+                idleSessions.set(idleIndex, last);
+                last.idleIndex = idleIndex;
+            }
+            idleIndex = NOT_IDLE;
+        }
+
+        private void startTeardown(long micros) {
+            runner.runSteps(flow.teardown(), variables, micros, _ -> {});
+        }
+    }
+}

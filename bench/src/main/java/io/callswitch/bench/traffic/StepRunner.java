@@ -1,0 +1,135 @@
+package io.callswitch.bench.traffic;
+
+import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.bench.measurement.Stamps;
+import io.callswitch.bench.workload.Step;
+import io.callswitch.client.model.Command;
+import io.callswitch.client.model.CommandResult;
+import io.callswitch.protocol.proto.Signal;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/** Runs lists of steps. A step is scheduled its delay after the previous one, but no sooner than that one's result. */
+record StepRunner(
+        RunClock clock,
+        Timers timers,
+        RandomValues random,
+        CheckedCommands commands,
+        CheckedPhones phones,
+        ActionStatistics statistics) {
+    /** Receives the end of a list of steps. */
+    interface Completion {
+        void onFinished(boolean succeeded);
+    }
+
+    void runSteps(List<Step> steps, Variables variables, long startMicros, Completion completion) {
+        new Execution(steps, variables, startMicros, completion).scheduleStep(startMicros);
+    }
+
+    private final class Execution {
+        private final List<Step> steps;
+        private final Variables variables;
+        private final Completion completion;
+        private int index;
+        private long scheduledMicros;
+
+        Execution(List<Step> steps, Variables variables, long startMicros, Completion completion) {
+            this.steps = steps;
+            this.variables = variables;
+            this.scheduledMicros = startMicros;
+            this.completion = completion;
+        }
+
+        void scheduleStep(long earliestMicros) {
+            Step step = steps.get(index);
+            scheduledMicros =
+                    Math.max(earliestMicros, scheduledMicros + (long) (random.drawDuration(step.delayMs()) * 1_000));
+            timers.scheduleAt(
+                    scheduledMicros,
+                    step.command() != null ? () -> sendCommand(step) : () -> sendSignal(createSignal(step)));
+        }
+
+        private void sendCommand(Step step) {
+            Command command = Command.ofType(step.getType());
+            for (Map.Entry<String, Object> field : step.with().entrySet()) {
+                command = command.with(field.getKey(), variables.resolveTemplate(field.getValue()));
+            }
+            command = command.withUserData(startAction(step.getType().equals("attended_transfer")));
+            String callId = step.createsCall()
+                    ? null
+                    : variables.resolveTemplate(step.call()).toString();
+            commands.sendCommand(
+                    callId,
+                    callId == null ? command.withTrunk(phones.getTrunkName()) : command,
+                    result -> handleResult(step, result),
+                    failure -> fail(
+                            step.getType() + (callId == null ? "" : " on " + callId) + ": " + failure.getMessage()));
+        }
+
+        private void handleResult(Step step, CommandResult result) {
+            if (clock.isMeasured(scheduledMicros)) {
+                statistics.recordCommandLatency(clock.getMicros() - scheduledMicros);
+            }
+            for (Map.Entry<String, String> saved : step.save().entrySet()) {
+                JsonNode value = result.json().at("/" + saved.getValue());
+                if (!value.isString()) {
+                    fail(step.getType() + ": cannot save " + saved.getValue() + " from the response " + result.json());
+                    return;
+                }
+                variables.setValue(saved.getKey(), value.asString());
+            }
+            finishStep();
+        }
+
+        private Signal.Builder createSignal(Step step) {
+            Signal.Builder signal = Signal.newBuilder()
+                    .setType(Signal.Type.valueOf(step.getType().toUpperCase(Locale.ROOT)));
+            step.with().forEach((name, template) -> {
+                String value = variables.resolveTemplate(template).toString();
+                switch (name) {
+                    case "leg_id" -> signal.setLegId(value);
+                    case "digit" -> signal.setDigit(value);
+                    case "text" -> signal.setText(value);
+                    case "playback_id" -> signal.setPlaybackId(value);
+                    case "cause" -> signal.setCause(Integer.parseInt(value));
+                    default -> throw new IllegalArgumentException("Unknown signal field " + name);
+                }
+            });
+            return signal;
+        }
+
+        private void sendSignal(Signal.Builder signal) {
+            if (phones.hasDirectiveFor(signal)) {
+                phones.sendSignal(signal.setUserData(startAction(false)), this::finishStep);
+                return;
+            }
+            phones.runAfterNextDirective(signal.getLegId(), () -> {
+                scheduledMicros = clock.getMicros();
+                sendSignal(signal);
+            });
+        }
+
+        /** Counts the action and returns its {@code user_data}. */
+        private String startAction(boolean transfer) {
+            if (clock.isMeasured(scheduledMicros)) {
+                statistics.recordAction(clock.getMicros() - scheduledMicros, transfer);
+            }
+            return variables.takeUnusedPayload() + Stamps.formatStamp(scheduledMicros, transfer);
+        }
+
+        private void finishStep() {
+            if (++index < steps.size()) {
+                scheduleStep(clock.getMicros());
+            } else {
+                completion.onFinished(true);
+            }
+        }
+
+        private void fail(String description) {
+            statistics.recordFailure(description);
+            completion.onFinished(false);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.callswitch.bench.traffic;
+
+import io.callswitch.bench.cluster.TargetCluster;
+import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.checker.Checker;
+import io.callswitch.launcher.TrunkRuntime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+
+/** All generator threads of a run. */
+public final class Traffic implements AutoCloseable {
+    private final List<Generator> generators = new ArrayList<>();
+
+    public Traffic(
+            TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int threadCount, long seed) {
+        var context = new Generator.Context(cluster, plan, clock, checker, threadCount);
+        var seeds = new SplittableRandom(seed);
+        for (int index = 0; index < threadCount; index++) {
+            String trunkName = cluster.getRunId() + "-" + index;
+            TrunkRuntime runtime = TrunkRuntime.start(cluster.getClusterFile(), trunkName);
+            generators.add(runtime.getScheduler()
+                    .callAndWait(() -> new Generator(context, runtime, trunkName, seeds.split())));
+        }
+    }
+
+    /** Starts to set up the initial calls. */
+    public void startFill() {
+        runOnEach(generator -> generator.sessions.startFill());
+    }
+
+    public int getUnfilledCount() {
+        return sumOverEach(generator -> generator.sessions.getUnfilledCount());
+    }
+
+    /** Starts the warm-up, which the phases follow. */
+    public void startArrivals(long startMicros) {
+        runOnEach(generator -> generator.sessions.startArrivals(startMicros));
+    }
+
+    public void stopActions() {
+        runOnEach(Generator::stopActions);
+    }
+
+    public int getPendingActionCount() {
+        return sumOverEach(Generator::getPendingActionCount);
+    }
+
+    /** Starts to end every live call, which also shows that none was lost or left locked. */
+    public void hangUpCalls() {
+        runOnEach(Generator::hangUpCalls);
+    }
+
+    /** Returns the number of phones that are not released. */
+    public int getLegCount() {
+        return sumOverEach(Generator::getLegCount);
+    }
+
+    public ActionStatistics collectStatistics() {
+        var total = new ActionStatistics();
+        runOnEach(generator -> generator.addStatisticsTo(total));
+        return total;
+    }
+
+    @Override
+    public void close() {
+        generators.forEach(Generator::close);
+    }
+
+    private void runOnEach(Consumer<Generator> task) {
+        generators.forEach(generator -> generator.scheduler.runAndWait(() -> task.accept(generator)));
+    }
+
+    private int sumOverEach(ToIntFunction<Generator> count) {
+        return generators.stream()
+                .mapToInt(generator -> generator.scheduler.callAndWait(() -> count.applyAsInt(generator)))
+                .sum();
+    }
+}

@@ -1,0 +1,28 @@
+package io.callswitch.bench.traffic;
+
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+
+/** Draws indexes in proportion to their weights. */
+final class WeightedChoice {
+    private final double[] cumulativeWeights;
+
+    WeightedChoice(DoubleStream weights) {
+        cumulativeWeights = weights.toArray();
+        for (int index = 1; index < cumulativeWeights.length; index++) {
+            cumulativeWeights[index] += cumulativeWeights[index - 1];
+        }
+    }
+
+    static WeightedChoice createZipf(int count, double exponent) {
+        return new WeightedChoice(IntStream.rangeClosed(1, count).mapToDouble(rank -> Math.pow(rank, -exponent)));
+    }
+
+    int drawIndex(RandomGenerator random) {
+        int position = Arrays.binarySearch(
+                cumulativeWeights, random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]));
+        return position < 0 ? -position - 1 : position;
+    }
+}

@@ -1,0 +1,47 @@
+package io.callswitch.bench.workload;
+
+import static io.callswitch.server.config.InvalidKeyException.checkKey;
+import static io.callswitch.server.config.InvalidKeyException.checkPresent;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The script of one customer's session: {@code setup}, then a conversation with activities, then {@code teardown}. With
+ * no teardown there is no conversation.
+ *
+ * @param crossNode whether the flow's rate counts only the sessions whose two calls have different owners
+ */
+public record Flow(List<Step> setup, List<Step> teardown, boolean crossNode) {
+    private static final List<String> BUILT_IN_VARIABLES =
+            List.of("agent_id", "other_agent_id", "queue", "other_queue", "number", "digit", "payload");
+
+    public Flow {
+        checkPresent(setup, "setup");
+        checkKey(!setup.isEmpty(), "setup", "needs at least one step");
+        teardown = Objects.requireNonNullElse(teardown, List.of());
+    }
+
+    public boolean hasConversation() {
+        return !teardown.isEmpty();
+    }
+
+    public List<Step> getAllSteps() {
+        return Stream.concat(setup.stream(), teardown.stream()).toList();
+    }
+
+    void checkVariables(String key, Map<String, Activity> activities) {
+        Set<String> defined = new TreeSet<>(BUILT_IN_VARIABLES);
+        Step.checkVariables(key + ".setup", setup, defined);
+        activities.forEach((name, activity) -> {
+            if (hasConversation() && activity.weight() > 0) {
+                Step.checkVariables("activities." + name + " in " + key, activity.steps(), new TreeSet<>(defined));
+            }
+        });
+        Step.checkVariables(key + ".teardown", teardown, defined);
+    }
+}

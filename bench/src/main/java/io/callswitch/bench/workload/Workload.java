@@ -1,0 +1,102 @@
+package io.callswitch.bench.workload;
+
+import static io.callswitch.server.config.InvalidKeyException.checkKey;
+import static io.callswitch.server.config.InvalidKeyException.checkPresent;
+import static io.callswitch.server.config.InvalidKeyException.checkRange;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.callswitch.client.CommandTransport;
+import java.util.List;
+import java.util.Map;
+
+/** A workload file at scale 1. {@code docs/workloads.md} describes each key. */
+@JsonIgnoreProperties(Workloads.PARENT_KEY)
+public record Workload(
+        int liveCalls,
+        int agents,
+        int queues,
+        double fillSeconds,
+        double warmUpSeconds,
+        CommandTransport commandTransport,
+        Distributions distributions,
+        Payload payload,
+        Retries retries,
+        List<Phase> phases,
+        Map<String, Flow> flows,
+        Map<String, Activity> activities,
+        Map<String, ConsumerGroup> consumers,
+        List<Fault> faults) {
+    public Workload {
+        checkRange(liveCalls, 0, 10_000_000, "live_calls");
+        checkRange(agents, 1, 1_000_000, "agents");
+        checkRange(queues, 1, 100_000, "queues");
+        checkKey(fillSeconds > 0, "fill_seconds", "must be positive");
+        checkKey(warmUpSeconds >= 0, "warm_up_seconds", "must not be negative");
+        checkPresent(phases, "phases");
+        checkPresent(flows, "flows");
+        checkPresent(consumers, "consumers");
+        checkKey(!phases.isEmpty(), "phases", "needs at least one phase");
+        phases.forEach(phase -> phase.flowsPerSecond()
+                .keySet()
+                .forEach(name -> checkKey(
+                        flows.containsKey(name),
+                        "phases",
+                        "names the flow " + name + ", but the flows are " + flows.keySet())));
+        flows.forEach((name, flow) -> flow.checkVariables("flows." + name, activities));
+        for (Fault fault : faults) {
+            checkKey(
+                    fault.type() != Fault.Type.PAUSE_CONSUMERS || consumers.containsKey(fault.target()),
+                    "faults",
+                    "names the consumer group " + fault.target() + ", but the groups are " + consumers.keySet());
+        }
+        checkKey(
+                consumers.entrySet().stream()
+                        .anyMatch(group -> group.getValue().receivesAllEvents() && !isPaused(group.getKey(), faults)),
+                "consumers",
+                "needs an unfiltered consumer that is never paused, from which the checker reads every event");
+    }
+
+    /** The skew of the traffic: exponents of Zipf distributions, and sigmas of lognormal ones. */
+    public record Distributions(
+            double queueExponent, double entryNodeExponent, double durationSigma, double activitySigma) {
+        public Distributions {
+            checkShape(queueExponent, "queue_exponent");
+            checkShape(entryNodeExponent, "entry_node_exponent");
+            checkShape(durationSigma, "duration_sigma");
+            checkShape(activitySigma, "activity_sigma");
+        }
+    }
+
+    /** The lognormal size of each action's application data. */
+    public record Payload(int meanBytes, double sigma, int maxBytes) {
+        public Payload {
+            checkRange(maxBytes, 16, 60_000, "max_bytes");
+            checkRange(meanBytes, 16, maxBytes, "mean_bytes");
+            checkShape(sigma, "sigma");
+        }
+    }
+
+    /** The client's timeouts, and the fraction of commands that are sent twice although nothing failed. */
+    public record Retries(int timeoutMs, int failoverTimeoutMs, double duplicateFraction) {
+        public Retries {
+            checkRange(timeoutMs, 1, 3_600_000, "timeout_ms");
+            checkRange(failoverTimeoutMs, 1, timeoutMs, "failover_timeout_ms");
+            checkKey(0 <= duplicateFraction && duplicateFraction <= 1, "duplicate_fraction", "must be from 0 to 1");
+        }
+    }
+
+    /** Returns whether no fault pauses the group, so that its latency counts toward the headline. */
+    public boolean isLiveGroup(String groupName) {
+        return !isPaused(groupName, faults);
+    }
+
+    private static boolean isPaused(String groupName, List<Fault> faults) {
+        return faults.stream()
+                .anyMatch(fault -> fault.type() == Fault.Type.PAUSE_CONSUMERS
+                        && fault.target().equals(groupName));
+    }
+
+    private static void checkShape(double value, String key) {
+        checkKey(0 <= value && value <= 3, key, "must be from 0 to 3, but is " + value);
+    }
+}

@@ -1,0 +1,4 @@
+# Every node gets SIGKILL at the peak and is restarted. Nothing that was confirmed or delivered may be missing.
+extends: shift-change
+faults:
+  - {type: kill, target: all_nodes, after_seconds: 10, seconds: 1}

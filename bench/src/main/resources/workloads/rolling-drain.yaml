@@ -1,0 +1,4 @@
+# An upgrade at the peak: each node in turn is drained, restarted and undrained.
+extends: shift-change
+faults:
+  - {type: drain, target: each_node, after_seconds: 5}
