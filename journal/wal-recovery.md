@@ -42,7 +42,7 @@ batches with the same number.
 ## Evidence
 
 `CrashRecoveryTest` compares the storage with a model over 10 boots per seed, with crashes inside writes and inside recovery.
-To see whether it can fail, one safeguard at a time was removed:
+Seeds 0 to 19,999 pass. To see whether it can fail, one safeguard at a time was removed:
 
 | Removed | First failing seed |
 | --- | --- |
