@@ -169,7 +169,7 @@ final class Election {
         node.storage.runAfterSync(() -> {
             unsyncedVoteCount--;
             if (log.getTerm() == term && timer != null) {
-                setTimer(getBackoffMicros() + timing.tickMicros());
+                setTimer(getBackoffMicros() + timing.getFailureMicros() / 2);
             }
             callback.run();
         });

@@ -1,0 +1,36 @@
+# Failure detection and elections
+
+**Problem.** A node holds up to 192 groups. Per-group heartbeats cost MicroRaft half a core at 384 idle groups, and the
+randomized timeouts of textbook Raft add up to a whole timeout to each failover. The goals are a stall of 250 ms after a
+kill and 800 ms after a pause, with no elections on a busy machine.
+
+| Decision | Chosen | Rejected, by reasoning only |
+| --- | --- | --- |
+| Is my leader alive? | The leader's node is reachable, and its versioned announcement lists the group. | Group ids in every heartbeat: cost per group. A protocol that puts idle groups to sleep: a lost wake-up strands a group. |
+| Time base | Count local ticks. A pause of any length is one tick. | Timestamps with a correction for pauses: more state for the same effect. |
+| Who campaigns? | Voters in their order of preference, 30 ms apart. One that sees a pre-vote with a shorter log starts at once. | Random delays: either slow, or split votes among 64 simultaneous elections. |
+| Vote requests | Sent after the candidate's own sync. | In parallel with it: after a crash the term could be reused with a shorter log and the delayed votes. |
+| Slow disks | No pre-vote starts or is granted while a vote is being synced. | Longer timeouts, which slow every failover. |
+| Heartbeats outside groups | At most about 8 per tick, so the interval grows with the cluster. | A fixed 500 ms: 400 messages a second per node at 100 nodes. The price is a 3.7 s timeout at that size. |
+
+## Measurements
+
+Real processes: 6 switch nodes, 3 gateways, 192 shards, about 85 `originate` commands a second by HTTP, on 8 cores that
+other work held at a load average of 12 to 25. The figure is the slowest command.
+
+| Event on one switch node | Slowest command | Elections |
+| --- | --- | --- |
+| Cluster start | | 194, one per group, and no transfer needed |
+| SIGKILL, three times | 113, 111, 132 ms | 32 each, one per shard that it led |
+| SIGSTOP, twice | 570, 422 ms | 32 each |
+| 32 leaderships return to a warm process, twice | 80, 63 ms | 0 |
+| The same after a restart | 112 ms | 0 |
+| The same after a restored backup; after an erased disk | 322; 356 ms | 2; 0 |
+
+The cause of those 2 elections was not traced. The likely one is a voter that waited only about 160 ms for a cold
+candidate, so that wait is now about 360 ms; this was not measured again. A node that is being rebuilt also missed its
+heartbeats for over 1.6 s just after its start, while it led nothing.
+
+An idle node with 192 groups and two peers uses 0.5 to 0.8% of a core after a period of load. One that has never had load
+uses 2.4%. That was unexpected, for 34 wake-ups a second. A profile puts under 10% of the core thread's time in handling
+heartbeats and ticks; the rest is the kernel, and Netty and protobuf code that the JIT has not compiled yet.
