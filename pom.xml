@@ -33,6 +33,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <errorprone.moduleArguments/>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
 
@@ -214,7 +215,7 @@
         </property>
       </activation>
       <properties>
-        <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</errorprone.arguments>
+        <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine ${errorprone.moduleArguments}</errorprone.arguments>
       </properties>
       <build>
         <plugins>

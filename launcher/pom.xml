@@ -8,6 +8,10 @@
   </parent>
   <artifactId>callswitch-launcher</artifactId>
   <description>Creates clusters and runs their processes on one machine.</description>
+  <properties>
+    <!-- Every Netty write and close returns a future, and a failed one closes the channel anyway. -->
+    <errorprone.moduleArguments>-Xep:FutureReturnValueIgnored:OFF</errorprone.moduleArguments>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>callswitch-transport</artifactId>
   <description>The runtime interfaces on real threads, sockets and files.</description>
+  <properties>
+    <!-- Every Netty write and close returns a future, and a failed one closes the channel anyway. -->
+    <errorprone.moduleArguments>-Xep:FutureReturnValueIgnored:OFF</errorprone.moduleArguments>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>

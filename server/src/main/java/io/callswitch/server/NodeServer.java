@@ -137,8 +137,9 @@ final class NodeServer {
         metrics.registerGauge(
                 "http_connections", "Open client connections, including streams.", server::getConnectionCount);
         metrics.register(Metrics.Type.COUNTER, "scheduler_cycles", "Event loop cycles.", List.of("thread"), samples -> {
-            samples.add(core.getCycleCount(), core.getName());
-            deliverySchedulers.forEach(scheduler -> samples.add(scheduler.getCycleCount(), scheduler.getName()));
+            samples.add((double) core.getCycleCount(), core.getName());
+            deliverySchedulers.forEach(
+                    scheduler -> samples.add((double) scheduler.getCycleCount(), scheduler.getName()));
         });
     }
 }

@@ -4,6 +4,7 @@ import io.callswitch.controller.TokenRegistry;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.TokenRecord;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +44,7 @@ public final class TokenAuthenticator {
     }
 
     private void runRevocationListeners(String tokenId) {
-        for (Runnable listener : tokenIdsByRevocationListener.keySet()) {
+        for (Runnable listener : List.copyOf(tokenIdsByRevocationListener.keySet())) {
             if (tokenIdsByRevocationListener.remove(listener, tokenId)) {
                 listener.run();
             }
