@@ -15,7 +15,9 @@ import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One node's replica of the feed. It connects the state machine and the event store to the network and the timers. */
 public final class FeedReplica implements Feed {
@@ -170,12 +172,14 @@ public final class FeedReplica implements Feed {
         return machine.getState().getBatchCount(environment.nodeId());
     }
 
+    /** Includes the leader, which may have joined the group after the snapshot that this replica has installed. */
     private List<String> getPeerIds() {
         ReplicatedLog log = machine.getLog();
         return log == null
                 ? List.of()
-                : log.getMembers().stream()
-                        .map(ReplicatedLog.MemberStatus::nodeId)
+                : Stream.concat(
+                                log.getMembers().stream().map(ReplicatedLog.MemberStatus::nodeId),
+                                Optional.ofNullable(replication.getLeaderId(Groups.FEED)).stream())
                         .filter(nodeId -> !nodeId.equals(environment.nodeId()))
                         .distinct()
                         .toList();
