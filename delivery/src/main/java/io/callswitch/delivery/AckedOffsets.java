@@ -8,12 +8,14 @@ import java.util.Collections;
  * The offsets that a stream must not send.
  *
  * @param aboveCursor ascending
+ * @param expired whether retention has removed an event after the cursor
  */
-record AckedOffsets(long cursor, LongList aboveCursor) {
-    static final AckedOffsets NONE = new AckedOffsets(0, LongList.of());
+record AckedOffsets(long cursor, LongList aboveCursor, boolean expired) {
+    static final AckedOffsets NONE = new AckedOffsets(0, LongList.of(), /* expired= */ false);
 
     static AckedOffsets of(Subscription subscription) {
-        return new AckedOffsets(subscription.ackedOffset(), subscription.ackedOffsetsAboveCursor());
+        return new AckedOffsets(
+                subscription.ackedOffset(), subscription.ackedOffsetsAboveCursor(), subscription.expired());
     }
 
     long getHighestOffset() {

@@ -124,7 +124,12 @@ public final class EventStream {
     void setAckedOffsets(AckedOffsets acked) {
         boolean wasAtAckLimit = isAtAckLimit();
         this.acked = acked;
-        if ((state == State.BLOCKED && wasAtAckLimit) || (state == State.LIVE && isAtAckLimit())) {
+        if (acked.expired() && isAtAckLimit()) {
+            // An acknowledgment of a call cannot find an expired event, so the pause would never end.
+            closeWithProblem(new Problem(
+                    ErrorCode.CURSOR_EXPIRED,
+                    "Retention has removed unacknowledged events after the cursor " + acked.cursor() + "."));
+        } else if ((state == State.BLOCKED && wasAtAckLimit) || (state == State.LIVE && isAtAckLimit())) {
             startCatchUp();
         }
     }

@@ -89,7 +89,7 @@ final class StreamOpener {
                                 .formatted(afterOffset, cursor, unmatchedThrough + 1)));
             }
         };
-        var processed = new AckedOffsets(afterOffset, LongList.of());
+        var processed = new AckedOffsets(afterOffset, LongList.of(), /* expired= */ false);
         feedClient.createMatcher(
                 subscription.filter(),
                 afterOffset,
