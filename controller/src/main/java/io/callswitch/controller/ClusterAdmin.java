@@ -10,6 +10,7 @@ import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
+import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ public final class ClusterAdmin {
     private static final long MIN_POLL_INTERVAL_MICROS = 10_000;
     private static final long MAX_POLL_INTERVAL_MICROS = 200_000;
 
+    private final String localNodeId;
     private final Scheduler scheduler;
     private final ControllerReplica replica;
     private final ChangeSubmitter submitter;
@@ -34,13 +36,14 @@ public final class ClusterAdmin {
     private final int shardCount;
 
     ClusterAdmin(
-            Scheduler scheduler,
+            Environment environment,
             ControllerReplica replica,
             ChangeSubmitter submitter,
             ReportCollector collector,
             ControllerSettings settings,
             int shardCount) {
-        this.scheduler = scheduler;
+        this.localNodeId = environment.nodeId();
+        this.scheduler = environment.scheduler();
         this.replica = replica;
         this.submitter = submitter;
         this.collector = collector;
@@ -79,6 +82,7 @@ public final class ClusterAdmin {
     /** Succeeds once the node's replicas have moved and it is no longer a member. */
     public void removeNode(String nodeId, Consumer<Result<Long>> callback) {
         Completion completion = _ -> Topologies.findMember(replica.getTopology(), nodeId) == null
+                        || (nodeId.equals(localNodeId) && replica.isRemoved())
                 ? null
                 : "the replicas of node " + nodeId + " are still moving";
         changeTopology(topology -> TopologyChanges.startRemoval(topology, nodeId), completion, callback);

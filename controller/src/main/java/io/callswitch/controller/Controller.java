@@ -54,7 +54,7 @@ public final class Controller implements ClusterView {
         peers = new PeerAvailability(environment, replication, settings);
         reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings);
-        admin = new ClusterAdmin(environment.scheduler(), replica, submitter, collector, settings, shardCount);
+        admin = new ClusterAdmin(environment, replica, submitter, collector, settings, shardCount);
     }
 
     /** Connects to the stored peers. Call it before {@link Replication#start}, whose witness check needs them. */

@@ -24,6 +24,7 @@ final class ControllerReplica {
     private final List<Runnable> listeners = new ArrayList<>();
     private ControllerState state = ControllerState.getDefaultInstance();
     private long lastChangeId;
+    private boolean removed;
 
     ControllerReplica(Storage storage) {
         this.storage = storage;
@@ -58,6 +59,11 @@ final class ControllerReplica {
         return lastChangeId;
     }
 
+    /** Returns whether the controller has dropped this node, which then receives no further state. */
+    boolean isRemoved() {
+        return removed;
+    }
+
     ControllerState readStoredState() {
         return parseMessage(ControllerState.parser(), storage.getValues().getOrDefault(STORAGE_KEY, ByteString.EMPTY));
     }
@@ -67,6 +73,7 @@ final class ControllerReplica {
     }
 
     StateMachine createStateMachine() {
+        removed = false;
         publishState(readStoredState(), 0);
         return new ControllerStateMachine();
     }
@@ -108,6 +115,11 @@ final class ControllerReplica {
         public void restoreSnapshot(long index, ByteString content) {
             appliedState = parseMessage(ControllerState.parser(), content);
             publishState(appliedState, 0);
+        }
+
+        @Override
+        public void onRemoved() {
+            removed = true;
         }
 
         @Override
