@@ -33,6 +33,9 @@ public final class RequestRouter {
     private final RequestChannel channel;
     private final ShardSettings settings;
     private final Int2ObjectMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
+    /** Random, so that a late reply to an earlier process of this node matches no request of this one. */
+    private final long firstRequestNumber;
+
     private long requestCount;
     private long pendingBytes;
     private boolean tickScheduled;
@@ -53,6 +56,7 @@ public final class RequestRouter {
         this.cluster = cluster;
         this.channel = channel;
         this.settings = settings;
+        this.firstRequestNumber = scheduler.getRandom().nextLong(PROBE_NUMBER + 1, Long.MAX_VALUE / 2);
         channel.setReplyHandler(this::handleReply);
         replication.addLeaderListener(this::handleLeaderChange);
         environment.network().addConnectionListener(new Network.ConnectionListener() {
@@ -80,7 +84,7 @@ public final class RequestRouter {
 
     /** Passes the final reply to {@code callback}: a failure, or the body that belongs to the request's action. */
     public void submitRequest(Request.Builder builder, Consumer<Reply> callback) {
-        Request request = builder.setNumber(++requestCount).build();
+        Request request = builder.setNumber(firstRequestNumber + requestCount++).build();
         Failure failure = checkAdmission(request);
         if (failure != null) {
             callback.accept(Reply.newBuilder().setFailure(failure).build());
@@ -140,6 +144,9 @@ public final class RequestRouter {
 
     private void handleReply(String senderId, Reply reply) {
         Route route = routes.get(reply.getShard());
+        if (route == null) {
+            return;
+        }
         if (reply.getNumber() == PROBE_NUMBER) {
             handleProbeReply(route, senderId, reply);
             return;
