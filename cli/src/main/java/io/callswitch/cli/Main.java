@@ -17,6 +17,7 @@ import io.callswitch.cli.support.ErrorPrinter;
 import io.callswitch.cli.testing.BenchCommand;
 import io.callswitch.cli.testing.CheckCommand;
 import io.callswitch.cli.testing.DemoCommand;
+import io.callswitch.cli.testing.SimulateCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Command;
             JournalCommand.class,
             BenchCommand.class,
             CheckCommand.class,
+            SimulateCommand.class,
             AutoComplete.GenerateCompletion.class,
             CommandLine.HelpCommand.class,
         })
