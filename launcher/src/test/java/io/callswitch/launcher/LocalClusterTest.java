@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.callswitch.testkit.PortRange;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +26,15 @@ class LocalClusterTest {
     @TempDir
     static Path root;
 
-    private static ServerSocket portReservation;
+    private static PortRange ports;
     private static ClusterPlan plan;
     private static LocalCluster cluster;
     private static ApiClient api;
 
     @BeforeAll
-    static void startCluster() throws IOException {
-        portReservation = reserveBasePort();
-        plan = ClusterPlan.createLocal(3, 1, portReservation.getLocalPort())
+    static void startCluster() {
+        ports = PortRange.reservePorts();
+        plan = ClusterPlan.createLocal(3, 1, ports.getBasePort())
                 .withShardCount(6)
                 .withTls(new TlsPlan.Generated());
         cluster = LocalCluster.start(plan, root, OPTIONS);
@@ -46,7 +45,7 @@ class LocalClusterTest {
     static void stopCluster() throws IOException {
         api.close();
         cluster.close();
-        portReservation.close();
+        ports.close();
     }
 
     @Test
@@ -161,18 +160,5 @@ class LocalClusterTest {
                                 .path("status")
                                 .asString())
                         .isEqualTo(expectedStatus));
-    }
-
-    /** Holds the unused base port of a range, so that concurrent builds on one machine take different ranges. */
-    private static ServerSocket reserveBasePort() throws IOException {
-        for (int port = 14_300; ; port += 10) {
-            try {
-                return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
-            } catch (IOException exception) {
-                if (port >= 14_490) {
-                    throw exception;
-                }
-            }
-        }
     }
 }
