@@ -1,0 +1,199 @@
+import { v7 as generateUuidV7 } from "uuid";
+import type { AcknowledgmentSender } from "./consumer/acknowledger.js";
+import type { EventHandler } from "./consumer/dispatcher.js";
+import { type ConsumerOptions, EventConsumer } from "./consumer/event-consumer.js";
+import { CallswitchError } from "./errors.js";
+import type * as api from "./generated/schemas.js";
+import { Endpoints } from "./transport/endpoints.js";
+import type { HttpMethod } from "./transport/http.js";
+import { appendFilter, appendQuery, formatResourcePath } from "./transport/paths.js";
+import { Requests, type SendOptions } from "./transport/requests.js";
+import type { RequestOptions } from "./transport/retries.js";
+
+export interface ClientOptions {
+  /** The URLs of gateways. List several, so that the client can fail over. */
+  urls: readonly string[];
+  /** The application's bearer token. */
+  token: string;
+  /** The nodes for commands, signals and `getCall`, which may be switch nodes. The default is `urls`. */
+  commandUrls?: readonly string[];
+  /** `websocket` pipelines commands and signals on one connection, in Node.js only. The default is `http`. */
+  commandTransport?: "http" | "websocket";
+  /** The limit for all attempts of a request together. The default is 30,000. */
+  requestTimeoutMs?: number;
+  /** The time after which an unanswered attempt moves to the next node. It starts at 1,000 by default, and doubles. */
+  attemptTimeoutMs?: number;
+}
+
+/** Returns a UUIDv7. Store one before sending a command that must be retried after a crash of the application. */
+export function generateRequestId(): string {
+  return generateUuidV7();
+}
+
+/** Controls calls and consumes events. A failed request rejects with a `CallswitchError`. */
+export class CallswitchClient {
+  readonly #gateways: Endpoints;
+  readonly #commandNodes: Endpoints;
+  readonly #requests: Requests;
+  readonly #usesWebSocket: boolean;
+  readonly #consumers = new Set<EventConsumer>();
+  #closed = false;
+
+  constructor(options: ClientOptions) {
+    const { token, commandTransport = "http", requestTimeoutMs = 30_000, attemptTimeoutMs = 1000 } = options;
+    if (typeof token !== "string" || !/^[!-~]+$/.test(token)) {
+      throw new TypeError("token must be a non-empty string of printable ASCII characters with no whitespace");
+    }
+    this.#usesWebSocket = commandTransport === "websocket";
+    if (this.#usesWebSocket ? typeof process === "undefined" : commandTransport !== "http") {
+      throw new TypeError(`commandTransport must be "http", or "websocket" in Node.js, not "${commandTransport}"`);
+    }
+    this.#gateways = new Endpoints(options.urls);
+    this.#commandNodes = new Endpoints(options.commandUrls ?? options.urls);
+    this.#requests = new Requests({ authorization: `Bearer ${token}` }, requestTimeoutMs, attemptTimeoutMs);
+  }
+
+  /** Starts a call, once, however many attempts that takes. */
+  createCall(command: api.CreateCallCommand, options?: RequestOptions): Promise<api.CreateCallResult> {
+    return this.#submitCommand(undefined, "/v1/calls", command, options);
+  }
+
+  /** Resolves once the command's result event is saved. `callId` may be a conference id. */
+  async sendCommand(callId: string, command: api.Command, options?: RequestOptions): Promise<api.CommandResult> {
+    return this.#submitCommand(callId, `${formatResourcePath("calls", callId)}/commands`, command, options);
+  }
+
+  /** Reports what a phone did. Needs the `trunk` scope. */
+  async sendSignal(callId: string, signal: api.Signal, options?: RequestOptions): Promise<api.SignalResult> {
+    const path = `${formatResourcePath("calls", callId)}/signals`;
+    return this.#usesWebSocket
+      ? this.#requests.sendWebSocketMessage(this.#commandNodes, { call_id: callId, signal }, options)
+      : this.#requests.sendHttp(this.#commandNodes, "POST", path, signal, options);
+  }
+
+  async getCall(callId: string, options?: RequestOptions): Promise<api.Call> {
+    return this.#requests.sendHttp(this.#commandNodes, "GET", formatResourcePath("calls", callId), undefined, options);
+  }
+
+  /** Returns every retained event of one call. `options` applies to each page. */
+  async getJournal(callId: string, options?: RequestOptions & { afterSequence?: number }): Promise<api.CallEvent[]> {
+    const events: api.CallEvent[] = [];
+    let page: api.JournalPage;
+    do {
+      const query = { after_sequence: events.at(-1)?.sequence ?? options?.afterSequence };
+      const path = appendQuery(`${formatResourcePath("calls", callId)}/events`, query);
+      page = await this.sendRequest("GET", path, undefined, options);
+      events.push(...page.events);
+    } while (page.has_more);
+    return events;
+  }
+
+  /** Returns the matching live calls, and the offset after which to consume their changes. */
+  async getSnapshot(filter: api.Filter = {}, options?: RequestOptions): Promise<api.Snapshot> {
+    return this.sendRequest("GET", appendFilter("/v1/snapshot", filter), undefined, options);
+  }
+
+  getCluster(options?: RequestOptions): Promise<api.ClusterStatus> {
+    return this.sendRequest("GET", "/v1/cluster", undefined, options);
+  }
+
+  /** Creates a subscription, unless it already exists with the same filter. */
+  async createSubscription(
+    name: string,
+    definition: api.SubscriptionDefinition = {},
+    options?: RequestOptions,
+  ): Promise<api.Subscription> {
+    const path = formatResourcePath("subscriptions", name);
+    return this.sendRequest("PUT", path, definition, { ...options, idempotent: true });
+  }
+
+  async getSubscription(name: string, options?: RequestOptions): Promise<api.Subscription> {
+    return this.sendRequest("GET", formatResourcePath("subscriptions", name), undefined, options);
+  }
+
+  /** Moves the cursor and stops the running consumer. It is not retried after an unknown outcome. */
+  async seekSubscription(name: string, position: api.Seek, options?: RequestOptions): Promise<api.Subscription> {
+    return this.sendRequest("POST", `${formatResourcePath("subscriptions", name)}/seek`, position, options);
+  }
+
+  /** Deletes a subscription and stops its consumer. It is not retried after an unknown outcome. */
+  async deleteSubscription(name: string, options?: RequestOptions): Promise<api.Subscription> {
+    return this.sendRequest("DELETE", formatResourcePath("subscriptions", name), undefined, options);
+  }
+
+  /** Returns a ticket whose `path` lets a browser stream the events that match `filter`. See `consumeWithTickets`. */
+  async createTicket(
+    filter: api.Filter,
+    options?: RequestOptions & { ttlSeconds?: number; resource?: "events" | "snapshot" },
+  ): Promise<api.Ticket> {
+    const path = appendFilter(`/v1/${options?.resource ?? "events"}`, filter);
+    const body: api.TicketRequest = { path, ttl_seconds: options?.ttlSeconds };
+    return this.sendRequest("POST", "/v1/tickets", body, { ...options, idempotent: true });
+  }
+
+  /** Passes each event of an existing subscription to `handler`, and acknowledges it after `handler` succeeds. */
+  consumeSubscription(name: string, handler: EventHandler, options: ConsumerOptions = {}): EventConsumer {
+    const path = formatResourcePath("subscriptions", name);
+    return this.#startConsumer(`${path}/events`, handler, options, (acknowledgment, requestOptions) =>
+      this.sendRequest("POST", `${path}/acks`, acknowledgment, { ...requestOptions, idempotent: true }),
+    );
+  }
+
+  /** Passes each matching event to `handler`, with no stored cursor. */
+  consumeEvents(handler: EventHandler, options: ConsumerOptions & { filter?: api.Filter } = {}): EventConsumer {
+    return this.#startConsumer(appendFilter("/v1/events", options.filter ?? {}), handler, options);
+  }
+
+  /** Sends any other JSON request to a gateway, with failover. By default, only a `GET` counts as idempotent. */
+  async sendRequest<T = unknown>(method: HttpMethod, path: string, body?: object, options?: SendOptions): Promise<T> {
+    if (!path.startsWith("/")) throw new TypeError(`path must start with "/", but is "${path}"`);
+    const idempotent = options?.idempotent ?? method === "GET";
+    return this.#requests.sendHttp(this.#gateways, method, path, body, { ...options, idempotent });
+  }
+
+  /** Stops the consumers as `EventConsumer.stop` does, then aborts pending requests and closes the connections. */
+  async close(): Promise<void> {
+    this.#closed = true;
+    await Promise.allSettled([...this.#consumers].map((consumer) => consumer.stop()));
+    this.#requests.close();
+  }
+
+  async #submitCommand<T>(
+    callId: string | undefined,
+    path: string,
+    fields: api.CommandFields,
+    options?: RequestOptions,
+  ): Promise<T> {
+    const command = { ...fields, request_id: fields.request_id ?? generateRequestId() };
+    try {
+      return await (this.#usesWebSocket
+        ? this.#requests.sendWebSocketMessage<T>(this.#commandNodes, { call_id: callId, command }, options)
+        : this.#requests.sendHttp<T>(this.#commandNodes, "POST", path, command, options));
+    } catch (error) {
+      if (!(error instanceof CallswitchError)) throw error;
+      // The commands of a failed WebSocket share one error, so each gets a copy.
+      const copy = new CallswitchError(error.code, error.outcome, error.message, error);
+      copy.requestId = command.request_id;
+      throw copy;
+    }
+  }
+
+  #startConsumer(
+    path: string,
+    handler: EventHandler,
+    options: ConsumerOptions,
+    sendAcknowledgment?: AcknowledgmentSender,
+  ): EventConsumer {
+    if (this.#closed) throw new CallswitchError("aborted", "refused", "The client is closed");
+    const source = {
+      gateways: this.#gateways,
+      headers: this.#requests.headers,
+      getPath: () => Promise.resolve(path),
+      sendAcknowledgment,
+      onStopped: () => this.#consumers.delete(consumer),
+    };
+    const consumer: EventConsumer = new EventConsumer(source, handler, options);
+    this.#consumers.add(consumer);
+    return consumer;
+  }
+}

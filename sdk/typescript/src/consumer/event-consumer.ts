@@ -1,0 +1,137 @@
+import { CallswitchError, requireIntegers } from "../errors.js";
+import { waitForDelay } from "../transport/timers.js";
+import { Acknowledger, type AcknowledgmentSender } from "./acknowledger.js";
+import type { Dispatcher, EventHandler } from "./dispatcher.js";
+import { ParallelDispatcher } from "./parallel-dispatcher.js";
+import { type Connection, ResumingStream, type StreamSink, type StreamSource } from "./resuming-stream.js";
+import { SerialDispatcher } from "./serial-dispatcher.js";
+
+export interface ConsumerOptions {
+  /** Start after this offset; 0 is the beginning. The default is a subscription's cursor, or else the newest offset. */
+  afterOffset?: number;
+  /** The number of handlers that may run at once, on causally unrelated events. The default, 1, keeps offset order. */
+  concurrency?: number;
+  /** The time between acknowledgments. The default is 1,000. */
+  ackIntervalMs?: number;
+  /** The silence after which the consumer changes gateways. A gateway sends a heartbeat each second. The default is 5,000. */
+  idleTimeoutMs?: number;
+  onConnected?: (connection: Connection) => void;
+  /** Called for each failed connection or acknowledgment that the consumer will retry. */
+  onRetry?: (error: CallswitchError) => void;
+}
+
+interface ConsumerSource extends StreamSource {
+  sendAcknowledgment?: AcknowledgmentSender;
+  onStopped?(): void;
+}
+
+/** A running consumer. It passes each event to its handler once, and resumes on any gateway after a failure. */
+export class EventConsumer {
+  /**
+   * Resolves after `stop`. Rejects with the handler's exception, or with a `CallswitchError` such as
+   * `consumer_superseded` or `cursor_expired`. Either way, no handler is still running.
+   */
+  readonly done: Promise<void>;
+  readonly #stopController = new AbortController();
+  readonly #options: ConsumerOptions;
+  readonly #stream: ResumingStream;
+  readonly #dispatcher: Dispatcher;
+  readonly #acknowledger: Acknowledger | undefined;
+  #resolveReadiness!: (connected: boolean) => void;
+  readonly #readiness = new Promise<boolean>((resolve) => (this.#resolveReadiness = resolve));
+  #consumerEpoch = 0;
+  #failure: { error: unknown } | undefined;
+
+  constructor(source: ConsumerSource, handler: EventHandler, options: ConsumerOptions) {
+    const { afterOffset, concurrency = 1, ackIntervalMs = 1000, idleTimeoutMs = 5000 } = options;
+    requireIntegers(0, { afterOffset });
+    requireIntegers(1, { concurrency, ackIntervalMs, idleTimeoutMs });
+    const { signal } = this.#stopController;
+    const sink: StreamSink = {
+      getResumeOffset: () => this.processedOffset,
+      onEvents: (events) => this.#dispatcher.addEvents(events),
+      onConnected: (connection) => {
+        this.#consumerEpoch = connection.consumerEpoch;
+        this.#resolveReadiness(true);
+        this.#callListener(options.onConnected, connection);
+      },
+      onDisconnected: (error) => this.#callListener(options.onRetry, error),
+    };
+    this.#options = options;
+    this.#stream = new ResumingStream(source, sink, idleTimeoutMs, afterOffset);
+    this.#dispatcher =
+      concurrency === 1
+        ? new SerialDispatcher(handler, signal, this.#stopWithFailure)
+        : new ParallelDispatcher(handler, signal, this.#stopWithFailure, concurrency);
+    this.#acknowledger = source.sendAcknowledgment && new Acknowledger(source.sendAcknowledgment);
+    this.done = this.#consumeStream(ackIntervalMs).finally(() => source.onStopped?.());
+  }
+
+  /** An offset through which every matching event is handled. Without `afterOffset`, undefined until connected. */
+  get processedOffset(): number | undefined {
+    const pendingOffset = this.#dispatcher.firstPendingOffset;
+    return pendingOffset === undefined ? this.#stream.receivedOffset : pendingOffset - 1;
+  }
+
+  /** Resolves once the first connection has fixed the starting offset. Rejects if the consumer ends before that. */
+  async waitUntilReady(): Promise<void> {
+    if (await this.#readiness) return;
+    await this.done;
+    throw new CallswitchError("aborted", "refused", "The consumer was stopped before it connected");
+  }
+
+  /** Lets running handlers finish, acknowledges their events and returns `done`, which a handler must not await. */
+  stop(): Promise<void> {
+    this.#stopController.abort();
+    return this.done;
+  }
+
+  readonly #stopWithFailure = (error: unknown): void => {
+    this.#failure ??= { error };
+    this.#stopController.abort();
+  };
+
+  async #consumeStream(ackIntervalMs: number): Promise<void> {
+    await Promise.all([
+      this.#stream.readEvents(this.#stopController.signal).catch(this.#stopWithFailure),
+      this.#acknowledger && this.#acknowledgePeriodically(ackIntervalMs),
+    ]);
+    this.#resolveReadiness(false);
+    await this.#dispatcher.waitForHandlers();
+    // An epoch stays valid after a disconnect, so the last acknowledgment needs no stream.
+    await this.#saveProgress().catch(this.#stopWithFailure);
+    if (this.#failure) throw this.#failure.error;
+  }
+
+  async #acknowledgePeriodically(intervalMs: number): Promise<void> {
+    const { signal } = this.#stopController;
+    while (!signal.aborted) {
+      await waitForDelay(intervalMs, signal);
+      // A cursor that passed the after_offset of a connecting stream would cause cursor_conflict.
+      const { connection } = this.#stream;
+      if (!connection) continue;
+      await this.#saveProgress(signal).catch((error: CallswitchError) => {
+        // This consumer's own next connection also supersedes the acknowledgment's epoch.
+        if (signal.aborted || connection !== this.#stream.connection) return;
+        if (error.retryable) this.#callListener(this.#options.onRetry, error);
+        else this.#stopWithFailure(error);
+      });
+    }
+  }
+
+  async #saveProgress(signal?: AbortSignal): Promise<void> {
+    const { processedOffset } = this;
+    if (this.#consumerEpoch === 0 || processedOffset === undefined) return;
+    const handledSequences = this.#dispatcher.getHandledSequences();
+    const progress = { consumerEpoch: this.#consumerEpoch, processedOffset, handledSequences };
+    await this.#acknowledger?.saveProgress(progress, signal);
+  }
+
+  #callListener<T>(listener: ((argument: T) => void) | undefined, argument: T): void {
+    try {
+      listener?.(argument);
+    } catch (error) {
+      this.#stopWithFailure(error);
+    }
+  }
+}

@@ -1,0 +1,35 @@
+import type { CallEvent } from "../generated/schemas.js";
+import type { Dispatcher, EventHandler } from "./dispatcher.js";
+
+/** Handles one event at a time, in offset order. */
+export class SerialDispatcher implements Dispatcher {
+  firstPendingOffset: number | undefined;
+
+  constructor(
+    private readonly handler: EventHandler,
+    private readonly stopSignal: AbortSignal,
+    private readonly onFailure: (error: unknown) => void,
+  ) {}
+
+  async addEvents(events: CallEvent[]): Promise<void> {
+    try {
+      for (const event of events) {
+        this.firstPendingOffset = event.offset;
+        if (this.stopSignal.aborted) return;
+        const result = this.handler(event);
+        if (typeof result === "object") await Promise.resolve(result);
+      }
+      this.firstPendingOffset = undefined;
+    } catch (error) {
+      this.onFailure(error);
+    }
+  }
+
+  getHandledSequences(): Map<string, number> {
+    return new Map();
+  }
+
+  waitForHandlers(): Promise<void> {
+    return Promise.resolve();
+  }
+}

@@ -1,0 +1,25 @@
+import { CallswitchError } from "../errors.js";
+import { Endpoints } from "../transport/endpoints.js";
+import type { EventHandler } from "./dispatcher.js";
+import { type ConsumerOptions, EventConsumer } from "./event-consumer.js";
+
+export interface TicketConsumerOptions extends ConsumerOptions {
+  /** The URLs of gateways whose `http.cors_origins` lists the page's origin. */
+  urls: readonly string[];
+  /** Gets the `path` of a new ticket from the application's server, for each connection. A failure is retried. */
+  getTicketPath: () => Promise<string>;
+}
+
+/** Consumes events with no token, as a browser page should. The tickets determine the filter. */
+export function consumeWithTickets(handler: EventHandler, options: TicketConsumerOptions): EventConsumer {
+  async function getPath(): Promise<string> {
+    const path = await options.getTicketPath();
+    if (typeof path === "string" && path.startsWith("/v1/")) return path;
+    throw new CallswitchError(
+      "invalid_request",
+      "rejected",
+      'getTicketPath must return a string that starts with "/v1/"',
+    );
+  }
+  return new EventConsumer({ gateways: new Endpoints(options.urls), headers: {}, getPath }, handler, options);
+}

@@ -1,0 +1,57 @@
+import type { ErrorCode, Outcome, Problem } from "./generated/schemas.js";
+
+/** `invalid_response` means that something other than a callswitch node answered, such as a proxy. */
+type Code = ErrorCode | "aborted" | "invalid_response";
+
+const TRANSIENT_STATUSES = [0, 408, 429, 503];
+
+/** A failed request or stream. `outcome` says whether the request may have taken effect. */
+export class CallswitchError extends Error {
+  override readonly name = "CallswitchError";
+  /** The HTTP status, or 0 if there was no response. */
+  readonly status: number;
+  /** For `call_superseded`, the calls that replaced the addressed one. */
+  readonly successors: string[];
+  /** The id of a failed command. After the outcome `unknown`, send the command again with this id. */
+  requestId?: string;
+
+  constructor(
+    readonly code: Code,
+    readonly outcome: Outcome,
+    message: string,
+    details: { status?: number; successors?: string[]; cause?: unknown } = {},
+  ) {
+    super(message, details);
+    this.status = details.status ?? 0;
+    this.successors = details.successors ?? [];
+  }
+
+  /** Whether the same request may succeed later or on another node. */
+  get retryable(): boolean {
+    return this.outcome === "unknown" || (this.outcome === "refused" && TRANSIENT_STATUSES.includes(this.status));
+  }
+}
+
+export function convertProblem(problem: Problem): CallswitchError {
+  return new CallswitchError(problem.code, problem.outcome, problem.detail, problem);
+}
+
+/** Classifies the failure of one attempt on the node at `url`. Only a failure to connect proves that it had no effect. */
+export function convertFailure(url: string, cause: unknown): CallswitchError {
+  if (cause instanceof CallswitchError) return cause;
+  const rootCause = cause instanceof Error && cause.cause instanceof Error ? cause.cause : cause;
+  const systemCode = rootCause instanceof Error && "code" in rootCause ? String(rootCause.code) : "";
+  const message = `The connection to ${url} failed: ${String(rootCause)}`;
+  return ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN"].includes(systemCode)
+    ? new CallswitchError("unavailable", "refused", message, { cause })
+    : new CallswitchError("outcome_unknown", "unknown", message, { cause });
+}
+
+/** Throws unless each defined value of `options` is an integer of at least `minimum`. */
+export function requireIntegers(minimum: number, options: Record<string, number | undefined>): void {
+  for (const [name, value] of Object.entries(options)) {
+    if (value !== undefined && !(Number.isSafeInteger(value) && value >= minimum)) {
+      throw new RangeError(`${name} must be an integer of at least ${minimum}, not the ${typeof value} ${value}`);
+    }
+  }
+}

@@ -1,0 +1,7 @@
+export { CallswitchClient, type ClientOptions, generateRequestId } from "./client.js";
+export type { EventHandler } from "./consumer/dispatcher.js";
+export type { ConsumerOptions, EventConsumer } from "./consumer/event-consumer.js";
+export { consumeWithTickets, type TicketConsumerOptions } from "./consumer/tickets.js";
+export { CallswitchError } from "./errors.js";
+export type * from "./generated/schemas.js";
+export type { RequestOptions } from "./transport/retries.js";

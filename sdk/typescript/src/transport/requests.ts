@@ -1,0 +1,90 @@
+import { CallswitchError, requireIntegers } from "../errors.js";
+import { CommandSocket } from "./command-socket.js";
+import type { Endpoints } from "./endpoints.js";
+import { fetchResponse, type HttpMethod } from "./http.js";
+import { type AttemptSender, type RequestOptions, sendWithRetries } from "./retries.js";
+
+const MAX_PENDING_REQUESTS = 16_384;
+
+export interface SendOptions extends RequestOptions {
+  /** Whether the request may be sent again after an attempt with an unknown outcome. */
+  idempotent?: boolean;
+}
+
+/** Sends one client's requests over either transport, and ends them when the client closes. */
+export class Requests {
+  readonly #sockets = new Map<string, CommandSocket>();
+  readonly #pendingRequests = new Set<AbortController>();
+  #closed = false;
+
+  constructor(
+    readonly headers: Record<string, string>,
+    private readonly requestTimeoutMs: number,
+    private readonly attemptTimeoutMs: number,
+  ) {
+    requireIntegers(1, { requestTimeoutMs, attemptTimeoutMs });
+  }
+
+  async sendHttp<T>(
+    endpoints: Endpoints,
+    method: HttpMethod,
+    path: string,
+    body?: object,
+    options?: SendOptions,
+  ): Promise<T> {
+    const headers = body ? { ...this.headers, "content-type": "application/json" } : this.headers;
+    const request = { method, headers, body: body && JSON.stringify(body) };
+    return this.#sendRequest(endpoints, options, async (url, signal) => {
+      const response = await fetchResponse(url + path, "application/json", { ...request, signal });
+      return (await response.json()) as T;
+    });
+  }
+
+  async sendWebSocketMessage<T>(endpoints: Endpoints, message: object, options?: SendOptions): Promise<T> {
+    const messageJson = JSON.stringify(message);
+    return this.#sendRequest(
+      endpoints,
+      options,
+      (url, signal) => this.#getSocket(url).sendMessage(messageJson, signal) as Promise<T>,
+    );
+  }
+
+  close(): void {
+    this.#closed = true;
+    this.#pendingRequests.forEach((controller) => controller.abort());
+    this.#sockets.forEach((socket) => socket.close());
+  }
+
+  #getSocket(url: string): CommandSocket {
+    let socket = this.#sockets.get(url);
+    if (!socket || socket.closed) {
+      socket = new CommandSocket(url, this.headers);
+      this.#sockets.set(url, socket);
+    }
+    return socket;
+  }
+
+  async #sendRequest<T>(
+    endpoints: Endpoints,
+    options: SendOptions | undefined,
+    sendAttempt: AttemptSender<T>,
+  ): Promise<T> {
+    const { timeoutMs = this.requestTimeoutMs, idempotent = true, signal } = options ?? {};
+    requireIntegers(1, { timeoutMs });
+    if (this.#pendingRequests.size >= MAX_PENDING_REQUESTS) {
+      throw new CallswitchError("overloaded", "refused", `The client has ${MAX_PENDING_REQUESTS} pending requests`);
+    }
+    const controller = new AbortController();
+    const abortRequest = () => controller.abort();
+    if (this.#closed || signal?.aborted) abortRequest();
+    signal?.addEventListener("abort", abortRequest);
+    this.#pendingRequests.add(controller);
+    try {
+      const policy = { timeoutMs, idempotent, attemptTimeoutMs: this.attemptTimeoutMs, signal: controller.signal };
+      return await sendWithRetries(endpoints, policy, sendAttempt);
+    } finally {
+      this.#pendingRequests.delete(controller);
+      signal?.removeEventListener("abort", abortRequest);
+    }
+  }
+}

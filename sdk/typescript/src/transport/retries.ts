@@ -1,0 +1,60 @@
+import { CallswitchError, convertFailure } from "../errors.js";
+import type { Endpoints } from "./endpoints.js";
+import { AttemptController, getBackoffMs, waitForDelay } from "./timers.js";
+
+const MAX_BACKOFF_MS = 250;
+
+export interface RequestOptions {
+  /** The limit for all attempts together. The default is the client's `requestTimeoutMs`. */
+  timeoutMs?: number;
+  /** Ends the request early. The error's `outcome` says whether it may have taken effect. */
+  signal?: AbortSignal;
+}
+
+export interface RetryPolicy extends Required<RequestOptions> {
+  /** The limit for the first attempt. It doubles after each attempt that reaches it. */
+  attemptTimeoutMs: number;
+  /** Whether the request may be sent again after an attempt with an unknown outcome. */
+  idempotent: boolean;
+}
+
+export type AttemptSender<T> = (url: string, signal: AbortSignal) => Promise<T>;
+
+/** Tries one node after another until a response is final or `policy.timeoutMs` has passed. */
+export async function sendWithRetries<T>(
+  endpoints: Endpoints,
+  policy: RetryPolicy,
+  sendAttempt: AttemptSender<T>,
+): Promise<T> {
+  const deadline = performance.now() + policy.timeoutMs;
+  const getRemainingMs = () => Math.max(0, deadline - performance.now());
+  let attemptTimeoutMs = policy.idempotent ? policy.attemptTimeoutMs : policy.timeoutMs;
+  let failure = new CallswitchError("aborted", "refused", "The request was aborted, or the client is closed");
+  let mayHaveTakenEffect = false;
+
+  for (let attemptCount = 1; !policy.signal.aborted; attemptCount++) {
+    const url = endpoints.currentUrl;
+    const attempt = new AttemptController(policy.signal);
+    try {
+      const timeoutMs = Math.min(attemptTimeoutMs, getRemainingMs());
+      return await attempt.runWithTimeout(timeoutMs, () => sendAttempt(url, attempt.signal));
+    } catch (error) {
+      failure = convertFailure(url, error);
+    } finally {
+      attempt.detachFromParent();
+    }
+    mayHaveTakenEffect ||= failure.outcome === "unknown";
+    if (!failure.retryable || policy.signal.aborted) break;
+    endpoints.reportFailure(url);
+    // An attempt just before the deadline could only time out, and turn a refusal into an unknown outcome.
+    const backoffMs = getBackoffMs(attemptCount, MAX_BACKOFF_MS);
+    if (2 * backoffMs >= getRemainingMs() || (mayHaveTakenEffect && !policy.idempotent)) break;
+    if (attempt.signal.aborted) attemptTimeoutMs *= 2;
+    await waitForDelay(backoffMs, policy.signal);
+  }
+
+  // A refusal describes only the last attempt.
+  throw mayHaveTakenEffect && failure.outcome === "refused"
+    ? new CallswitchError("outcome_unknown", "unknown", failure.message, { cause: failure })
+    : failure;
+}

@@ -1,0 +1,105 @@
+LegDetails:
+  type: object
+  required: [direction, trunk, to, created_at]
+  properties:
+    direction: {type: string, enum: [inbound, outbound]}
+    trunk: {$ref: '#/components/schemas/Name'}
+    from: {$ref: '#/components/schemas/Name'}
+    to: {$ref: '#/components/schemas/Name'}
+    agent_id: {$ref: '#/components/schemas/Name'}
+    created_at: {$ref: '#/components/schemas/Time'}
+    ringing_at: {$ref: '#/components/schemas/Time'}
+    answered_at: {$ref: '#/components/schemas/Time'}
+Leg:
+  description: One party's connection. Its id stays the same through joins and splits.
+  allOf:
+    - $ref: '#/components/schemas/LegDetails'
+    - type: object
+      required: [leg_id, state, muted, role, last_signal_sequence]
+      properties:
+        leg_id: {$ref: '#/components/schemas/Name'}
+        state: {type: string, enum: [created, ringing, answered, held]}
+        muted: {type: boolean}
+        role: {$ref: '#/components/schemas/ConferenceRole'}
+        last_signal_sequence: {$ref: '#/components/schemas/Count'}
+        gather: {$ref: '#/components/schemas/Gather'}
+Gather:
+  type: object
+  required: [gather_id, max_digits, sensitive, expires_at, digits]
+  properties:
+    gather_id: {$ref: '#/components/schemas/Name'}
+    max_digits: {type: integer, minimum: 1, maximum: 128}
+    terminator: {$ref: '#/components/schemas/Digit'}
+    sensitive: {type: boolean}
+    expires_at: {$ref: '#/components/schemas/Time'}
+    digits: {type: string}
+Playback:
+  type: object
+  required: [playback_id]
+  properties:
+    playback_id: {$ref: '#/components/schemas/Name'}
+    leg_id: {$ref: '#/components/schemas/Name'}
+    media: {type: string}
+    text: {type: string}
+Recording:
+  type: object
+  required: [recording_id, started_at, paused]
+  properties:
+    recording_id: {$ref: '#/components/schemas/Name'}
+    started_at: {$ref: '#/components/schemas/Time'}
+    paused: {type: boolean}
+QueueStay:
+  type: object
+  required: [stay_id, queue, enqueued_at]
+  properties:
+    stay_id: {$ref: '#/components/schemas/Name'}
+    queue: {$ref: '#/components/schemas/Name'}
+    enqueued_at: {$ref: '#/components/schemas/Time'}
+CallContext:
+  description: The content of a call. `legs` lists the legs that have not hung up or moved.
+  type: object
+  required: [attributes, legs]
+  properties:
+    conference_id: {$ref: '#/components/schemas/Name'}
+    caller: {$ref: '#/components/schemas/Name'}
+    from: {$ref: '#/components/schemas/Name'}
+    to: {$ref: '#/components/schemas/Name'}
+    queue: {$ref: '#/components/schemas/Name'}
+    attributes: {$ref: '#/components/schemas/Attributes'}
+    legs: {type: array, items: {$ref: '#/components/schemas/Leg'}}
+    queue_stay: {$ref: '#/components/schemas/QueueStay'}
+    recording: {$ref: '#/components/schemas/Recording'}
+    playbacks: {type: array, items: {$ref: '#/components/schemas/Playback'}}
+    expires_at: {$ref: '#/components/schemas/Time'}
+Call:
+  description: A call after the event `sequence`. `successors` are the calls that replaced it.
+  allOf:
+    - $ref: '#/components/schemas/CallContext'
+    - type: object
+      required: [call_id, status, sequence, epoch, owner, agent_ids, successors]
+      properties:
+        call_id: {$ref: '#/components/schemas/Name'}
+        status: {type: string, enum: [active, ended, superseded, offline]}
+        sequence: {$ref: '#/components/schemas/Count'}
+        epoch: {$ref: '#/components/schemas/Count'}
+        owner: {type: string}
+        interaction_id: {$ref: '#/components/schemas/Name'}
+        agent_ids: {$ref: '#/components/schemas/Names'}
+        closed_at: {$ref: '#/components/schemas/Time'}
+        successors: {$ref: '#/components/schemas/Names'}
+Snapshot:
+  description: The matching live calls after exactly the events up to `offset`.
+  type: object
+  required: [offset, call_count, calls]
+  properties:
+    offset: {$ref: '#/components/schemas/Offset'}
+    call_count: {$ref: '#/components/schemas/Count'}
+    calls: {type: array, items: {$ref: '#/components/schemas/Call'}}
+JournalPage:
+  type: object
+  required: [events, has_more, successors]
+  properties:
+    events: {type: array, items: {$ref: '#/components/schemas/CallEvent'}}
+    has_more: {type: boolean}
+    next_after_sequence: {$ref: '#/components/schemas/Sequence'}
+    successors: {$ref: '#/components/schemas/Names'}

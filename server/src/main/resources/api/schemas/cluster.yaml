@@ -1,0 +1,80 @@
+NodeRoles: {type: array, items: {type: string, enum: [switch, sequencer, gateway]}}
+Scopes: {type: array, items: {type: string, enum: [events, commands, trunk, admin]}}
+NodeDefinition:
+  type: object
+  required: [roles, url, peer_address]
+  properties:
+    roles: {$ref: '#/components/schemas/NodeRoles'}
+    url: {type: string}
+    peer_address: {type: string}
+    failure_domain: {$ref: '#/components/schemas/Name'}
+ClusterNode:
+  allOf:
+    - $ref: '#/components/schemas/NodeDefinition'
+    - type: object
+      required: [id, status, drained, call_count, owned_shard_count, replica_count, consumer_count, feed_offset]
+      properties:
+        id: {$ref: '#/components/schemas/Name'}
+        status: {type: string}
+        drained: {type: boolean}
+        call_count: {$ref: '#/components/schemas/Count'}
+        owned_shard_count: {$ref: '#/components/schemas/Count'}
+        replica_count: {$ref: '#/components/schemas/Count'}
+        consumer_count: {$ref: '#/components/schemas/Count'}
+        feed_offset: {$ref: '#/components/schemas/Offset'}
+ClusterStatus:
+  type: object
+  required: [cluster_id, nodes, shard_count, offline_shard_count, controller_leader, feed_leader, feed_offset, warnings]
+  properties:
+    cluster_id: {$ref: '#/components/schemas/Name'}
+    nodes: {type: array, items: {$ref: '#/components/schemas/ClusterNode'}}
+    shard_count: {$ref: '#/components/schemas/Count'}
+    offline_shard_count: {$ref: '#/components/schemas/Count'}
+    controller_leader: {type: [string, 'null']}
+    feed_leader: {type: [string, 'null']}
+    feed_offset: {$ref: '#/components/schemas/Offset'}
+    warnings: {type: array, items: {type: string}}
+NodeResult:
+  type: object
+  required: [id, result]
+  properties:
+    id: {$ref: '#/components/schemas/Name'}
+    result: {type: string, enum: [saved, drained, undrained, removed]}
+Health:
+  type: object
+  required: [status]
+  properties:
+    status: {type: string, enum: [alive, ready]}
+TokenDefinition:
+  type: object
+  required: [application, scopes]
+  properties:
+    application: {type: string, pattern: '^[A-Za-z0-9_.-]{1,64}$'}
+    scopes: {$ref: '#/components/schemas/Scopes'}
+Token:
+  allOf:
+    - $ref: '#/components/schemas/TokenDefinition'
+    - type: object
+      required: [token_id, created_at]
+      properties:
+        token_id: {$ref: '#/components/schemas/Name'}
+        created_at: {$ref: '#/components/schemas/Time'}
+NewToken:
+  description: Only this response has the secret `token`.
+  allOf:
+    - $ref: '#/components/schemas/Token'
+    - type: object
+      required: [token]
+      properties:
+        token: {type: string}
+TokenList:
+  type: object
+  required: [tokens]
+  properties:
+    tokens: {type: array, items: {$ref: '#/components/schemas/Token'}}
+RevocationResult:
+  type: object
+  required: [token_id, result]
+  properties:
+    token_id: {$ref: '#/components/schemas/Name'}
+    result: {type: string, const: revoked}

@@ -1,0 +1,150 @@
+Filter:
+  description: An event must match one value of every field that is not empty.
+  type: object
+  properties:
+    types: {$ref: '#/components/schemas/Names'}
+    agent_ids: {$ref: '#/components/schemas/Names'}
+    queues: {$ref: '#/components/schemas/Names'}
+    call_ids: {$ref: '#/components/schemas/Names'}
+    interaction_ids: {$ref: '#/components/schemas/Names'}
+StartPosition: {type: string, enum: [latest, earliest]}
+SubscriptionDefinition:
+  description: '`start` defaults to `latest`.'
+  type: object
+  properties:
+    filter: {$ref: '#/components/schemas/Filter'}
+    start: {$ref: '#/components/schemas/StartPosition'}
+Subscription:
+  description: '`acked_offset` is the cursor. `lag_events` counts every offset after it, matching or not.'
+  type: object
+  required: [name, application, filter, consumer_epoch, acked_offset, acked_above_cursor, lag_events, lag_seconds, expired]
+  properties:
+    name: {$ref: '#/components/schemas/Name'}
+    application: {$ref: '#/components/schemas/Name'}
+    filter: {$ref: '#/components/schemas/Filter'}
+    consumer_epoch: {$ref: '#/components/schemas/Count'}
+    acked_offset: {$ref: '#/components/schemas/Offset'}
+    acked_above_cursor: {$ref: '#/components/schemas/Count'}
+    lag_events: {$ref: '#/components/schemas/Count'}
+    lag_seconds: {type: number, minimum: 0}
+    expired: {type: boolean}
+SubscriptionPage:
+  type: object
+  required: [subscriptions, has_more]
+  properties:
+    subscriptions: {type: array, items: {$ref: '#/components/schemas/Subscription'}}
+    has_more: {type: boolean}
+    next_after: {$ref: '#/components/schemas/Name'}
+OffsetSeek:
+  type: object
+  required: [offset]
+  properties:
+    offset: {$ref: '#/components/schemas/Offset'}
+BoundarySeek:
+  type: object
+  required: [start]
+  properties:
+    start: {$ref: '#/components/schemas/StartPosition'}
+Seek:
+  description: The new cursor.
+  oneOf:
+    - $ref: '#/components/schemas/OffsetSeek'
+    - $ref: '#/components/schemas/BoundarySeek'
+AcknowledgmentFields:
+  type: object
+  required: [consumer_epoch]
+  properties:
+    type: {type: string, const: ack}
+    consumer_epoch: {$ref: '#/components/schemas/Count'}
+OffsetAcknowledgment:
+  description: Acknowledges every event up to `offset`.
+  allOf:
+    - $ref: '#/components/schemas/AcknowledgmentFields'
+    - type: object
+      required: [offset]
+      properties:
+        offset: {$ref: '#/components/schemas/Offset'}
+CallsAcknowledgment:
+  description: Acknowledges each named call's events up to a sequence.
+  allOf:
+    - $ref: '#/components/schemas/AcknowledgmentFields'
+    - type: object
+      required: [calls]
+      properties:
+        calls: {type: object, additionalProperties: {$ref: '#/components/schemas/Count'}}
+Acknowledgment:
+  description: An acknowledged event is never sent again.
+  oneOf:
+    - $ref: '#/components/schemas/OffsetAcknowledgment'
+    - $ref: '#/components/schemas/CallsAcknowledgment'
+ReadyMessage:
+  description: The first message of a stream. `consumer_epoch` is 0 on `/v1/events`.
+  type: object
+  required: [type, consumer_epoch, after_offset]
+  properties:
+    type: {type: string, const: ready}
+    consumer_epoch: {$ref: '#/components/schemas/Count'}
+    after_offset: {$ref: '#/components/schemas/Offset'}
+HeartbeatMessage:
+  description: Every matching event up to `scanned_offset` has been sent.
+  type: object
+  required: [type, scanned_offset]
+  properties:
+    type: {type: string, const: heartbeat}
+    scanned_offset: {$ref: '#/components/schemas/Offset'}
+ClosingMessage:
+  description: The gateway ends the stream. Reconnect, unless `code` is `cursor_expired`.
+  type: object
+  required: [type, code, reason, retry_ms]
+  properties:
+    type: {type: string, const: closing}
+    code: {$ref: '#/components/schemas/ErrorCode'}
+    reason: {type: string}
+    retry_ms: {$ref: '#/components/schemas/Count'}
+SupersededMessage:
+  description: This connection has lost the subscription. Do not reconnect.
+  type: object
+  required: [type, reason]
+  properties:
+    type: {type: string, const: superseded}
+    reason: {type: string, enum: [connect, seek, delete]}
+AckedMessage:
+  description: WebSocket only. An acknowledgment is saved.
+  type: object
+  required: [type, acked_offset]
+  properties:
+    type: {type: string, const: acked}
+    acked_offset: {$ref: '#/components/schemas/Offset'}
+ErrorMessage:
+  description: WebSocket only. An acknowledgment failed, and the stream continues.
+  type: object
+  required: [type, status, code, detail]
+  properties:
+    type: {type: string, const: error}
+    status: {type: integer}
+    code: {$ref: '#/components/schemas/ErrorCode'}
+    detail: {type: string}
+ControlMessage:
+  description: A message of a stream that is not an event. It never has `offset`.
+  oneOf:
+    - $ref: '#/components/schemas/ReadyMessage'
+    - $ref: '#/components/schemas/HeartbeatMessage'
+    - $ref: '#/components/schemas/ClosingMessage'
+    - $ref: '#/components/schemas/SupersededMessage'
+    - $ref: '#/components/schemas/AckedMessage'
+    - $ref: '#/components/schemas/ErrorMessage'
+TicketRequest:
+  description: '`path` is a percent-encoded path and query, such as `/v1/events?agent_ids=a17`.'
+  type: object
+  required: [path]
+  properties:
+    path: {type: string}
+    ttl_seconds: {type: integer, minimum: 1, maximum: 3600, default: 300}
+Ticket:
+  description: '`path` includes the ticket, so a browser can get it from any gateway with no token.'
+  type: object
+  required: [ticket, path, expires_at]
+  properties:
+    ticket: {type: string}
+    path: {type: string}
+    expires_at: {$ref: '#/components/schemas/Time'}
