@@ -62,6 +62,9 @@ final class FeedHealth {
 
     List<String> getWarnings() {
         List<String> warnings = new ArrayList<>();
+        if (store.isRunningOutOfSpace()) {
+            warnings.add("The disk will fill before events reach the retention size cap; lower the cap or add space");
+        }
         if (getPausedShardCount() > 0) {
             warnings.add("The holdback queue is full and pauses " + getPausedShardCount()
                     + " shards; restore the shard that has no owner");

@@ -2,10 +2,12 @@ package io.callswitch.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
 import io.callswitch.replication.ReplicationCluster;
+import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,40 @@ class ReplicaRecoveryTest {
     }
 
     @Test
+    void powerLossAfterCompactionLosesNoEventThatTheStoreHadNotSynced() {
+        var cluster = new FeedCluster(8, FeedSettings.createDefault());
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(1_000_000);
+        cluster.nodes.getNodeIds().forEach(nodeId -> cluster.getMachine(nodeId).losePower());
+        cluster.startNodes();
+
+        cluster.nodes.getNodeIds().forEach(cluster::assertRetainedEvents);
+        assertThat(cluster.simulation.getCounterTotals()).containsEntry("feed_abandoned_gaps", 0.0);
+    }
+
+    @Test
+    void voterThatMissesEventsDoesNotCountTowardAMajority() {
+        var cluster = new FeedCluster(9, FeedCluster.SMALL_SETTINGS, 3, 0);
+        cluster.getMachine("gateway-3").crash();
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(1_000_000);
+        cluster.nodes.startNodes();
+        cluster.runUntil(() -> cluster.getMetric("gateway-3", "feed_missing_events") > 0);
+        MessageInterceptor copyBlocker = envelope -> !(envelope.message() instanceof FeedMessage);
+        cluster.simulation.getNetwork().addInterceptor(copyBlocker);
+        cluster.getMachine("gateway-2").crash();
+        int committedCount = cluster.appliedEvents.size();
+
+        cluster.script.createCall(0);
+        cluster.simulation.runFor(3_000_000);
+        assertThat(cluster.appliedEvents.size()).isEqualTo(committedCount);
+
+        cluster.simulation.getNetwork().removeInterceptor(copyBlocker);
+        cluster.waitUntilApplied();
+        cluster.assertRetainedEvents("gateway-3");
+    }
+
+    @Test
     void emptyVoterCopiesEveryEventBeforeItsPromotion() {
         var cluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS);
         cluster.publishRandomActions(3000);
@@ -84,7 +120,7 @@ class ReplicaRecoveryTest {
         String ancestorId = cluster.script.createCall(0);
         String descendantId = cluster.script.joinCalls(cluster.script.createCall(1), ancestorId);
         for (int count = 0; count < 500; count++) {
-            cluster.script.endCall(cluster.script.createCall(2));
+            cluster.script.createCall(2);
         }
         cluster.runUntil(() -> cluster.getFeed("gateway-4").getFloorOffset()
                 == cluster.script.getEvents().size());
@@ -97,7 +133,9 @@ class ReplicaRecoveryTest {
         LiveCallsSnapshot snapshot =
                 cluster.awaitValue(callback -> cluster.getFeed("gateway-4").readLiveCalls(filter, callback));
         assertThat(snapshot.offset()).isEqualTo(cluster.script.getEvents().size());
-        assertThat(snapshot.calls()).map(call -> call.getCall().getCallId()).containsExactly(descendantId);
+        assertThat(snapshot.calls())
+                .map(call -> call.getCall().getCallId())
+                .containsExactlyInAnyOrderElementsOf(cluster.script.getLiveCallIds());
         assertThat(snapshot.descendants().ofCallIds()).contains(descendantId);
         assertThat(cluster.getMetric("gateway-4", "feed_copied_checkpoints")).isEqualTo(1);
     }

@@ -58,6 +58,22 @@ class RetentionTest {
     }
 
     @Test
+    void warnsOfADiskThatIsSmallerThanTheSizeCap() {
+        var cluster = new FeedCluster(4, FeedCluster.SMALL_SETTINGS);
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(1_000_000);
+        assertThat(cluster.getFeed("gateway-4").getWarnings()).isEmpty();
+
+        var disk = cluster.getMachine("gateway-4").getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() + 20_000);
+        cluster.assertRetainedEvents("gateway-4");
+        assertThat(cluster.getFeed("gateway-4").getWarnings())
+                .singleElement()
+                .asString()
+                .contains("disk will fill");
+    }
+
+    @Test
     void jumpsOfTheLeadersWallClockExpireNothing() {
         var cluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS);
         for (long jumpDays : new long[] {-10, 10, 10, -10}) {

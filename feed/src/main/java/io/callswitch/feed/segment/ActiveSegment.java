@@ -25,6 +25,9 @@ final class ActiveSegment implements Segment {
 
     private static final long MAX_SEGMENT_BYTES = 1L << 30;
 
+    /** One large sync would delay the write-ahead log's syncs on the same disk; see journal/event-store.md. */
+    private static final long MAX_UNSYNCED_BYTES = 1 << 20;
+
     private final SegmentDirectory directory;
     private final SegmentFile file;
     private final long firstOffset;
@@ -35,6 +38,7 @@ final class ActiveSegment implements Segment {
     private final CallIndex callIndex = new CallIndex();
     private long lastOffset;
     private long syncedOffset;
+    private long syncedBytes;
 
     private ActiveSegment(
             SegmentDirectory directory,
@@ -96,6 +100,9 @@ final class ActiveSegment implements Segment {
     void appendBlock(List<ByteString> events) {
         var block = EventBlock.newBuilder().setFirstOffset(lastOffset + 1).addAllEvents(events);
         indexBlock(file.appendRecord(SegmentRecord.newBuilder().setBlock(block)), events);
+        if (file.getSize() - syncedBytes >= MAX_UNSYNCED_BYTES) {
+            sync();
+        }
     }
 
     boolean isFull(long segmentBytes) {
@@ -109,6 +116,7 @@ final class ActiveSegment implements Segment {
     void sync() {
         file.sync();
         syncedOffset = lastOffset;
+        syncedBytes = file.getSize();
     }
 
     void syncAndClose() {

@@ -80,6 +80,10 @@ final class SegmentDirectory {
         disk.syncDirectory(QUARANTINE_PATH);
     }
 
+    long getFreeBytes() {
+        return disk.getFreeBytes();
+    }
+
     private void sync() {
         disk.syncDirectory(PATH);
     }

@@ -73,6 +73,7 @@ public final class SegmentLog {
                 getActive().getSyncedOffset(),
                 getLastOffset() - getFirstOffset() + 1,
                 storedBytes,
+                directory.getFreeBytes(),
                 sizeFloorOffset,
                 damageCount);
     }
@@ -305,6 +306,7 @@ public final class SegmentLog {
             long syncedOffset,
             long eventCount,
             long storedBytes,
+            long freeBytes,
             long sizeFloorOffset,
             long damageCount) {}
 }

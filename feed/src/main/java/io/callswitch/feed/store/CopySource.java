@@ -8,19 +8,25 @@ import io.callswitch.feed.segment.SegmentLog;
 
 /** Reads what another replica asks to copy. Runs on the store's worker. */
 final class CopySource {
-    private static final int CHUNK_BYTES = 1 << 20;
+    private static final int BLOCKS_PER_CHUNK = 32;
+
+    private final int chunkBytes;
 
     /** The encoded checkpoint of the segment that begins at {@code checkpointOffset}, while it is being sent. */
     private ByteString checkpoint = ByteString.EMPTY;
 
     private long checkpointOffset;
 
+    CopySource(int blockBytes) {
+        chunkBytes = BLOCKS_PER_CHUNK * blockBytes;
+    }
+
     CopyReply createReply(SegmentLog log, CopyRequest request) {
         var reply = CopyReply.newBuilder().setRequestId(request.getRequestId());
         if (request.getAfterOffset() + 1 < log.getFirstOffset()) {
             reply.setCheckpointChunk(readCheckpointChunk(log, request.getCheckpointPosition()));
         } else if (request.getAfterOffset() < log.getLastOffset()) {
-            EventBatch batch = log.readEvents(request.getAfterOffset(), log.getLastOffset(), CHUNK_BYTES);
+            EventBatch batch = log.readEvents(request.getAfterOffset(), log.getLastOffset(), chunkBytes);
             reply.setEvents(CopyReply.Events.newBuilder().addAllEvents(batch.events()));
         }
         return reply.build();
@@ -32,7 +38,7 @@ final class CopySource {
             checkpointOffset = log.getFirstOffset();
         }
         int start = Math.min(position, checkpoint.size());
-        int end = Math.min(start + CHUNK_BYTES, checkpoint.size());
+        int end = Math.min(start + chunkBytes, checkpoint.size());
         var chunk = CopyReply.CheckpointChunk.newBuilder()
                 .setFirstOffset(checkpointOffset)
                 .setContent(checkpoint.substring(start, end))

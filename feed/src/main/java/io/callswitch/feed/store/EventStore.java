@@ -41,9 +41,9 @@ public final class EventStore {
 
     // Only tasks on the worker use these two.
     private final SegmentLog segments;
-    private final CopySource copySource = new CopySource();
+    private final CopySource copySource;
 
-    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0);
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0);
     private boolean opened;
     private long endOffset;
     private long floorOffset;
@@ -64,6 +64,7 @@ public final class EventStore {
         this.statusListener = statusListener;
         worker = environment.scheduler().createWorker("event-store");
         segments = new SegmentLog(environment.disk(), settings);
+        copySource = new CopySource(settings.blockBytes());
         var metrics = environment.metrics();
         metrics.registerGauge("feed_stored_bytes", "The size of the segments.", () -> status.storedBytes());
         metrics.registerGauge("feed_max_stored_bytes", "The size cap on the segments.", settings::maxStoredBytes);
@@ -106,6 +107,11 @@ public final class EventStore {
         return status.eventCount() == 0
                 ? 0
                 : (double) eventCount / status.eventCount() * status.storedBytes() / settings.maxStoredBytes();
+    }
+
+    /** Returns whether the segments have used half of their disk space, which ends before the size cap. */
+    public boolean isRunningOutOfSpace() {
+        return status.freeBytes() < Math.min(status.storedBytes(), settings.maxStoredBytes() - status.storedBytes());
     }
 
     /** Adds the next applied events. */

@@ -1,0 +1,41 @@
+# Sequencing, holdback and subscription operations
+
+## Where a full holdback queue stops a shard
+
+A published range covers several entries and does not mark their boundaries.
+
+| Option | Result |
+| --- | --- |
+| Refuse a whole range if one event would be held | Deadlocks: two ranges can each hold the source that the other's join waits for |
+| The leader decides before it proposes | Needs a speculative second copy of the holdback state |
+| **Every replica decides while applying, event by event** | Chosen |
+
+A shard's position is its last complete index plus a count of events taken after it, so a resent range may have other
+boundaries. The untaken event that committed first has no unreleased dependency, so it always passes. The test with a
+capacity of 0 covers this. The capacity rides in each entry, or replicas with different settings would diverge. The cost
+is that the refused part of a range is replicated twice.
+
+Parsing the message, encoding the entry, parsing it again and sequencing took 0.51-1.0 µs of CPU an event in nine runs
+(600,000 events of 275 bytes, 40,000 live calls, 2% joins, one action a range, a machine at load 29 on 8 cores). The
+budget at 250,000 events/s is 4 µs, which replication and the network share. Capturing the state took 0.6-1.3 ms.
+
+Progress reports to owners wait up to 20 ms. No event waits for one, and sending at each commit would cost a socket write
+per owner. This gain was not measured separately.
+
+## Forwarded operations
+
+The network may repeat or delay a message, and a repeated `seek` or `delete` is destructive. Request ids would need a
+table with expiry, and process ids would need an order. Instead the state counts the batches applied for each node, and
+a batch names the count that it expects. One batch is in flight, which also groups acknowledgments under load. There is
+no reply message: the sender computes the result when it applies the entry. Linearizable reads are empty operations in
+the same batches.
+
+## The clock
+
+The first version stamped entries with the leader's wall time, and dropped time samples that lay in the future. Writing
+its test showed that both directions lose data: a clock a day ahead expires everything at once, and one a day behind does
+so when it is corrected. The feed now counts elapsed monotonic time, and each leader continues from the last entry. Time
+during which every replica was down is not counted, which only lengthens retention.
+
+The age rule is checked against the cursors when its entry applies. Checking when proposing would let the floor pass a
+`seek` that committed in between.
