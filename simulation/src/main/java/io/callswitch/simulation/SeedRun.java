@@ -15,10 +15,12 @@ import io.callswitch.simulation.cluster.ClusterLayout;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulationSettings;
 import io.callswitch.simulation.fault.FaultInjector;
+import io.callswitch.simulation.fault.FaultType;
 import io.callswitch.simulation.workload.RandomConsumers;
 import io.callswitch.simulation.workload.RandomTraffic;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
+import java.util.List;
 import java.util.SortedMap;
 
 /** One run: traffic under faults, then required progress with part of the cluster, then a complete and clean end. */
@@ -37,6 +39,11 @@ public final class SeedRun {
 
     /** Runs {@code seed} on the calling thread. The seed alone determines the layout, settings, traffic and faults. */
     public static SeedResult runSeed(long seed) {
+        return runSeed(seed, List.of(FaultType.values()));
+    }
+
+    /** Runs {@code seed} with only some of the fault types. */
+    public static SeedResult runSeed(long seed, List<FaultType> faultTypes) {
         var simulation = new Simulation(seed);
         var cluster = new SimulatedCluster(
                 simulation,
@@ -44,7 +51,7 @@ public final class SeedRun {
                 SimulationSettings.drawSettings(simulation.getRandom()));
         Throwable failure = null;
         try {
-            new SeedRun(cluster).runPhases();
+            new SeedRun(cluster).runPhases(faultTypes);
         } catch (AssertionError | RuntimeException cause) {
             failure = cause;
         }
@@ -58,11 +65,11 @@ public final class SeedRun {
                 seed, failure, simulation.getNowMicros(), simulation.getTraceHash(), counters, cluster.describeRun());
     }
 
-    private void runPhases() {
+    private void runPhases(List<FaultType> faultTypes) {
         var faults = new FaultInjector(cluster, network, phones);
         var traffic = new RandomTraffic(cluster, client, phones);
         var consumers = new RandomConsumers(cluster, network);
-        faults.runRandomFaults();
+        faults.runRandomFaults(faultTypes);
 
         cluster.addTrace("partial healing");
         faults.healPartially();

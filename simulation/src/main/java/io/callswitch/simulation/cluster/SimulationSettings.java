@@ -43,8 +43,8 @@ public final class SimulationSettings {
                     limits.outcomeBytes(),
                     limits.creationCount(),
                     limits.inheritedBytes(),
-                    20 * KIB,
-                    24 * KIB));
+                    17 * KIB,
+                    18 * KIB));
         }
         if (random.nextInt(5) == 0) {
             shard = shard.withTrunkTimeoutMicros(2 * SECOND_MICROS);

@@ -43,11 +43,11 @@ public final class FaultInjector {
         });
     }
 
-    /** Runs the simulation through a random series of overlapping faults. Some are still in effect afterwards. */
-    public void runRandomFaults() {
-        var types = new ArrayList<>(List.of(FaultType.values()));
+    /** Runs the simulation through overlapping faults of {@code allowedTypes}. Some are still in effect afterwards. */
+    public void runRandomFaults(List<FaultType> allowedTypes) {
+        var types = new ArrayList<>(allowedTypes);
         Collections.shuffle(types, random);
-        List<FaultType> enabledTypes = types.subList(0, random.nextInt(2, 12));
+        List<FaultType> enabledTypes = types.subList(0, Math.min(types.size(), random.nextInt(2, 12)));
         long meanGapMicros = random.nextLong(150_000, 700_000);
         for (int faultCount = random.nextInt(8, 32); faultCount > 0; faultCount--) {
             cluster.getSimulation().runFor((long) (random.nextExponential() * meanGapMicros));

@@ -1,0 +1,90 @@
+package io.callswitch.simulation.planted;
+
+import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.runtime.DiskFile;
+import io.callswitch.shard.proto.JoinMessage;
+import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.simulation.SeedRun;
+import io.callswitch.storage.WalStorage;
+import io.callswitch.testkit.SimulatedDisk;
+import io.callswitch.testkit.Simulation;
+import java.nio.ByteBuffer;
+
+/** The methods that {@link MutatingClassLoader} inserts. Each returns its last argument unless its bug is active. */
+public final class BugHooks {
+    private static final ScopedValue<String> ACTIVE_BUG_NAME = ScopedValue.newInstance();
+    private static final int STORAGE_ID_POSITION = 8;
+
+    private BugHooks() {}
+
+    /** Runs {@code seed} under the faults of the named bug, and returns its failure or null. */
+    public static Throwable runSeed(String bugName, boolean active, long seed) {
+        return ScopedValue.where(ACTIVE_BUG_NAME, active ? bugName : "")
+                .call(() -> SeedRun.runSeed(seed, PlantedBug.valueOf(bugName).getFaultTypes())
+                        .failure());
+    }
+
+    public static Runnable runWithoutSync(Runnable callback) {
+        if (!isActive(PlantedBug.REPLY_BEFORE_SYNC)) {
+            return callback;
+        }
+        callback.run();
+        return () -> {};
+    }
+
+    public static boolean acceptOldEpoch(boolean exemptFromCheck) {
+        return exemptFromCheck || isActive(PlantedBug.MISSING_EPOCH_CHECK);
+    }
+
+    public static long useCurrentConsumerEpoch(SubscriptionState subscription, long consumerEpoch) {
+        return isActive(PlantedBug.MISSING_CONSUMER_EPOCH_CHECK) ? subscription.getConsumerEpoch() : consumerEpoch;
+    }
+
+    /** Turns the question about an old lock into an abort that the participant sends to itself. */
+    public static JoinMessage.Builder abortOwnLock(JoinMessage.Builder inquiry) {
+        return isActive(PlantedBug.UNLOCK_JOIN_SOURCE_ON_TIMER)
+                ? inquiry.setShard(inquiry.getSenderShard()).setAbort(true)
+                : inquiry;
+    }
+
+    public static long ignoreLastSequence(long lastSequence) {
+        return isActive(PlantedBug.RELEASE_JOIN_EARLY) ? 0 : lastSequence;
+    }
+
+    /** Only followers parse entries, so the owner still knows every request id until it fails. */
+    public static ShardEntry dropOutcome(ShardEntry entry) {
+        return isActive(PlantedBug.FORGET_REQUEST_IDS_ON_FAILOVER)
+                ? entry.toBuilder().clearOutcome().build()
+                : entry;
+    }
+
+    /** Returns another disk for the caller to wipe. */
+    public static SimulatedDisk wipeKeepingStorageId(SimulatedDisk disk) {
+        if (!isActive(PlantedBug.VOTE_WITH_EMPTY_DISK) || !disk.exists("identity")) {
+            return disk;
+        }
+        ByteBuffer storageId = ByteBuffer.allocate(Long.BYTES);
+        try (DiskFile identity = disk.openFile("identity")) {
+            identity.read(STORAGE_ID_POSITION, storageId);
+        }
+        if (storageId.getLong(0) == 0) {
+            return disk;
+        }
+        SimulatedDisk formatted = new Simulation(0).addMachine("spare").getDisk();
+        WalStorage.format(formatted, storageId.getLong(0));
+        disk.restoreBackup(formatted.createBackup());
+        return formatted;
+    }
+
+    public static long ignoreWitness(long witnessedValue) {
+        return isActive(PlantedBug.VOTE_WITH_EMPTY_DISK) ? 0 : witnessedValue;
+    }
+
+    public static boolean openReplicaForVote(boolean opensReplica) {
+        return opensReplica || isActive(PlantedBug.VOTE_WITH_EMPTY_DISK);
+    }
+
+    private static boolean isActive(PlantedBug bug) {
+        return ACTIVE_BUG_NAME.get().equals(bug.name());
+    }
+}

@@ -1,0 +1,87 @@
+package io.callswitch.simulation.planted;
+
+import static io.callswitch.simulation.fault.FaultType.CLUSTER_POWER_LOSS;
+import static io.callswitch.simulation.fault.FaultType.CRASH;
+import static io.callswitch.simulation.fault.FaultType.CRASH_DURING_JOIN;
+import static io.callswitch.simulation.fault.FaultType.DISTURBED_CHANNEL;
+import static io.callswitch.simulation.fault.FaultType.EMPTY_DISK;
+import static io.callswitch.simulation.fault.FaultType.ISOLATION;
+import static io.callswitch.simulation.fault.FaultType.PARTITION;
+import static io.callswitch.simulation.fault.FaultType.PAUSE;
+import static io.callswitch.simulation.fault.FaultType.SLOW_DISK;
+
+import io.callswitch.simulation.fault.FaultType;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** A deliberate bug: its expected symptom, the faults that expose it, and where {@link BugHooks} alter a value. */
+@SuppressWarnings("ImmutableEnumChecker") // The lists are immutable.
+public enum PlantedBug {
+    REPLY_BEFORE_SYNC(
+            "OUTCOME_CHANGED|RESULT_MISMATCH|every confirmed event|CALL_NOT_FOUND",
+            List.of(CLUSTER_POWER_LOSS, SLOW_DISK),
+            Site.beforeCall("replication.group.Follower", "runAfterSync", "runWithoutSync"),
+            Site.beforeCall("replication.group.Leader", "runAfterSync", "runWithoutSync")),
+    MISSING_EPOCH_CHECK(
+            "leads? group|conflicts with the local log",
+            List.of(PAUSE, ISOLATION),
+            Site.afterCall("replication.group.Replica", "hasLeaderQuery", "acceptOldEpoch")),
+    MISSING_CONSUMER_EPOCH_CHECK(
+            "acknowledged under consumer_epoch",
+            List.of(CRASH),
+            Site.beforeCall("feed.subscription.Cursors", "requireEpoch", "useCurrentConsumerEpoch")),
+    UNLOCK_JOIN_SOURCE_ON_TIMER(
+            "EVENT_AFTER_JOIN|Stale read",
+            List.of(CRASH_DURING_JOIN, DISTURBED_CHANNEL),
+            Site.afterCall("shard.owner.JoinParticipant", "setInquiry", "abortOwnLock")),
+    RELEASE_JOIN_EARLY(
+            "JOIN_BEFORE_SOURCE",
+            List.of(PARTITION, CRASH),
+            Site.afterCall("feed.sequencer.HoldbackQueue", "getLastSequence", "ignoreLastSequence")),
+    FORGET_REQUEST_IDS_ON_FAILOVER(
+            "OUTCOME_CHANGED|DUPLICATE_RESULT",
+            List.of(CRASH),
+            Site.afterCall("shard.state.EntryEffect", "parseEntry", "dropOutcome")),
+    VOTE_WITH_EMPTY_DISK(
+            "conflicts with the local log|different events|OUTCOME_CHANGED|CALL_NOT_FOUND|Stale read",
+            List.of(EMPTY_DISK, ISOLATION, CRASH),
+            Site.beforeCall("simulation.fault.DiskFaults", "wipe", "wipeKeepingStorageId"),
+            Site.afterCall("replication.peer.WitnessCheck", "getBootCount", "ignoreWitness"),
+            Site.afterCall("replication.peer.WitnessCheck", "getBatchNumber", "ignoreWitness"),
+            Site.afterCall("replication.group.ReplicaHost", "hasSnapshotChunk", "openReplicaForVote"));
+
+    private final Pattern symptom;
+    private final List<FaultType> faultTypes;
+    private final List<Site> sites;
+
+    PlantedBug(String symptomPattern, List<FaultType> faultTypes, Site... sites) {
+        this.symptom = Pattern.compile(symptomPattern);
+        this.faultTypes = faultTypes;
+        this.sites = List.of(sites);
+    }
+
+    boolean isSymptom(String failure) {
+        return symptom.matcher(failure).find();
+    }
+
+    List<FaultType> getFaultTypes() {
+        return faultTypes;
+    }
+
+    List<Site> getSites() {
+        return sites;
+    }
+
+    /** Every call of {@code calledMethod} in one class. The hook replaces the top of the operand stack. */
+    record Site(String className, String calledMethod, String hookName, boolean beforeCall) {
+        /** The hook alters the last argument, or the receiver of a call with none. */
+        static Site beforeCall(String className, String calledMethod, String hookName) {
+            return new Site("io.callswitch." + className, calledMethod, hookName, /* beforeCall= */ true);
+        }
+
+        /** The hook alters the result. */
+        static Site afterCall(String className, String calledMethod, String hookName) {
+            return new Site("io.callswitch." + className, calledMethod, hookName, /* beforeCall= */ false);
+        }
+    }
+}
