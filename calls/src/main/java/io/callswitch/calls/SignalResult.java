@@ -23,6 +23,6 @@ public sealed interface SignalResult {
     /** The leg moved to the call {@code callId}. */
     record Forward(String callId) implements SignalResult {}
 
-    /** The leg was never in the call. */
+    /** The leg was never in the call, or a probe finds that it has hung up. */
     record UnknownLeg() implements SignalResult {}
 }

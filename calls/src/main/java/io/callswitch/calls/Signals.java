@@ -18,7 +18,7 @@ final class Signals {
     static SignalResult applySignal(CallState call, Signal signal, CallContext context) {
         Leg leg = Calls.findLeg(call, signal.getLegId());
         if (leg == null) {
-            return locateLeg(call, signal.getLegId());
+            return locateLeg(call, signal);
         }
         long expectedSequence = leg.getLastSignalSequence() + 1;
         if (signal.getSignalSequence() != expectedSequence) {
@@ -48,7 +48,8 @@ final class Signals {
         return new SignalResult.Applied(transition.build());
     }
 
-    private static SignalResult locateLeg(CallState call, String legId) {
+    private static SignalResult locateLeg(CallState call, Signal signal) {
+        String legId = signal.getLegId();
         for (CallState.Successor successor : call.getSuccessorsList()) {
             if (successor.getLegIdsList().contains(legId)) {
                 return new SignalResult.Forward(successor.getCallId());
@@ -56,7 +57,8 @@ final class Signals {
         }
         boolean hungUp = Calls.hasCreatedLeg(call, legId)
                 || call.getEndedInheritedLegIdsList().contains(legId);
-        return hungUp ? new SignalResult.Duplicate() : new SignalResult.UnknownLeg();
+        boolean probe = signal.getSignalSequence() == 0;
+        return hungUp && !probe ? new SignalResult.Duplicate() : new SignalResult.UnknownLeg();
     }
 
     /** Returns the event that {@code signal} maps to, or null if it does not apply to the leg's state. */

@@ -12,7 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +22,16 @@ import org.jspecify.annotations.Nullable;
  * version at most once. Every method runs on {@code scheduler}.
  */
 public final class TrunkClient {
+    private static final int CAUSE_NORMAL_UNSPECIFIED = 31;
+
     private final Scheduler scheduler;
     private final TrunkSettings settings;
     private final Listener listener;
     private final TrunkLinks links;
-    private final Map<String, TrunkLeg> legs = new LinkedHashMap<>();
+
+    /** In the order of their next probes. */
+    private final SequencedMap<String, TrunkLeg> legs = new LinkedHashMap<>();
+
     private final Set<TrunkLeg> unconfirmedLegs = new LinkedHashSet<>();
     private final SequencedSet<String> finishedLegIds = new LinkedHashSet<>();
 
@@ -50,6 +55,7 @@ public final class TrunkClient {
         scheduler.execute(links::sendHeartbeats);
         scheduler.scheduleRepeating(settings.heartbeatIntervalMicros(), links::sendHeartbeats);
         scheduler.scheduleRepeating(settings.resendIntervalMicros() / 2, this::resendOverdueSignals);
+        scheduler.scheduleRepeating(settings.heartbeatIntervalMicros(), this::probeLegs);
     }
 
     /** Returns a leg that has not finished. */
@@ -70,7 +76,7 @@ public final class TrunkClient {
         TrunkLeg leg = legs.get(legId);
         if (leg == null && !finishedLegIds.contains(legId)) {
             leg = new TrunkLeg(callId, legId);
-            legs.put(legId, leg);
+            scheduleProbe(leg);
         }
         return leg;
     }
@@ -147,6 +153,7 @@ public final class TrunkClient {
         }
         if (ack.getLegUnknown()) {
             leg.unconfirmedSignals.clear();
+            releaseUnknownLeg(leg);
         }
         while (!leg.unconfirmedSignals.isEmpty()
                 && leg.unconfirmedSignals.element().getSignalSequence() <= ack.getSignalSequence()) {
@@ -155,6 +162,38 @@ public final class TrunkClient {
         if (leg.unconfirmedSignals.isEmpty()) {
             unconfirmedLegs.remove(leg);
             finishLegIfDone(leg);
+        }
+    }
+
+    private void releaseUnknownLeg(TrunkLeg leg) {
+        Directive previous = leg.getDirective();
+        if (!leg.isReleased()) {
+            leg.applyDirective(Directive.newBuilder()
+                    .setLegId(leg.getLegId())
+                    .setCallId(leg.getCallId())
+                    .setVersion(Long.MAX_VALUE)
+                    .setState(Directive.State.RELEASE)
+                    .setCause(CAUSE_NORMAL_UNSPECIFIED)
+                    .build());
+            listener.onDirective(leg, previous);
+        }
+    }
+
+    private void scheduleProbe(TrunkLeg leg) {
+        leg.probeAtMicros = scheduler.getMonotonicMicros() + settings.probeIntervalMicros();
+        legs.putLast(leg.getLegId(), leg);
+    }
+
+    private void probeLegs() {
+        long nowMicros = scheduler.getMonotonicMicros();
+        while (!legs.isEmpty() && legs.sequencedValues().getFirst().probeAtMicros <= nowMicros) {
+            TrunkLeg leg = legs.sequencedValues().getFirst();
+            scheduleProbe(leg);
+            if (leg.unconfirmedSignals.isEmpty()) {
+                links.getBatch(links.selectOwner(leg.getShard()))
+                        .addSignals(
+                                Signal.newBuilder().setCallId(leg.getCallId()).setLegId(leg.getLegId()));
+            }
         }
     }
 

@@ -16,6 +16,7 @@ public final class TrunkLeg {
     final Queue<Signal> unconfirmedSignals = new ArrayDeque<>(2);
     String lastNodeId = "";
     long lastSendMicros;
+    long probeAtMicros;
     int resendCount;
 
     private final String legId;

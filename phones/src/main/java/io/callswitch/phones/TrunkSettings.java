@@ -4,10 +4,16 @@ package io.callswitch.phones;
  * A trunk's timeouts and limits.
  *
  * @param resendIntervalMicros how long a signal waits for its confirmation before it is sent again
+ * @param probeIntervalMicros how often the trunk asks whether a leg still exists, in case it has missed the release
  * @param finishedLegCapacity how many finished legs the trunk remembers, so that a late directive does not ring them again
  */
-public record TrunkSettings(long heartbeatIntervalMicros, long resendIntervalMicros, int finishedLegCapacity) {
+public record TrunkSettings(
+        long heartbeatIntervalMicros, long resendIntervalMicros, long probeIntervalMicros, int finishedLegCapacity) {
     public static TrunkSettings createDefault() {
-        return new TrunkSettings(1_000_000, 250_000, 500_000);
+        return new TrunkSettings(1_000_000, 250_000, 300_000_000, 500_000);
+    }
+
+    public TrunkSettings withProbeIntervalMicros(long intervalMicros) {
+        return new TrunkSettings(heartbeatIntervalMicros, resendIntervalMicros, intervalMicros, finishedLegCapacity);
     }
 }

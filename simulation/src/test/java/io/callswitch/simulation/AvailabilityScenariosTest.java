@@ -10,6 +10,7 @@ import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.shard.CallView;
 import io.callswitch.simulation.cluster.SimulatedNode;
 import org.junit.jupiter.api.AutoClose;
@@ -71,5 +72,22 @@ class AvailabilityScenariosTest {
         assertThat(scenario.getEvents(EventType.CALL_ENDED))
                 .extracting(Event::getCallId)
                 .containsExactly(bridgeId);
+    }
+
+    @Test
+    void releasesPhoneWhoseReleaseDirectiveNeverArrives() {
+        CommandResult call = scenario.sendCommand("", "{'type':'originate','to':'1'}");
+        scenario.simulation.runFor(15 * SECOND_MICROS);
+        assertThat(scenario.phones.getTrunk().getLeg(call.getLegId()).isReleased())
+                .isFalse();
+        scenario.simulation
+                .getNetwork()
+                .addInterceptor(envelope ->
+                        !(envelope.message() instanceof TrunkMessage message && message.getDirectivesCount() > 0));
+
+        scenario.sendCommand(call.getCallId(), "{'type':'hangup'}");
+        scenario.simulation.runFor(30 * SECOND_MICROS);
+
+        assertThat(scenario.phones.getTrunk().getLegs()).isEmpty();
     }
 }

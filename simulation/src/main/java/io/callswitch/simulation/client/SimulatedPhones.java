@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The production phone simulator on a machine of its own, with its signals and phone records passed to the checker. */
 public final class SimulatedPhones {
+    private static final TrunkSettings SETTINGS = TrunkSettings.createDefault().withProbeIntervalMicros(10_000_000);
+
     private final SimulatedCluster cluster;
     private final Checker checker;
     private final SimulatedMachine machine;
@@ -80,11 +82,7 @@ public final class SimulatedPhones {
         List<String> switchNodeIds =
                 cluster.getNodes(Role.SWITCH).stream().map(SimulatedNode::getId).toList();
         return machine.start(environment -> new PhoneSimulator(
-                        environment.scheduler(),
-                        environment.network(),
-                        switchNodeIds,
-                        TrunkSettings.createDefault(),
-                        new Recorder()))
+                        environment.scheduler(), environment.network(), switchNodeIds, SETTINGS, new Recorder()))
                 .getTrunk();
     }
 
