@@ -7,6 +7,6 @@ public interface BenchListener {
     /** Called at each stage of the run and at each fault. */
     default void onStatus(String message) {}
 
-    /** Called every second. The latency covers only the actions that have been delivered so far. */
+    /** Called every second. The latency is that of the second's deliveries. */
     default void onSecond(BenchResult.Second second) {}
 }

@@ -31,12 +31,12 @@ final class Timeline {
                 clock.isMeasured(RunClock.toMicros(second + 0.5)),
                 counts.liveCallCount(),
                 counts.eventCount() - lastEventCount,
-                consumers.getLatency(second, second)));
+                consumers.takeRecentLatency()));
         lastEventCount = counts.eventCount();
         listener.onSecond(samples.getLast());
     }
 
-    /** Returns the samples, with the latencies that were observed after each was taken too. */
+    /** Returns the samples, each with the latency of the actions that were scheduled, not delivered, in its second. */
     List<Second> collectSeconds() {
         return samples.stream()
                 .map(sample -> new Second(

@@ -135,7 +135,7 @@ public final class CallswitchClient implements AutoCloseable {
         return sendHttp(settings.gateways(), method, path, body);
     }
 
-    /** Stops the consumers, waits for their handlers and acknowledgments, and fails the pending requests. */
+    /** Stops the consumers, waits for their handlers and acknowledgments, and fails the pending requests. It blocks, so a handler or callback must not call it. */
     @Override
     public void close() {
         if (closed.getAndSet(true)) {

@@ -41,6 +41,8 @@ public final class ConsumerFleet implements AutoCloseable {
     private final List<ConsumerThread> threads = new ArrayList<>();
     private final List<CheckedConsumer> consumers = new ArrayList<>();
     private final Map<String, Long> startOffsetsBySubscription = new ConcurrentHashMap<>();
+    // An abandoned subscription would extend the cluster's retention.
+    private final Thread cleanupHook = new Thread(this::deleteSubscriptions, "delete-subscriptions");
 
     private record ConsumerThread(
             EventLoopScheduler scheduler, CallswitchClient client, DeliveryStatistics statistics) {}
@@ -66,6 +68,7 @@ public final class ConsumerFleet implements AutoCloseable {
 
     /** Creates the subscriptions, and returns once every consumer is connected. */
     public void connectConsumers() {
+        Runtime.getRuntime().addShutdownHook(cleanupHook);
         List<Specification> specifications = new ArrayList<>();
         plan.workload()
                 .consumers()
@@ -131,6 +134,14 @@ public final class ConsumerFleet implements AutoCloseable {
         return Latency.fromHistogram(total);
     }
 
+    /** Returns the live groups' latency for the deliveries since the previous call. */
+    public Latency takeRecentLatency() {
+        var total = Latency.createHistogram();
+        threads.forEach(thread ->
+                thread.scheduler().runAndWait(() -> thread.statistics().moveRecentLatencies(total)));
+        return Latency.fromHistogram(total);
+    }
+
     public DeliveryStatistics collectStatistics() {
         var total = new DeliveryStatistics();
         threads.forEach(thread -> thread.scheduler().runAndWait(() -> total.addGroups(thread.statistics())));
@@ -165,6 +176,11 @@ public final class ConsumerFleet implements AutoCloseable {
             thread.client().close();
             thread.scheduler().close();
         }
+        Runtime.getRuntime().removeShutdownHook(cleanupHook);
+        deleteSubscriptions();
+    }
+
+    private void deleteSubscriptions() {
         if (!cluster.isLocal()) {
             runInBatches(List.copyOf(startOffsetsBySubscription.keySet()), subscriptions::deleteSubscription);
         }

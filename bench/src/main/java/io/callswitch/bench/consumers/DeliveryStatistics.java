@@ -16,6 +16,7 @@ public final class DeliveryStatistics {
 
     private final Map<String, Group> groups = new LinkedHashMap<>();
     private final List<IntCountsHistogram> liveLatenciesBySecond = new ArrayList<>();
+    private final Histogram recentLiveLatencies = Latency.createHistogram();
 
     /** One consumer group's part of the measurement. */
     public static final class Group {
@@ -62,6 +63,7 @@ public final class DeliveryStatistics {
         }
         long latencyMicros = nowMicros - scheduledMicros;
         if (live) {
+            recentLiveLatencies.recordValue(latencyMicros);
             getSecond(RunClock.toSecondIndex(scheduledMicros)).recordValue(latencyMicros);
         }
         if (clock.isMeasured(scheduledMicros)) {
@@ -77,6 +79,11 @@ public final class DeliveryStatistics {
             liveLatenciesBySecond.add(new IntCountsHistogram(TIMELINE_SIGNIFICANT_DIGITS));
         }
         return liveLatenciesBySecond.get(secondIndex);
+    }
+
+    void moveRecentLatencies(Histogram target) {
+        target.add(recentLiveLatencies);
+        recentLiveLatencies.reset();
     }
 
     void addGroups(DeliveryStatistics other) {

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import tools.jackson.databind.JsonNode;
 
 /** One sequence of events over successive connections, with no gap or repeat. Confined to one event loop. */
@@ -29,6 +30,7 @@ final class ResumingStream implements MessageConnection.Listener {
     private static final long READY_TIMEOUT_MILLIS = 3_000;
     private static final long IDLE_TIMEOUT_MILLIS = 5_000;
     private static final long MAX_BACKOFF_MILLIS = 1_000;
+    private static final int WARNING_FAILURE_COUNT = 15;
 
     private final EventLoop loop;
     private final Requests requests;
@@ -186,7 +188,8 @@ final class ResumingStream implements MessageConnection.Listener {
             sink.onFatalError(failure);
             return;
         }
-        LOGGER.debug("Reconnecting the event stream after {}", failure.getMessage());
+        LOGGER.atLevel(failureCount == WARNING_FAILURE_COUNT ? Level.WARN : Level.DEBUG)
+                .log("Reconnecting the event stream after {}", failure.getMessage());
         Endpoint failed = Objects.requireNonNull(gateway);
         requests.reportFailure(failed, failureNanos);
         failureCount++;

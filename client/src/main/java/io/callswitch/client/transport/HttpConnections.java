@@ -4,6 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
 import io.netty.channel.pool.FixedChannelPool;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -26,10 +28,12 @@ final class HttpConnections {
     private final EventLoop loop;
     private final Connector connector;
     private final Map<Endpoint, FixedChannelPool> pools = new HashMap<>();
+    private final ChannelGroup channels;
 
     HttpConnections(EventLoop loop, Connector connector) {
         this.loop = loop;
         this.connector = connector;
+        this.channels = new DefaultChannelGroup(loop, /* stayClosed= */ true);
     }
 
     /** Sends one request. Cancelling the result closes its connection. */
@@ -60,13 +64,15 @@ final class HttpConnections {
     }
 
     void close() {
-        pools.values().forEach(FixedChannelPool::closeAsync);
+        // Closing a pool blocks Netty's global executor on each channel, forever if the event loop terminates first.
+        channels.close();
     }
 
     private FixedChannelPool createPool(Endpoint endpoint) {
         var initializer = new AbstractChannelPoolHandler() {
             @Override
             public void channelCreated(Channel channel) {
+                channels.add(channel);
                 connector.addHttpCodec(channel, endpoint);
                 channel.pipeline().addLast(new HttpObjectAggregator(MAX_RESPONSE_BYTES), new ResponseHandler(endpoint));
             }

@@ -18,6 +18,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class RetryingRequest {
     private static final long MAX_BACKOFF_MILLIS = 200;
+    private static final int MAX_HEDGE_DEFERRALS = 4;
 
     final CompletableFuture<JsonNode> result = new CompletableFuture<>();
     private final EventLoop loop;
@@ -53,11 +54,7 @@ final class RetryingRequest {
         Endpoint endpoint = group.selectEndpoint(failed);
         int attemptNumber = ++attemptCount;
         long startNanos = System.nanoTime();
-        setTimer(hedgeDelayNanos, () -> {
-            healthChecks.reportFailure(endpoint, startNanos);
-            hedgeDelayNanos *= 2;
-            startAttempt(endpoint);
-        });
+        setTimer(hedgeDelayNanos, () -> hedgeAttempt(endpoint, 0));
         CompletableFuture<JsonNode> attempt = sender.apply(endpoint);
         openAttempts.put(attemptNumber, attempt);
         attempt.whenComplete((response, error) -> {
@@ -94,6 +91,18 @@ final class RetryingRequest {
                 unknown
                         ? CallswitchException.createLocal("outcome_unknown", Outcome.UNKNOWN, detail, failure)
                         : failure);
+    }
+
+    /** A node that answers other requests is only slow, and an early second attempt would add to its load. */
+    private void hedgeAttempt(Endpoint endpoint, int deferralCount) {
+        long silenceStartNanos = System.nanoTime() - hedgeDelayNanos / 2;
+        if (endpoint.hasProgressedSince(silenceStartNanos) && deferralCount < MAX_HEDGE_DEFERRALS) {
+            setTimer(hedgeDelayNanos, () -> hedgeAttempt(endpoint, deferralCount + 1));
+            return;
+        }
+        healthChecks.reportFailure(endpoint, silenceStartNanos);
+        hedgeDelayNanos *= 2;
+        startAttempt(endpoint);
     }
 
     private void setTimer(long delayNanos, Runnable task) {

@@ -17,7 +17,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -137,19 +139,28 @@ public final class ConfigFiles {
         for (JacksonException.Reference reference : exception.getPath()) {
             if (reference.getPropertyName() != null) {
                 names.add(reference.getPropertyName());
+            } else if (reference.getIndex() >= 0) {
+                names.add(String.valueOf(reference.getIndex()));
             }
         }
         if (exception.getCause() instanceof InvalidKeyException invalid) {
             names.add(invalid.getKey());
         }
         String key = String.join(".", names);
-        Path file = treesByFile.reversed().entrySet().stream()
-                .filter(entry ->
-                        !entry.getValue().at("/" + key.replace('.', '/')).isMissingNode())
+        Path file = findDefiningFile(JsonPointer.compile("/" + key.replace('.', '/')), treesByFile);
+        return new ConfigException(file + ": " + key + ": " + describeError(exception), exception);
+    }
+
+    /** Returns the last file that has {@code key}, or the list around it, since a list is replaced as a whole. */
+    private static Path findDefiningFile(JsonPointer key, SequencedMap<Path, ObjectNode> treesByFile) {
+        return treesByFile.reversed().entrySet().stream()
+                .filter(entry -> !entry.getValue().at(key).isMissingNode()
+                        || Stream.iterate(key, pointer -> !pointer.matches(), JsonPointer::head)
+                                .anyMatch(
+                                        pointer -> entry.getValue().at(pointer).isArray()))
                 .findFirst()
                 .orElse(treesByFile.firstEntry())
                 .getKey();
-        return new ConfigException(file + ": " + key + ": " + describeError(exception), exception);
     }
 
     private static String describeError(JacksonException exception) {

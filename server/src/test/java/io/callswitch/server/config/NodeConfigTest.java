@@ -58,7 +58,7 @@ class NodeConfigTest {
             http: {listen: '0.0.0.0:1'} | http.listen: 0.0.0.0:1 is not a loopback address
             peer: {listen: '0.0.0.0:1'} | peer.listen: 0.0.0.0:1 is not a loopback address
             http: {cors_origins: ['https://a/']} | http.cors_origins: expected "*" or scheme
-            roles: [router] | roles: expected one of [switch, sequencer, gateway]
+            roles: [router] | roles.0: expected one of [switch, sequencer, gateway]
             roles: switch | roles: expected a list
             node_id: 'trunk:a' | node_id: must have 1 to 64
             cluster: {secret: short} | cluster.secret: must have at least 32 characters

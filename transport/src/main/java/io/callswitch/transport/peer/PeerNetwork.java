@@ -9,11 +9,13 @@ import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.Sockets;
 import io.callswitch.transport.TlsFiles;
+import io.netty.channel.unix.Errors.NativeIoException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * The {@link Network} on TCP, with one connection per pair of peers. Either side may dial, and a listener accepts any
@@ -211,7 +214,12 @@ public final class PeerNetwork implements Network {
             long nowMicros = scheduler.getMonotonicMicros();
             if (nowMicros >= nextFailureLogMicros) {
                 nextFailureLogMicros = nowMicros + FAILURE_LOG_INTERVAL_MICROS;
-                LOGGER.warn("Closing the peer connection with {}: {}", connection, cause.getMessage());
+                // A reset is the normal end of a connection to a process that has stopped.
+                LOGGER.atLevel(
+                                cause instanceof SocketException || cause instanceof NativeIoException
+                                        ? Level.INFO
+                                        : Level.WARN)
+                        .log("Closing the peer connection with {}: {}", connection, cause.getMessage());
             }
         }
 

@@ -1,0 +1,26 @@
+package io.callswitch.bench.measurement;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class StampsTest {
+    @Test
+    void recoversScheduledTimeAndKindFromAnEvent() {
+        long stamp = findStamp("text" + Stamps.formatStamp(86_400_000_001L, true));
+
+        assertThat(Stamps.getScheduledMicros(stamp)).isEqualTo(86_400_000_001L);
+        assertThat(Stamps.isTransfer(stamp)).isTrue();
+        assertThat(Stamps.isTransfer(findStamp(Stamps.formatStamp(1, false)))).isFalse();
+    }
+
+    @Test
+    void ignoresOtherApplicationsData() {
+        assertThat(findStamp("~not a stamp")).isEqualTo(Stamps.ABSENT);
+    }
+
+    private static long findStamp(String userData) {
+        return Stamps.findStamp(("{\"offset\":1,\"data\":{\"user_data\":\"" + userData + "\"}}").getBytes(UTF_8));
+    }
+}

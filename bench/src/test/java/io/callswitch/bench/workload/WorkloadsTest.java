@@ -1,0 +1,91 @@
+package io.callswitch.bench.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Signal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WorkloadsTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void mergesKeysOverExtendedFilesAndBuiltInWorkloads() throws IOException {
+        Files.writeString(
+                directory.resolve("base.yaml"),
+                "{extends: shift-change, agents: 9, consumers: {by_queue: {count: 7}}}");
+        Workload workload = loadText("{extends: base.yaml, payload: {mean_bytes: 900}}");
+
+        assertThat(workload.agents()).isEqualTo(9);
+        assertThat(workload.payload()).isEqualTo(new Workload.Payload(900, 1, 8192));
+        assertThat(workload.consumers().get("by_queue"))
+                .extracting(ConsumerGroup::count, ConsumerGroup::filter)
+                .containsExactly(7, ConsumerGroup.FilterKind.QUEUE);
+        assertThat(workload.phases()).extracting(Phase::eventsPerSecond).containsExactly(25_000.0);
+    }
+
+    @Test
+    void everyCommandWorkloadCoversTheProtocol() {
+        Workload workload = Workloads.loadWorkload("every-command");
+        List<Step> steps = Stream.concat(
+                        workload.phases().getFirst().flowsPerSecond().keySet().stream()
+                                .map(name -> workload.flows().get(name).getAllSteps()),
+                        workload.activities().values().stream().map(Activity::steps))
+                .flatMap(List::stream)
+                .toList();
+
+        assertThat(steps).extracting(Step::command).containsAll(listApiNames(Command.Type.values()));
+        assertThat(steps).extracting(Step::signal).containsAll(listApiNames(Signal.Type.values()));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {extends: steady, live_call: 1} | live_call: unknown key
+            {extends: steady, agents: 0} | agents: must be from 1
+            {extends: steady, payload: {mean_bytes: large}} | payload.mean_bytes: expected an integer
+            {extends: steady, phases: [{seconds: 1, flows_per_second: {typo: 1}}]} | names the flow typo
+            {extends: steady, flows: {a: {setup: [{command: hangup}]}}} | flows.a.setup: step 1 (hangup) uses $call
+            {extends: steady, flows: {a: {setup: [{signal: flash}]}}} | signal: must be one of
+            {extends: steady, consumers: {unfiltered: {count: 0}}} | needs an unfiltered consumer
+            {extends: steady, faults: [{type: flood, target: switch-1}]} | type: expected one of
+            {extends: steady, faults: [{type: pause_consumers, target: crm}]} | names the consumer group crm
+            {extends: custom.yaml} | extends itself
+            {agents: 5} | phases: is required
+            """)
+    void namesFileAndKeyOfAnError(String text, String expectedMessage) {
+        assertThatThrownBy(() -> loadText(text))
+                .hasMessageContaining("custom.yaml")
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void listsBuiltInNamesForUnknownWorkload() {
+        assertThatThrownBy(() -> Workloads.loadWorkload("stedy"))
+                .hasMessageContaining("stedy")
+                .hasMessageContaining("shift-change");
+    }
+
+    private Workload loadText(String text) throws IOException {
+        return Workloads.loadWorkload(
+                Files.writeString(directory.resolve("custom.yaml"), text).toString());
+    }
+
+    private static List<String> listApiNames(Enum<?>[] constants) {
+        return Arrays.stream(constants)
+                .map(constant -> constant.name().toLowerCase(Locale.ROOT))
+                .filter(name -> !name.matches("unrecognized|.*unspecified"))
+                .toList();
+    }
+}

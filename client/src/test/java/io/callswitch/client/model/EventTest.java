@@ -1,0 +1,35 @@
+package io.callswitch.client.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+class EventTest {
+    @Test
+    void passesUnknownTypesAndFieldsThrough() {
+        Event event = parseEvent(
+                "{'offset':12,'tenant':{'type':'nested'},'call_id':'c1-1','type':'video.started','agent_ids':['a1'],'data':{'codec':'av1'}}");
+
+        assertThat(event.getType()).isEqualTo(EventType.UNKNOWN);
+        assertThat(event.getTypeName()).isEqualTo("video.started");
+        assertThat(event.getAgentIds()).containsExactly("a1");
+        assertThat(event.getLegId()).isNull();
+        assertThat(event.getJson().at("/tenant/type").asString()).isEqualTo("nested");
+        assertThat(event.getData().path("codec").asString()).isEqualTo("av1");
+        assertThatThrownBy(event::getBill).hasMessageContaining("video.started");
+    }
+
+    @Test
+    void readsOffsetAndHeaderWithoutParsingData() {
+        Event event = parseEvent("{'offset':9007199254740993,'type':'call.attributes_changed','data':{not json");
+
+        assertThat(event.getOffset()).isEqualTo(9007199254740993L);
+        assertThat(event.getType()).isEqualTo(EventType.CALL_ATTRIBUTES_CHANGED);
+    }
+
+    private static Event parseEvent(String json) {
+        return Event.fromJson(json.replace('\'', '"').getBytes(UTF_8));
+    }
+}
