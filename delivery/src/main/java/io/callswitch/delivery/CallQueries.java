@@ -17,7 +17,7 @@ import java.util.function.Function;
 
 /**
  * Snapshots of the live calls, and the journals of single calls. Both include every event that the feed had committed
- * when they were requested. The methods may be called from any thread.
+ * when they were requested. The methods may be called from any thread, and their callbacks run on the core thread.
  */
 public final class CallQueries {
     private final Scheduler core;
@@ -42,24 +42,15 @@ public final class CallQueries {
         journalQueue = new QueryQueue("journal", core.createWorker("journal-query"));
     }
 
-    /** Runs {@code renderer} on a worker, and {@code callback} on the core thread. */
-    public <T> void readSnapshot(Filter filter, Function<Snapshot, T> renderer, Consumer<Result<T>> callback) {
-        core.execute(() -> snapshotQueue.<LiveCallsSnapshot, T>runQuery(
-                onRead -> feed.readLiveCalls(filter, onRead),
-                snapshot -> renderer.apply(filterCalls(snapshot, filter)),
-                callback));
+    public void readSnapshot(Filter filter, Consumer<Result<Snapshot>> callback) {
+        core.execute(() -> snapshotQueue.<LiveCallsSnapshot, Snapshot>runQuery(
+                onRead -> feed.readLiveCalls(filter, onRead), snapshot -> filterCalls(snapshot, filter), callback));
     }
 
-    /** Runs {@code renderer} on a worker, and {@code callback} on the core thread. */
-    public <T> void readJournal(
-            String callId,
-            long afterSequence,
-            int maxEvents,
-            Function<Journal, T> renderer,
-            Consumer<Result<T>> callback) {
-        core.execute(() -> journalQueue.<JournalPage, T>runQuery(
+    public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<Journal>> callback) {
+        core.execute(() -> journalQueue.<JournalPage, Journal>runQuery(
                 onRead -> feed.readJournal(callId, afterSequence, maxEvents, onRead),
-                page -> renderer.apply(decodeJournal(page)),
+                CallQueries::decodeJournal,
                 callback));
     }
 
@@ -90,7 +81,7 @@ public final class CallQueries {
         }
 
         <S, T> void runQuery(
-                Consumer<Consumer<Result<S>>> reader, Function<S, T> renderer, Consumer<Result<T>> callback) {
+                Consumer<Consumer<Result<S>>> reader, Function<S, T> converter, Consumer<Result<T>> callback) {
             if (pendingCount >= maxPendingQueries) {
                 callback.accept(Result.ofError(
                         ErrorCode.OVERLOADED,
@@ -106,7 +97,7 @@ public final class CallQueries {
                 if (barrier instanceof Result.Failure<Long>(Problem problem)) {
                     onFinished.accept(new Result.Failure<>(problem));
                 } else {
-                    reader.accept(stored -> worker.submit(() -> stored.map(renderer), onFinished));
+                    reader.accept(stored -> worker.submit(() -> stored.map(converter), onFinished));
                 }
             });
         }

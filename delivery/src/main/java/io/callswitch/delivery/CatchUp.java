@@ -3,6 +3,8 @@ package io.callswitch.delivery;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.CycleEndTask;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -25,6 +27,8 @@ final class CatchUp implements PageLoader.Listener {
 
     /** The readers whose next page is not loaded, longest wait first. */
     private final Queue<BacklogReader> waitingReaders = new ArrayDeque<>();
+
+    private boolean prefersNearestReader;
 
     CatchUp(LoopContext context, LiveFanOut fanOut) {
         this.context = context;
@@ -57,7 +61,7 @@ final class CatchUp implements PageLoader.Listener {
     }
 
     private void serveReaders() {
-        var budget = new BacklogReader.Budget(context.settings());
+        var budget = new ScanBudget(context.settings());
         while (!readyReaders.isEmpty() && !budget.isSpent()) {
             BacklogReader reader = readyReaders.remove();
             if (reader.continueReading()) {
@@ -69,14 +73,14 @@ final class CatchUp implements PageLoader.Listener {
         }
     }
 
-    private void serveReader(BacklogReader reader, BacklogReader.Budget budget) {
+    private void serveReader(BacklogReader reader, ScanBudget budget) {
         EventPage page = loader.findLoadedPage(reader.getPosition() + 1);
         if (page == null) {
             waitingReaders.add(reader);
             requestPages(reader);
             return;
         }
-        reader.readEvents(page.getEventsAfter(reader.getPosition()), budget);
+        reader.readPage(page, budget);
         if (reader.getPosition() == page.getLastOffset() && getReaderCount() == 0) {
             loader.releasePage(page);
         }
@@ -87,7 +91,15 @@ final class CatchUp implements PageLoader.Listener {
         }
     }
 
+    /**
+     * Every other load goes to the reader that is nearest to live. With equal shares only, enough readers would all read
+     * more slowly than the feed grows, and none would ever leave.
+     */
     private void requestMissingPages() {
+        prefersNearestReader = !prefersNearestReader;
+        if (prefersNearestReader && !waitingReaders.isEmpty()) {
+            requestPages(Collections.max(waitingReaders, Comparator.comparingLong(BacklogReader::getPosition)));
+        }
         for (Iterator<BacklogReader> readers = waitingReaders.iterator(); readers.hasNext() && loader.hasCapacity(); ) {
             BacklogReader reader = readers.next();
             if (loader.findLoadedPage(reader.getPosition() + 1) == null) {

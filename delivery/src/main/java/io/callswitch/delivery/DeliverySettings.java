@@ -15,7 +15,7 @@ import io.callswitch.feed.FeedSettings;
  * @param recentBytes the size of the latest events that stay decoded
  * @param pageBytes the size of one catch-up read
  * @param pageCacheBytes the size of a gateway's decoded catch-up pages
- * @param catchUpEventsPerCycle the events that a loop's catch-up readers scan in one cycle, together
+ * @param catchUpEventsPerCycle the events that a loop's catch-up readers match in one cycle, together
  * @param catchUpJsonBytesPerCycle the JSON that they send in one cycle, together
  * @param pauseAckedOffsets the count of acknowledged offsets above a cursor at which new delivery pauses. It is below
  *     the feed's limit, so that the events already delivered can still be acknowledged.
@@ -46,7 +46,7 @@ public record DeliverySettings(
                 /* recentBytes= */ 512 << 10,
                 /* pageBytes= */ 256 << 10,
                 /* pageCacheBytes= */ 24 << 20,
-                /* catchUpEventsPerCycle= */ 16_384,
+                /* catchUpEventsPerCycle= */ 4096,
                 /* catchUpJsonBytesPerCycle= */ 256 << 10,
                 /* pauseAckedOffsets= */ FeedSettings.createDefault().maxAckedOffsets() / 2,
                 /* maxPendingQueries= */ 256);

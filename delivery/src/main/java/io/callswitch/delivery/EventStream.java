@@ -247,19 +247,15 @@ public final class EventStream {
         }
 
         @Override
-        public void readEvents(List<FeedEvent> events, Budget budget) {
+        public void readPage(EventPage page, ScanBudget budget) {
             List<FeedEvent> matches = new ArrayList<>();
-            long limitOffset = getLimitOffset();
-            for (int index = 0; index < events.size() && position < limitOffset && !budget.isSpent(); index++) {
-                FeedEvent event = events.get(index);
-                budget.chargeScan();
-                matcher.followEvent(event.getEvent());
-                if (matcher.matchesEvent(event.getEvent()) && isUnsent(event)) {
+            position = page.scanEvents(position, getLimitOffset(), matcher, budget, event -> {
+                if (isUnsent(event)) {
                     matches.add(event);
                     budget.chargeSend(event);
                 }
-                position = event.getOffset();
-            }
+                return true;
+            });
             sendEvents(matches, getScheduler().getMonotonicMicros());
         }
 

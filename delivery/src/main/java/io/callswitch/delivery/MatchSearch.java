@@ -2,7 +2,6 @@ package io.callswitch.delivery;
 
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.protocol.Problem;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -53,17 +52,14 @@ final class MatchSearch implements BacklogReader {
     }
 
     @Override
-    public void readEvents(List<FeedEvent> events, Budget budget) {
-        for (int index = 0; index < events.size() && position < limitOffset && !budget.isSpent(); index++) {
-            FeedEvent event = events.get(index);
-            budget.chargeScan();
-            matcher.followEvent(event.getEvent());
-            if (matcher.matchesEvent(event.getEvent()) && !acked.containsOffset(event.getOffset())) {
-                limitOffset = position;
-            } else {
-                position = event.getOffset();
+    public void readPage(EventPage page, ScanBudget budget) {
+        position = page.scanEvents(position, limitOffset, matcher, budget, event -> {
+            if (acked.containsOffset(event.getOffset())) {
+                return true;
             }
-        }
+            limitOffset = event.getOffset() - 1;
+            return false;
+        });
     }
 
     @Override

@@ -10,7 +10,6 @@ import io.callswitch.protocol.proto.CallState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,8 +30,7 @@ class CallQueriesTest {
         Filter filter =
                 Filter.newBuilder().addCallIds("c1").addTypes("leg.hangup").build();
 
-        Result<CallQueries.Snapshot> snapshot =
-                node.waitForResult(callback -> queries.readSnapshot(filter, Function.identity(), callback));
+        Result<CallQueries.Snapshot> snapshot = node.waitForResult(callback -> queries.readSnapshot(filter, callback));
 
         assertThat(snapshot).isEqualTo(Result.of(new CallQueries.Snapshot(1, List.of(successor))));
     }
@@ -42,8 +40,11 @@ class CallQueriesTest {
         int limit = DeliverySettings.createSmall().maxPendingQueries();
         node.publishEvents("sales", 5);
         List<Result<Integer>> results = new ArrayList<>();
-        Runnable query = () ->
-                queries.readJournal("sales", 2, 10, journal -> journal.events().size(), results::add);
+        Runnable query = () -> queries.readJournal(
+                "sales",
+                2,
+                10,
+                result -> results.add(result.map(journal -> journal.events().size())));
         IntStream.rangeClosed(0, limit).forEach(_ -> query.run());
         node.runBriefly();
         node.runOnCore(query);

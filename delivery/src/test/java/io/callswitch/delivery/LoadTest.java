@@ -51,7 +51,7 @@ class LoadTest {
     }
 
     @Test
-    void servesLiveStreamsFirstAndCatchUpReadersEqually() {
+    void servesLiveStreamsFirstAndCatchUpReadersInTurn() {
         node.publishEvents("sales", 20_000);
         RecordingSink live = node.streamEvents(ALL, 20_000);
         List<RecordingSink> readers = LongStream.range(0, 12)
@@ -59,12 +59,28 @@ class LoadTest {
                         new StreamRequest(new StreamRequest.Ephemeral(ALL), OptionalLong.of(index * 1500)),
                         Long.MAX_VALUE))
                 .toList();
-        node.runUntil(() -> readers.stream().anyMatch(reader -> reader.offsets.size() >= 1000));
+        node.runUntil(() -> readers.stream().anyMatch(reader -> reader.offsets.size() >= 2000));
         node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 1)));
         node.runUntil(() -> !live.offsets.isEmpty());
 
         assertThat(readers)
-                .allSatisfy(reader -> assertThat(reader.offsets.size()).isBetween(500, 1500));
+                .allSatisfy(reader -> assertThat(reader.offsets.size()).isBetween(300, 2500));
+    }
+
+    @Test
+    void letsTheNearestReadersCatchUpWhenEqualSharesWouldBeSlowerThanTheFeed() {
+        node.publishEvents("support", 30_000);
+        for (int index = 0; index < 30; index++) {
+            node.startStream(
+                    new StreamRequest(new StreamRequest.Ephemeral(SALES), OptionalLong.of(index * 1000L)),
+                    Long.MAX_VALUE);
+        }
+        for (int step = 0; step < 20_000 && node.getMetric("live_streams") < 4; step++) {
+            node.submitToCore(() -> node.feed.appendEvents(node.createEvents("support", 16)));
+            node.simulation.runFor(1000);
+        }
+
+        assertThat(node.getMetric("live_streams")).isGreaterThanOrEqualTo(4);
     }
 
     @Test

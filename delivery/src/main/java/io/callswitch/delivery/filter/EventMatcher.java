@@ -29,6 +29,8 @@ public final class EventMatcher {
     private final Set<String> callDescendants;
     private final Set<String> interactionDescendants;
     private final Set<String> closedCallIds = new HashSet<>();
+    private final IndexedField indexedField;
+    private long signature;
 
     /** {@code descendants} are the calls that {@code filter} follows at the offset where matching starts. */
     public EventMatcher(Filter filter, Descendants descendants) {
@@ -44,6 +46,8 @@ public final class EventMatcher {
         callDescendants = new HashSet<>(descendants.ofCallIds());
         callDescendants.addAll(filter.getCallIdsList());
         interactionDescendants = new HashSet<>(descendants.ofInteractionIds());
+        indexedField = IndexedField.selectField(filter);
+        signature = indexedField.computeSignature(this);
     }
 
     /** Creates a matcher for the start of the feed, or for any offset if {@code filter} does not follow lineage. */
@@ -61,6 +65,15 @@ public final class EventMatcher {
 
     public boolean followsLineage() {
         return followsLineage;
+    }
+
+    public IndexedField getIndexedField() {
+        return indexedField;
+    }
+
+    /** Returns false only if an event with this signature of the indexed field need be neither followed nor matched. */
+    public boolean isCandidate(long eventSignature) {
+        return (signature & eventSignature) != 0;
     }
 
     /** Follows a join or split into its targets. Returns whether that added a call. */
@@ -81,6 +94,9 @@ public final class EventMatcher {
                 added |= addTargets(interactionDescendants, event);
             }
             markClosed(source.getCallId());
+        }
+        if (added) {
+            signature |= indexedField.computeSignature(event);
         }
         return added;
     }
@@ -112,6 +128,7 @@ public final class EventMatcher {
         callDescendants.removeAll(closedCallIds);
         interactionDescendants.removeAll(closedCallIds);
         closedCallIds.clear();
+        signature = indexedField.computeSignature(this);
     }
 
     Set<EventType> getTypes() {

@@ -15,8 +15,7 @@ import java.util.function.Consumer;
 
 /**
  * Finds the filters that an event may match, in time that does not depend on the other filters. Each filter is indexed
- * by its most selective field. One that follows lineage is indexed by the calls that it follows, whatever its other
- * fields are, so that it is a candidate for every join and split that extends them.
+ * by its {@link IndexedField}.
  *
  * @param <T> the value that is stored with a filter
  */
@@ -30,21 +29,20 @@ public final class FilterIndex<T> {
     /** Indexes {@code value} by the calls that {@code matcher} follows now. Returns the action that removes it. */
     public Runnable addFilter(EventMatcher matcher, T value) {
         Filter filter = matcher.getFilter();
-        if (matcher.followsLineage()) {
-            Runnable removeCallIds = byCallId.addValue(matcher.getFollowedCallIds(), value);
-            Runnable removeInteractionIds = byInteractionId.addValue(filter.getInteractionIdsList(), value);
-            return () -> {
-                removeCallIds.run();
-                removeInteractionIds.run();
-            };
-        }
-        if (filter.getAgentIdsCount() > 0) {
-            return byAgentId.addValue(filter.getAgentIdsList(), value);
-        }
-        if (filter.getQueuesCount() > 0) {
-            return byQueue.addValue(filter.getQueuesList(), value);
-        }
-        return byType.addValue(matcher.matchesAll() ? EnumSet.allOf(EventType.class) : matcher.getTypes(), value);
+        return switch (matcher.getIndexedField()) {
+            case LINEAGE -> {
+                Runnable removeCallIds = byCallId.addValue(matcher.getFollowedCallIds(), value);
+                Runnable removeInteractionIds = byInteractionId.addValue(filter.getInteractionIdsList(), value);
+                yield () -> {
+                    removeCallIds.run();
+                    removeInteractionIds.run();
+                };
+            }
+            case AGENT -> byAgentId.addValue(filter.getAgentIdsList(), value);
+            case QUEUE -> byQueue.addValue(filter.getQueuesList(), value);
+            case TYPE ->
+                byType.addValue(matcher.matchesAll() ? EnumSet.allOf(EventType.class) : matcher.getTypes(), value);
+        };
     }
 
     /** Visits the value of every filter that {@code event} may match, some of them more than once. */

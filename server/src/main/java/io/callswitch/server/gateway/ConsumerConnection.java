@@ -13,6 +13,7 @@ import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Json;
+import io.callswitch.server.http.ProblemJson;
 import io.callswitch.server.http.StreamConnection;
 import io.callswitch.server.http.StreamListener;
 import java.time.Duration;
@@ -106,11 +107,10 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     @Override
     public void closeWithProblem(Problem problem) {
         long retryMillis = createRetryMillis();
-        sendControl("closing", formatRetryField(retryMillis), generator -> {
-            generator.writeStringProperty("reason", problem.detail());
-            generator.writeStringProperty("code", Json.formatEnum(problem.code()));
-            generator.writeNumberProperty("retry_ms", retryMillis);
-        });
+        sendControl(
+                "closing",
+                formatRetryField(retryMillis),
+                generator -> ProblemJson.writeClosingProperties(generator, problem, retryMillis));
         getConnection().close();
     }
 

@@ -1,14 +1,17 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.calls.json.CallJson;
+import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.delivery.CallQueries;
+import io.callswitch.delivery.FeedEvent;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Json;
 import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
-import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
 /** Serves snapshots of the live calls, and the journal of one call. */
@@ -24,7 +27,8 @@ record QueryRoutes(CallQueries queries) {
         Filter filter = FilterJson.parseQuery(exchange.getQueryParameters());
         long limit =
                 Inputs.parseQueryInteger(exchange, "limit", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
-        queries.readSnapshot(filter, snapshot -> renderSnapshot(snapshot, limit), exchange::respond);
+        queries.readSnapshot(
+                filter, Responders.createResponder(exchange, snapshot -> sendSnapshot(exchange, snapshot, limit)));
     }
 
     private void getJournal(Exchange exchange) {
@@ -36,31 +40,24 @@ record QueryRoutes(CallQueries queries) {
                 exchange.getPathParameter("call_id"),
                 afterSequence,
                 limit,
-                QueryRoutes::renderJournal,
-                exchange::respond);
+                Responders.createResponder(exchange, journal -> sendJournal(exchange, journal)));
     }
 
-    private static byte[] renderSnapshot(CallQueries.Snapshot snapshot, long limit) {
-        return Json.write(generator -> {
-            generator.writeStartObject();
-            generator.writeNumberProperty("offset", snapshot.offset());
-            generator.writeNumberProperty("call_count", snapshot.calls().size());
-            generator.writeArrayPropertyStart("calls");
-            snapshot.calls().stream()
-                    .limit(limit)
-                    .forEach(call -> writeRawJson(
-                            generator, CallJson.renderCall(call.getCall(), call.getEpoch(), call.getOwner())));
-            generator.writeEndArray();
-            generator.writeEndObject();
-        });
+    private static void sendSnapshot(Exchange exchange, CallQueries.Snapshot snapshot, long limit) {
+        List<LiveCall> calls = snapshot.calls();
+        JsonArrayResponse.sendResponse(
+                exchange,
+                generator -> {
+                    generator.writeNumberProperty("offset", snapshot.offset());
+                    generator.writeNumberProperty("call_count", calls.size());
+                },
+                "calls",
+                calls.subList(0, (int) Math.min(limit, calls.size())),
+                call -> CallJson.renderCall(call.getCall(), call.getEpoch(), call.getOwner()));
     }
 
-    private static byte[] renderJournal(CallQueries.Journal journal) {
-        return Json.write(generator -> {
-            generator.writeStartObject();
-            generator.writeArrayPropertyStart("events");
-            journal.events().forEach(event -> writeRawJson(generator, event.getJson()));
-            generator.writeEndArray();
+    private static void sendJournal(Exchange exchange, CallQueries.Journal journal) {
+        Consumer<JsonGenerator> propertyWriter = generator -> {
             generator.writeBooleanProperty("has_more", journal.hasMore());
             if (journal.hasMore() && !journal.events().isEmpty()) {
                 generator.writeNumberProperty(
@@ -68,11 +65,7 @@ record QueryRoutes(CallQueries queries) {
                         journal.events().getLast().getEvent().getSequence());
             }
             Json.writeStrings(generator, "successors", journal.successors());
-            generator.writeEndObject();
-        });
-    }
-
-    private static void writeRawJson(JsonGenerator generator, byte[] json) {
-        generator.writeRawValue(new String(json, StandardCharsets.UTF_8));
+        };
+        JsonArrayResponse.sendResponse(exchange, propertyWriter, "events", journal.events(), FeedEvent::getJson);
     }
 }

@@ -43,11 +43,9 @@ record StreamFormat(boolean webSocket, boolean cloudEvents) {
      */
     ByteBuf frameControl(
             ByteBufAllocator allocator, String type, String eventStreamFields, Consumer<JsonGenerator> propertyWriter) {
-        byte[] json = Json.write(generator -> {
-            generator.writeStartObject();
+        byte[] json = Json.writeObject(generator -> {
             generator.writeStringProperty("type", type);
             propertyWriter.accept(generator);
-            generator.writeEndObject();
         });
         ByteBuf frame = allocator.ioBuffer();
         if (webSocket) {

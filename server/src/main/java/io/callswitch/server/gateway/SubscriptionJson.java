@@ -45,8 +45,7 @@ final class SubscriptionJson {
 
     /** Renders the first {@code limit} of {@code subscriptions}. */
     static byte[] renderPage(List<Subscription> subscriptions, int limit) {
-        return Json.write(generator -> {
-            generator.writeStartObject();
+        return Json.writeObject(generator -> {
             generator.writeArrayPropertyStart("subscriptions");
             subscriptions.stream().limit(limit).forEach(subscription -> writeSubscription(generator, subscription));
             generator.writeEndArray();
@@ -54,7 +53,6 @@ final class SubscriptionJson {
             if (subscriptions.size() > limit) {
                 generator.writeStringProperty("next_after", formatListPosition(subscriptions.get(limit - 1)));
             }
-            generator.writeEndObject();
         });
     }
 

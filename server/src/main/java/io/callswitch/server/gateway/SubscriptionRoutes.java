@@ -15,7 +15,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
@@ -64,14 +63,16 @@ record SubscriptionRoutes(Gateway gateway) {
         String after = Objects.requireNonNullElse(exchange.getQueryParameter("after"), "");
         int limit = (int)
                 Inputs.parseQueryInteger(exchange, "limit", 1, MAX_PAGE_SIZE).orElse(MAX_PAGE_SIZE);
-        Function<List<Subscription>, byte[]> renderer = all -> {
+        Consumer<List<Subscription>> onListed = all -> {
             NavigableMap<String, Subscription> sorted = new TreeMap<>();
             all.forEach(subscription -> sorted.put(SubscriptionJson.formatListPosition(subscription), subscription));
-            return SubscriptionJson.renderPage(
-                    List.copyOf(sorted.tailMap(after, false).values()), limit);
+            exchange.respondJson(
+                    200,
+                    SubscriptionJson.renderPage(
+                            List.copyOf(sorted.tailMap(after, false).values()), limit));
         };
         gateway.callSubscriptions(subscriptions ->
-                subscriptions.list(listsAll ? null : application, createResponder(exchange, renderer)));
+                subscriptions.list(listsAll ? null : application, Responders.createResponder(exchange, onListed)));
     }
 
     private void putSubscription(Exchange exchange) {
@@ -126,11 +127,7 @@ record SubscriptionRoutes(Gateway gateway) {
     }
 
     private static Consumer<Result<Subscription>> createResponder(Exchange exchange) {
-        return createResponder(exchange, SubscriptionJson::renderSubscription);
-    }
-
-    /** Renders on the connection's scheduler, which keeps that work off the core thread. */
-    private static <T> Consumer<Result<T>> createResponder(Exchange exchange, Function<T, byte[]> renderer) {
-        return result -> exchange.getScheduler().execute(() -> exchange.respond(result.map(renderer)));
+        return Responders.createResponder(
+                exchange, subscription -> exchange.respondJson(200, SubscriptionJson.renderSubscription(subscription)));
     }
 }

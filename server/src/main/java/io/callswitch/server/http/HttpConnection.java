@@ -140,15 +140,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         });
     }
 
-    StreamConnection startStream(Request request, Principal principal, boolean webSocket, StreamListener listener) {
-        var stream = new StreamConnection(channel, scheduler, webSocket);
+    /** Starts a response of {@code contentType} with no length, or a WebSocket if it is null. */
+    StreamConnection startStream(
+            Request request, Principal principal, @Nullable CharSequence contentType, StreamListener listener) {
+        var stream = new StreamConnection(channel, scheduler, contentType == null);
         if (isOpen()) {
             ChannelPipeline pipeline = channel.pipeline();
             pipeline.remove(this).remove(timeouts).remove(RequestAggregator.class);
-            if (webSocket) {
+            if (contentType == null) {
                 WebSocketUpgrade.acceptUpgrade(channel, request);
             } else {
-                writeEventStreamHeaders();
+                writeStreamHeaders(contentType);
                 pipeline.remove(HttpServerCodec.class);
             }
             pipeline.addLast(new StreamInputHandler(stream, listener, scheduler));
@@ -164,10 +166,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         return stream;
     }
 
-    private void writeEventStreamHeaders() {
+    private void writeStreamHeaders(CharSequence contentType) {
         var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         response.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set("x-accel-buffering", "no");

@@ -8,6 +8,13 @@ import tools.jackson.core.JsonGenerator;
 public final class ProblemJson {
     private ProblemJson() {}
 
+    /** Writes the properties of a stream's {@code closing} message, after its {@code type}. */
+    public static void writeClosingProperties(JsonGenerator generator, Problem problem, long retryMillis) {
+        generator.writeStringProperty("reason", problem.detail());
+        generator.writeStringProperty("code", Json.formatEnum(problem.code()));
+        generator.writeNumberProperty("retry_ms", retryMillis);
+    }
+
     public static void write(JsonGenerator generator, Problem problem) {
         int status = problem.code().getStatus();
         generator.writeStartObject();

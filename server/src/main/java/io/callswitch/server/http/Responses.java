@@ -42,9 +42,7 @@ final class Responses {
         byte[] data = Json.write(generator -> {
             generator.writeStartObject();
             generator.writeStringProperty("type", "closing");
-            generator.writeStringProperty("reason", problem.detail());
-            generator.writeStringProperty("code", Json.formatEnum(problem.code()));
-            generator.writeNumberProperty("retry_ms", retryMillis);
+            ProblemJson.writeClosingProperties(generator, problem, retryMillis);
             generator.writeEndObject();
         });
         String body = "retry: " + retryMillis + "\nevent: closing\ndata: " + new String(data, StandardCharsets.UTF_8)
