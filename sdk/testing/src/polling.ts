@@ -14,3 +14,15 @@ export async function waitUntil<T>(
     await setTimeout(20);
   }
 }
+
+/** Runs `action` repeatedly. The returned function ends the loop, and rejects if `action` has failed. */
+export function repeatUntilStopped(action: () => Promise<unknown>, intervalMs = 5): () => Promise<void> {
+  let stopped = false;
+  const loop = (async () => {
+    while (!stopped) await Promise.all([action(), setTimeout(intervalMs)]);
+  })();
+  return () => {
+    stopped = true;
+    return loop;
+  };
+}

@@ -15,7 +15,7 @@ ClusterNode:
       required: [id, status, drained, call_count, owned_shard_count, replica_count, consumer_count, feed_offset]
       properties:
         id: {$ref: '#/components/schemas/Name'}
-        status: {type: string}
+        status: {type: string, enum: [online, catching_up, offline, draining, drained, unreachable, lost, removing]}
         drained: {type: boolean}
         call_count: {$ref: '#/components/schemas/Count'}
         owned_shard_count: {$ref: '#/components/schemas/Count'}

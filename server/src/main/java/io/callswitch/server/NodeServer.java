@@ -15,6 +15,7 @@ import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.server.commands.CommandRoutes;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
+import io.callswitch.server.documents.ApiDocumentRoutes;
 import io.callswitch.server.gateway.GatewayRoutes;
 import io.callswitch.server.http.HttpServer;
 import io.callswitch.server.http.Router;
@@ -130,6 +131,7 @@ final class NodeServer {
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
         new TicketRoutes(access.tickets()).register(router);
         new MonitoringRoutes(core, metrics, node::isReady).register(router);
+        ApiDocumentRoutes.register(router);
         return router;
     }
 

@@ -1,0 +1,121 @@
+import type { Command, CommandResult, CreateCallCommand, CreateCallResult, Signal } from "@callswitch/sdk";
+
+export interface CallControl {
+  createCall(command: CreateCallCommand): Promise<CreateCallResult>;
+  sendCommand(callId: string, command: Command): Promise<CommandResult>;
+  sendSignal(callId: string, signal: Signal): Promise<unknown>;
+}
+
+/** Uses every command and signal, and causes every type of event. */
+export async function runCallScenario(control: CallControl): Promise<void> {
+  await runMediaScenario(control);
+  await runTransferScenario(control);
+  await control.createCall({ type: "originate", to: "busy" });
+  await control.createCall({ type: "originate", to: "no-answer", ring_timeout_ms: 1 });
+  await control.createCall({ type: "originate", to: "2041", max_duration_ms: 1 });
+}
+
+async function runMediaScenario(control: CallControl): Promise<void> {
+  const { call_id, leg_id } = await control.createCall({
+    type: "originate",
+    trunk: "manual",
+    from: "100",
+    to: "200",
+    queue: "sales",
+    attributes: { tier: { level: 1 } },
+    user_data: "ticket 1",
+  });
+  let signalSequence = 0;
+  const createSignalFields = () => ({
+    leg_id,
+    signal_sequence: ++signalSequence,
+    occurred_at: new Date().toISOString(),
+  });
+  for (const type of ["ringing", "answer", "hold", "unhold"] as const) {
+    await control.sendSignal(call_id, { type, ...createSignalFields() });
+  }
+  for (const type of ["hold", "unhold", "mute", "unmute"] as const)
+    await control.sendCommand(call_id, { type, leg_id });
+  for (const type of ["start_recording", "pause_recording", "resume_recording", "stop_recording"] as const) {
+    await control.sendCommand(call_id, { type });
+  }
+  const prompt = await control.sendCommand(call_id, { type: "play", leg_id, text: "Hello" });
+  await control.sendSignal(call_id, {
+    type: "playback_finished",
+    playback_id: prompt.playback_id!,
+    ...createSignalFields(),
+  });
+  const music = await control.sendCommand(call_id, { type: "play", media: "music.wav" });
+  await control.sendCommand(call_id, { type: "stop_playback", playback_id: music.playback_id! });
+  await control.sendCommand(call_id, {
+    type: "gather",
+    leg_id,
+    max_digits: 4,
+    terminator: "#",
+    timeout_ms: 60_000,
+    sensitive: true,
+  });
+  for (const digit of "1#") await control.sendSignal(call_id, { type: "dtmf", digit, ...createSignalFields() });
+  await control.sendSignal(call_id, { type: "speech", text: "Billing", user_data: "en-US", ...createSignalFields() });
+  await control.sendCommand(call_id, { type: "send_dtmf", leg_id, digits: "12*" });
+  await control.sendCommand(call_id, { type: "set_attributes", attributes: { tier: null, tags: ["a"] } });
+  for (const queue of ["sales", "support"]) await control.sendCommand(call_id, { type: "enqueue", queue });
+  await control.sendCommand(call_id, { type: "dequeue", queue: "support" });
+  await control.sendSignal(call_id, { type: "hangup", cause: 111, ...createSignalFields() });
+}
+
+/** Creates a call with everything open that a join or split must carry over or close. */
+async function createCallWithMedia(control: CallControl): Promise<CreateCallResult> {
+  const call = await control.createCall({
+    type: "incoming",
+    trunk: "manual",
+    from: "100",
+    to: "200",
+    max_duration_ms: 600_000,
+  });
+  const { call_id, leg_id } = call;
+  await control.sendCommand(call_id, { type: "answer", leg_id });
+  await control.sendCommand(call_id, { type: "start_recording" });
+  await control.sendCommand(call_id, { type: "enqueue", queue: "sales" });
+  await control.sendCommand(call_id, { type: "play", media: "music.wav" });
+  await control.sendCommand(call_id, { type: "play", leg_id, text: "Please wait" });
+  await control.sendCommand(call_id, { type: "gather", leg_id, max_digits: 1 });
+  return call;
+}
+
+async function runTransferScenario(control: CallControl): Promise<void> {
+  const createAgentCall = (agent_id: string) =>
+    control.createCall({ type: "originate", trunk: "manual", to: "300", agent_id });
+  const caller = await createCallWithMedia(control);
+  const agent = await createAgentCall("a1");
+  const bridge = await control.sendCommand(caller.call_id, {
+    type: "bridge",
+    other_call_id: agent.call_id,
+    keep_on_failure: true,
+  });
+  const consultation = await createAgentCall("a1");
+  await control.sendCommand(consultation.call_id, { type: "dial", to: "301", agent_id: "a2" });
+  const transfer = await control.sendCommand(bridge.call_id, {
+    type: "attended_transfer",
+    other_call_id: consultation.call_id,
+    drop_leg_ids: [agent.leg_id, consultation.leg_id],
+  });
+
+  const supervisor = await createCallWithMedia(control);
+  const conference = await control.sendCommand(transfer.call_id, {
+    type: "conference",
+    other_call_id: supervisor.call_id,
+    role: "monitor",
+  });
+  const conferenceId = conference.conference_id!;
+  await control.sendCommand(conferenceId, { type: "set_role", leg_id: supervisor.leg_id, role: "whisper" });
+  await control.sendCommand(conferenceId, { type: "leave_conference", leg_id: supervisor.leg_id });
+  const split = await control.sendCommand(conferenceId, {
+    type: "blind_transfer",
+    leg_id: caller.leg_id,
+    to: "302",
+    agent_id: "a3",
+  });
+  await control.sendCommand(split.successors![0]!, { type: "hangup", leg_id: caller.leg_id, cause: "normal_clearing" });
+  await control.sendCommand(conferenceId, { type: "hangup" });
+}

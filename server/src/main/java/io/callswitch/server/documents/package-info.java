@@ -1,0 +1,5 @@
+/** The API's machine-readable descriptions. */
+@NullMarked
+package io.callswitch.server.documents;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,537 @@
+# The server adds the files of schemas/ as components.schemas.
+openapi: 3.1.0
+info:
+  title: callswitch
+  version: '1'
+  description: >-
+    Controls calls and delivers their events exactly once, in causal order. Only gateways serve the operations tagged
+    `events` and `subscriptions`. `/asyncapi.json` describes the messages of streams and WebSockets.
+servers:
+  - url: /
+tags:
+  - {name: calls, description: Commands and signals. Any node forwards them to the call's owner.}
+  - {name: events, description: Events with no stored cursor.}
+  - {name: subscriptions, description: Events with a cursor that the cluster stores.}
+  - {name: administration, description: Nodes and tokens.}
+  - {name: node, description: One node's health and API descriptions.}
+paths:
+  /v1/calls:
+    post:
+      operationId: createCall
+      summary: Start a call
+      description: The type `originate` needs the scope `commands`, and `incoming` needs `trunk`.
+      tags: [calls]
+      security: [{token: [commands]}, {token: [trunk]}]
+      parameters:
+        - $ref: '#/components/parameters/idempotency_key'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CreateCallCommand'}}}
+      responses:
+        '200':
+          description: The call is saved. A retry returns the same response.
+          content: {application/json: {schema: {$ref: '#/components/schemas/CreateCallResult'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/calls/{call_id}:
+    parameters:
+      - $ref: '#/components/parameters/call_id'
+    get:
+      operationId: getCall
+      summary: Read a call
+      tags: [calls]
+      security: [{token: []}]
+      responses:
+        '200':
+          description: The current state of the call.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Call'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/calls/{call_id}/commands:
+    parameters:
+      - $ref: '#/components/parameters/call_id'
+    post:
+      operationId: sendCommand
+      summary: Send a command
+      tags: [calls]
+      security: [{token: [commands]}]
+      parameters:
+        - $ref: '#/components/parameters/idempotency_key'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Command'}}}
+      responses:
+        '200':
+          description: The result event is saved. A retry returns the same response.
+          content: {application/json: {schema: {$ref: '#/components/schemas/CommandResult'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/calls/{call_id}/signals:
+    parameters:
+      - $ref: '#/components/parameters/call_id'
+    post:
+      operationId: sendSignal
+      summary: Report a phone's signal
+      tags: [calls]
+      security: [{token: [trunk]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Signal'}}}
+      responses:
+        '200':
+          description: The signal is saved, now or earlier.
+          content: {application/json: {schema: {$ref: '#/components/schemas/SignalResult'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/commands:
+    get:
+      operationId: openCommandSocket
+      summary: Pipeline commands and signals over a WebSocket
+      tags: [calls]
+      security: [{token: [commands]}, {token: [trunk]}]
+      responses:
+        '101': {$ref: '#/components/responses/WebSocket'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/calls/{call_id}/events:
+    parameters:
+      - $ref: '#/components/parameters/call_id'
+    get:
+      operationId: getJournal
+      summary: Read one call's events
+      tags: [events]
+      security: [{token: [events]}, {ticket: []}]
+      parameters:
+        - $ref: '#/components/parameters/after_sequence'
+        - $ref: '#/components/parameters/page_limit'
+      responses:
+        '200':
+          description: One page of retained events.
+          content: {application/json: {schema: {$ref: '#/components/schemas/JournalPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/events:
+    get:
+      operationId: streamEvents
+      summary: Stream events
+      tags: [events]
+      security: [{token: [events]}, {ticket: []}]
+      parameters:
+        - $ref: '#/components/parameters/after_offset'
+        - $ref: '#/components/parameters/last_event_id'
+        - $ref: '#/components/parameters/heartbeat_ms'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/types'
+        - $ref: '#/components/parameters/agent_ids'
+        - $ref: '#/components/parameters/queues'
+        - $ref: '#/components/parameters/call_ids'
+        - $ref: '#/components/parameters/interaction_ids'
+      responses:
+        '101': {$ref: '#/components/responses/WebSocket'}
+        '200': {$ref: '#/components/responses/EventStream'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/snapshot:
+    get:
+      operationId: getSnapshot
+      summary: Read the live calls
+      tags: [events]
+      security: [{token: [events]}, {ticket: []}]
+      parameters:
+        - $ref: '#/components/parameters/agent_ids'
+        - $ref: '#/components/parameters/queues'
+        - $ref: '#/components/parameters/call_ids'
+        - $ref: '#/components/parameters/interaction_ids'
+        - $ref: '#/components/parameters/snapshot_limit'
+      responses:
+        '200':
+          description: The calls, and the offset to stream from.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Snapshot'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tickets:
+    post:
+      operationId: createTicket
+      summary: Create a short-lived credential for a browser
+      tags: [events]
+      security: [{token: [events]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/TicketRequest'}}}
+      responses:
+        '200':
+          description: The ticket.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Ticket'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/subscriptions:
+    get:
+      operationId: listSubscriptions
+      summary: List subscriptions
+      tags: [subscriptions]
+      security: [{token: [events]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/application'
+        - $ref: '#/components/parameters/after'
+        - $ref: '#/components/parameters/page_limit'
+      responses:
+        '200':
+          description: One page of subscriptions.
+          content: {application/json: {schema: {$ref: '#/components/schemas/SubscriptionPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/subscriptions/{name}:
+    parameters:
+      - $ref: '#/components/parameters/name'
+    put:
+      operationId: createSubscription
+      summary: Create a subscription
+      description: A repeat changes nothing. Another filter is 409 `subscription_conflict`.
+      tags: [subscriptions]
+      security: [{token: [events]}]
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: '#/components/schemas/SubscriptionDefinition'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Subscription'}
+        default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: getSubscription
+      summary: Read a cursor and its lag
+      tags: [subscriptions]
+      security: [{token: [events]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/application'
+      responses:
+        '200': {$ref: '#/components/responses/Subscription'}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: deleteSubscription
+      summary: Delete a subscription and end its stream
+      tags: [subscriptions]
+      security: [{token: [events]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/application'
+      responses:
+        '200': {$ref: '#/components/responses/Subscription'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/subscriptions/{name}/events:
+    parameters:
+      - $ref: '#/components/parameters/name'
+    get:
+      operationId: streamSubscription
+      summary: Stream a subscription's events
+      description: Raises `consumer_epoch` and supersedes the previous connection.
+      tags: [subscriptions]
+      security: [{token: [events]}, {ticket: []}]
+      parameters:
+        - $ref: '#/components/parameters/after_offset'
+        - $ref: '#/components/parameters/last_event_id'
+        - $ref: '#/components/parameters/heartbeat_ms'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/instance_id'
+        - $ref: '#/components/parameters/attempt'
+      responses:
+        '101': {$ref: '#/components/responses/WebSocket'}
+        '200': {$ref: '#/components/responses/EventStream'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/subscriptions/{name}/acks:
+    parameters:
+      - $ref: '#/components/parameters/name'
+    post:
+      operationId: acknowledgeEvents
+      summary: Acknowledge events
+      tags: [subscriptions]
+      security: [{token: [events]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Acknowledgment'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Subscription'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/subscriptions/{name}/seek:
+    parameters:
+      - $ref: '#/components/parameters/name'
+    post:
+      operationId: seekSubscription
+      summary: Move a cursor and end its stream
+      tags: [subscriptions]
+      security: [{token: [events]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/application'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Seek'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Subscription'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Read the cluster's status
+      tags: [administration]
+      security: [{token: []}]
+      responses:
+        '200':
+          description: The status as this node sees it.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ClusterStatus'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/nodes/{node_id}:
+    parameters:
+      - $ref: '#/components/parameters/node_id'
+    put:
+      operationId: putNode
+      summary: Add a node, or change its addresses
+      tags: [administration]
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NodeDefinition'}}}
+      responses:
+        '200': {$ref: '#/components/responses/NodeResult'}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: removeNode
+      summary: Move a node's replicas and end its membership
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200': {$ref: '#/components/responses/NodeResult'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/nodes/{node_id}/drain:
+    parameters:
+      - $ref: '#/components/parameters/node_id'
+    post:
+      operationId: drainNode
+      summary: Drain a node
+      description: Returns once the node owns no call and is safe to stop.
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200': {$ref: '#/components/responses/NodeResult'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/nodes/{node_id}/undrain:
+    parameters:
+      - $ref: '#/components/parameters/node_id'
+    post:
+      operationId: undrainNode
+      summary: Return a drained node to service
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200': {$ref: '#/components/responses/NodeResult'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List tokens
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: The tokens, without their secrets.
+          content: {application/json: {schema: {$ref: '#/components/schemas/TokenList'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    post:
+      operationId: createToken
+      summary: Create a token
+      tags: [administration]
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/TokenDefinition'}}}
+      responses:
+        '200':
+          description: The token and its secret.
+          content: {application/json: {schema: {$ref: '#/components/schemas/NewToken'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tokens/{token_id}:
+    parameters:
+      - $ref: '#/components/parameters/token_id'
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token and close its streams
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: The token is revoked.
+          content: {application/json: {schema: {$ref: '#/components/schemas/RevocationResult'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /healthz:
+    get:
+      operationId: getLiveness
+      summary: Check that the node runs
+      tags: [node]
+      security: []
+      responses:
+        '200': {$ref: '#/components/responses/Health'}
+        default: {$ref: '#/components/responses/Problem'}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check that the node has caught up
+      tags: [node]
+      security: []
+      responses:
+        '200': {$ref: '#/components/responses/Health'}
+        default: {$ref: '#/components/responses/Problem'}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read metrics
+      tags: [node]
+      security: []
+      responses:
+        '200':
+          description: Metrics in the Prometheus text format.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /openapi.json:
+    get:
+      operationId: getOpenApi
+      summary: Read this document
+      tags: [node]
+      security: []
+      responses:
+        '200': {$ref: '#/components/responses/Document'}
+        default: {$ref: '#/components/responses/Problem'}
+  /asyncapi.json:
+    get:
+      operationId: getAsyncApi
+      summary: Read the AsyncAPI document
+      tags: [node]
+      security: []
+      responses:
+        '200': {$ref: '#/components/responses/Document'}
+        default: {$ref: '#/components/responses/Problem'}
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: An application's token. Its scopes are any of `events`, `commands`, `trunk` and `admin`.
+    ticket:
+      type: apiKey
+      in: query
+      name: ticket
+      description: A ticket from `POST /v1/tickets`, which is valid for one path and filter.
+  responses:
+    Problem:
+      description: An error. Its `outcome` says whether the request may have taken effect.
+      content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
+    EventStream:
+      description: >-
+        Server-sent events. If the request accepts `text/event-stream`, a gateway that is unavailable or overloaded also
+        answers 200, with a `closing` message, because an `EventSource` does not reconnect after any other status.
+      content: {text/event-stream: {schema: {type: string}}}
+    WebSocket:
+      description: The connection is now a WebSocket with one JSON message in each text frame.
+    Subscription:
+      description: The subscription.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Subscription'}}}
+    NodeResult:
+      description: The change is complete.
+      content: {application/json: {schema: {$ref: '#/components/schemas/NodeResult'}}}
+    Health:
+      description: The check passed.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Health'}}}
+    Document:
+      description: A self-contained API description.
+      content: {application/json: {schema: {type: object, additionalProperties: true}}}
+  parameters:
+    call_id:
+      name: call_id
+      in: path
+      required: true
+      description: A call id. Commands, signals and reads also take a conference id.
+      schema: {$ref: '#/components/schemas/Name'}
+    name:
+      name: name
+      in: path
+      required: true
+      description: A subscription's name, which belongs to one application.
+      schema: {type: string, pattern: '^[A-Za-z0-9_][A-Za-z0-9._:@~-]{0,127}$'}
+    node_id:
+      name: node_id
+      in: path
+      required: true
+      schema: {$ref: '#/components/schemas/Name'}
+    token_id:
+      name: token_id
+      in: path
+      required: true
+      schema: {$ref: '#/components/schemas/Name'}
+    idempotency_key:
+      name: Idempotency-Key
+      in: header
+      description: Replaces `request_id`.
+      schema: {type: string, minLength: 1, maxLength: 128}
+    after_offset:
+      name: after_offset
+      in: query
+      description: Start after this offset. The default is a subscription's cursor, or else the newest offset.
+      schema: {$ref: '#/components/schemas/Offset'}
+    last_event_id:
+      name: Last-Event-ID
+      in: header
+      description: Overrides `after_offset`.
+      schema: {$ref: '#/components/schemas/Offset'}
+    heartbeat_ms:
+      name: heartbeat_ms
+      in: query
+      description: Send a heartbeat after this much silence.
+      schema: {type: integer, minimum: 100, maximum: 60000, default: 1000}
+    format:
+      name: format
+      in: query
+      schema: {type: string, enum: [json, cloudevents], default: json}
+    instance_id:
+      name: instance_id
+      in: query
+      description: A random id of the consumer process.
+      schema: {type: string, maxLength: 128}
+    attempt:
+      name: attempt
+      in: query
+      description: Rises with each connection of `instance_id`, so that a delayed attempt cannot replace a later one.
+      schema: {$ref: '#/components/schemas/Count'}
+    types:
+      name: types
+      in: query
+      description: Event types.
+      schema: {$ref: '#/components/schemas/Names'}
+    agent_ids:
+      name: agent_ids
+      in: query
+      description: Agents of the call, including one who leaves in the event.
+      schema: {$ref: '#/components/schemas/Names'}
+    queues:
+      name: queues
+      in: query
+      description: Queues of the call.
+      schema: {$ref: '#/components/schemas/Names'}
+    call_ids:
+      name: call_ids
+      in: query
+      description: Calls, and their successors.
+      schema: {$ref: '#/components/schemas/Names'}
+    interaction_ids:
+      name: interaction_ids
+      in: query
+      description: Interactions, and the successors of their calls.
+      schema: {$ref: '#/components/schemas/Names'}
+    after_sequence:
+      name: after_sequence
+      in: query
+      description: Return the events after this sequence.
+      schema: {$ref: '#/components/schemas/Count'}
+    after:
+      name: after
+      in: query
+      description: The `next_after` of the previous page.
+      schema: {type: string}
+    page_limit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}
+    snapshot_limit:
+      name: limit
+      in: query
+      description: Shortens `calls`, but not `call_count`.
+      schema: {$ref: '#/components/schemas/Count'}
+    application:
+      name: application
+      in: query
+      description: Another application, or `*` to list all. Needs the scope `admin`.
+      schema: {type: string}
