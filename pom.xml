@@ -27,6 +27,7 @@
     <module>simulation</module>
     <module>launcher</module>
     <module>bench</module>
+    <module>peers</module>
     <module>cli</module>
   </modules>
 

@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** One run of a node or of the phone simulator. It ends when this process does, even by SIGKILL. */
-final class ChildProcess {
+/** One run of a program. A node or the phone simulator ends when this process does, even by SIGKILL. */
+public final class ChildProcess {
     private static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(15);
     private static final int LOG_TAIL_BYTES = 4000;
 
@@ -20,7 +20,7 @@ final class ChildProcess {
     private final Process process;
     private volatile boolean paused;
 
-    ChildProcess(String name, List<String> command, Path logFile) {
+    public ChildProcess(String name, List<String> command, Path logFile) {
         this.name = name;
         this.logFile = logFile;
         var builder = new ProcessBuilder(command)
@@ -32,17 +32,17 @@ final class ChildProcess {
         this.process = startProcess(builder);
     }
 
-    ProcessHandle getHandle() {
+    public ProcessHandle getHandle() {
         return process.toHandle();
     }
 
-    void requireAlive() {
+    public void requireAlive() {
         if (!process.isAlive()) {
             throw createFailure("has ended");
         }
     }
 
-    void setPaused(boolean paused) {
+    public void setPaused(boolean paused) {
         String command = "kill -" + (paused ? "STOP " : "CONT ") + process.pid();
         requireAlive();
         if (startProcess(new ProcessBuilder("sh", "-c", command))
@@ -56,8 +56,13 @@ final class ChildProcess {
     }
 
     /** Sends SIGKILL and waits for the exit. */
-    void kill() {
+    public void kill() {
         process.destroyForcibly().onExit().join();
+    }
+
+    /** Returns the exit status. */
+    public int waitForExit() {
+        return process.onExit().join().exitValue();
     }
 
     /** Sends SIGTERM, or SIGKILL to a paused process. {@link Process#destroy} would also close standard input. */
@@ -78,7 +83,7 @@ final class ChildProcess {
     }
 
     /** Returns an error that quotes the end of this process's log. */
-    LaunchException createFailure(String problem) {
+    public LaunchException createFailure(String problem) {
         String tail = FileOperations.callUnchecked("read", logFile, () -> {
             try (var file = new RandomAccessFile(logFile.toFile(), "r")) {
                 long length = file.length();

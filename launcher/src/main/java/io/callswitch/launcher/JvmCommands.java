@@ -31,13 +31,23 @@ public final class JvmCommands {
 
     private static List<String> createCommand(
             Class<?> mainClass, List<String> heapOptions, List<String> jvmOptions, List<Path> configFiles) {
+        List<String> options = new ArrayList<>(readCommonOptions());
+        options.addAll(heapOptions);
+        options.addAll(jvmOptions);
+        return createJavaCommand(
+                options,
+                mainClass.getName(),
+                configFiles.stream()
+                        .map(file -> file.toAbsolutePath().toString())
+                        .toList());
+    }
+
+    public static List<String> createJavaCommand(List<String> jvmOptions, String mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(readCommonOptions());
-        command.addAll(heapOptions);
         command.addAll(jvmOptions);
-        command.addAll(List.of("-cp", getAbsoluteClassPath(), mainClass.getName()));
-        configFiles.forEach(file -> command.add(file.toAbsolutePath().toString()));
+        command.addAll(List.of("-cp", getAbsoluteClassPath(), mainClass));
+        command.addAll(arguments);
         return command;
     }
 

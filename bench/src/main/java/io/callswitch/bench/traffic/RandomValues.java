@@ -5,7 +5,7 @@ import io.callswitch.bench.workload.Workload;
 import java.util.SplittableRandom;
 
 /** One generator thread's seeded draws. */
-final class RandomValues {
+public final class RandomValues {
     private static final String ALPHABET =
             "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789     eeeettaaoinsr-_.,:";
     // Larger than the window of a compressor, so that payloads do not look like repeats.
@@ -16,7 +16,7 @@ final class RandomValues {
     private final WeightedChoice queues;
     private final String textPool;
 
-    RandomValues(TrafficPlan plan, SplittableRandom random) {
+    public RandomValues(TrafficPlan plan, SplittableRandom random) {
         this.plan = plan;
         this.random = random;
         queues = WeightedChoice.createZipf(
@@ -26,7 +26,7 @@ final class RandomValues {
         textPool = text.toString();
     }
 
-    double drawLognormal(double mean, double sigma) {
+    public double drawLognormal(double mean, double sigma) {
         return mean * Math.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
     }
 
@@ -42,11 +42,11 @@ final class RandomValues {
         return random.nextDouble() * drawDuration(mean * Math.exp(sigma * sigma));
     }
 
-    String drawQueue() {
+    public String drawQueue() {
         return TrafficPlan.formatQueue(queues.drawIndex(random));
     }
 
-    String drawAgentId() {
+    public String drawAgentId() {
         return TrafficPlan.formatAgentId(random.nextInt(plan.getAgentCount()));
     }
 
@@ -66,6 +66,10 @@ final class RandomValues {
                         Stamps.LENGTH + 1,
                         payload.maxBytes())
                 - Stamps.LENGTH;
+        return drawText(length);
+    }
+
+    public String drawText(int length) {
         int start = random.nextInt(TEXT_POOL_LENGTH - length);
         return textPool.substring(start, start + length);
     }

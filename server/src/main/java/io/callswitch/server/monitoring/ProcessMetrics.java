@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The conventional {@code process_} and {@code jvm_} metrics. Their collectors may run on any thread. */
-final class ProcessMetrics {
+public final class ProcessMetrics {
     private static final Path STATUS_FILE = Path.of("/proc/self/status");
 
     private ProcessMetrics() {}
@@ -26,7 +26,7 @@ final class ProcessMetrics {
         }
         if (Files.exists(STATUS_FILE)) {
             metrics.registerGauge(
-                    "process_resident_memory_bytes", "Resident set size.", ProcessMetrics::readResidentBytes);
+                    "process_resident_memory_bytes", "Resident set size.", () -> readResidentBytes(STATUS_FILE));
         }
         metrics.registerGauge(
                 "process_start_time_seconds",
@@ -53,8 +53,9 @@ final class ProcessMetrics {
                         .forEach(collector -> samples.add(collector.getCollectionTime() / 1e3, collector.getName())));
     }
 
-    private static double readResidentBytes() {
-        return FileOperations.callUnchecked("read", STATUS_FILE, () -> Files.readAllLines(STATUS_FILE)).stream()
+    /** Reads the RSS from a {@code /proc/PID/status} file. */
+    public static double readResidentBytes(Path statusFile) {
+        return FileOperations.callUnchecked("read", statusFile, () -> Files.readAllLines(statusFile)).stream()
                 .filter(line -> line.startsWith("VmRSS:"))
                 .mapToDouble(line -> 1024.0 * Long.parseLong(line.replaceAll("\\D", "")))
                 .sum();

@@ -1,0 +1,27 @@
+package io.callswitch.peers;
+
+import java.util.List;
+
+/** What a comparison measures. */
+enum Mode {
+    LATENCY,
+    RATE,
+    FAILOVER;
+
+    List<String> getDefaultSystemNames() {
+        return switch (this) {
+            case LATENCY ->
+                List.of(
+                        CallswitchSystem.NAME,
+                        "kafka-synced",
+                        "kafka-synced-low-cpu",
+                        "kafka-unsynced",
+                        "kafka-unsynced-low-cpu",
+                        "nats-unsynced");
+            case RATE ->
+                List.of(CallswitchSystem.NAME, "kafka-synced-high-rate", "kafka-unsynced-high-rate", "nats-unsynced");
+            case FAILOVER ->
+                List.of(CallswitchSystem.NAME, "kafka-synced", "kafka-synced-failover", "nats-unsynced-failover");
+        };
+    }
+}

@@ -1,0 +1,83 @@
+# The peers' configurations. docs/peer-benchmark.md describes the keys; journal/peer-tuning.md has the measurements.
+tunings:
+  # Kafka's defaults and its start script's JVM options, with buffers and batches that do not limit the rate.
+  kafka:
+    system: kafka
+    partitions: 3
+    poll_pause_ms: 0
+    jvm_options: -Xms1g -Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHeapOccupancyPercent=35
+    server.offsets.topic.num.partitions: 3
+    server.socket.send.buffer.bytes: -1
+    server.socket.receive.buffer.bytes: -1
+    server.replica.socket.receive.buffer.bytes: -1
+    server.replica.fetch.max.bytes: 8388608
+    topic.min.insync.replicas: 2
+    producer.acks: all
+    producer.enable.idempotence: true
+    producer.batch.size: 524288
+    producer.buffer.memory: 268435456
+    producer.send.buffer.bytes: -1
+    consumer.auto.commit.interval.ms: 1000
+    consumer.max.poll.records: 50000
+    consumer.max.partition.fetch.bytes: 8388608
+    consumer.receive.buffer.bytes: -1
+
+  kafka-unsynced:
+    extends: kafka
+
+  kafka-unsynced-low-cpu:
+    extends: kafka-unsynced
+    producer.linger.ms: 20
+
+  kafka-synced:
+    extends: kafka
+    topic.flush.messages: 1
+
+  kafka-synced-low-cpu:
+    extends: kafka-synced
+    producer.linger.ms: 20
+
+  kafka-synced-high-rate:
+    extends: kafka-synced
+    producer.linger.ms: 20
+
+  kafka-unsynced-high-rate:
+    extends: kafka-unsynced
+    producer.linger.ms: 20
+
+  kafka-synced-failover:
+    extends: kafka-synced
+    server.broker.session.timeout.ms: 1000
+    server.broker.heartbeat.interval.ms: 200
+    server.replica.fetch.backoff.ms: 50
+    server.replica.fetch.wait.max.ms: 100
+    server.replica.socket.timeout.ms: 500
+    client.request.timeout.ms: 500
+    client.socket.connection.setup.timeout.ms: 250
+    client.socket.connection.setup.timeout.max.ms: 250
+    client.retry.backoff.ms: 20
+    client.retry.backoff.max.ms: 50
+    consumer.fetch.max.wait.ms: 100
+
+  nats:
+    system: nats
+    executable: /usr/sbin/nats-server
+    streams: 3
+    consumer_replicas: 3
+    consumer_memory_storage: false
+    ack_policy: all
+    pull_expiry_ms: 30000
+    publish_timeout_ms: 5000
+    ack_wait_ms: 30000
+    max_pending_publishes: 12000
+
+  nats-unsynced:
+    extends: nats
+
+  nats-unsynced-failover:
+    extends: nats
+    # After a fault, a cumulative acknowledgment could cover messages that never arrived.
+    ack_policy: explicit
+    pull_expiry_ms: 1000
+    publish_timeout_ms: 1000
+    ack_wait_ms: 5000
