@@ -1,43 +1,34 @@
 package io.callswitch.delivery;
 
-import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.CycleEndTask;
 import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Queue;
-import java.util.function.Predicate;
 
 /**
  * Schedules the readers of stored events on one loop. They take turns within a small budget per cycle, so a live round
  * waits for at most that much work, however many readers there are. A reader whose consumer is slow is not here at all.
  */
-final class CatchUp implements PageLoader.Listener {
-    /** With more readers, their own reads keep the workers busy, and pages read ahead would evict each other. */
-    private static final int MAX_READERS_FOR_READ_AHEAD = 4;
-
-    private static final int READ_AHEAD_PAGES = 4;
+final class CatchUp {
+    private static final int RENDERED_CACHE_PAGES = 12;
 
     private final LoopContext context;
-    private final PageLoader loader;
+    private final PageLoader renderedLoader;
+    private final PageLoader compactLoader;
     private final CycleEndTask readTask;
     private final Queue<BacklogReader> readyReaders = new ArrayDeque<>();
 
-    /** The readers whose next page is not loaded, longest wait first. */
-    private final Queue<BacklogReader> waitingReaders = new ArrayDeque<>();
-
-    private boolean prefersNearestReader;
-
     CatchUp(LoopContext context, LiveFanOut fanOut) {
         this.context = context;
-        loader = new PageLoader(context, fanOut, this);
+        DeliverySettings settings = context.settings();
+        var renderedCache = new PageCache((long) RENDERED_CACHE_PAGES * settings.pageBytes());
+        var compactCache = new PageCache(context.divideLimit(settings.pageCacheBytes()));
+        renderedLoader = new PageLoader(context, fanOut, renderedCache, RenderedPage::new, this::addReader);
+        compactLoader = new PageLoader(context, fanOut, compactCache, CompactPage::new, this::addReader);
         readTask = new CycleEndTask(context.scheduler(), this::serveReaders);
     }
 
     int getReaderCount() {
-        return readyReaders.size() + waitingReaders.size();
+        return readyReaders.size() + renderedLoader.getWaitingCount() + compactLoader.getWaitingCount();
     }
 
     /** Adds a reader, and calls none of its methods before returning. */
@@ -46,80 +37,35 @@ final class CatchUp implements PageLoader.Listener {
         readTask.requestRun();
     }
 
-    @Override
-    public void onPageLoaded(EventPage page) {
-        removeWaitingReaders(reader -> page.containsOffset(reader.getPosition() + 1))
-                .forEach(this::addReader);
-        requestMissingPages();
-    }
-
-    @Override
-    public void onLoadFailed(long afterOffset, Problem problem) {
-        removeWaitingReaders(reader -> reader.getPosition() == afterOffset)
-                .forEach(reader -> reader.onReadFailed(problem));
-        requestMissingPages();
-    }
-
     private void serveReaders() {
         var budget = new ScanBudget(context.settings());
         while (!readyReaders.isEmpty() && !budget.isSpent()) {
-            BacklogReader reader = readyReaders.remove();
-            if (reader.continueReading()) {
-                serveReader(reader, budget);
-            }
+            serveReader(readyReaders.remove(), budget);
         }
         if (!readyReaders.isEmpty()) {
             context.scheduler().execute(readTask::requestRun);
         }
     }
 
+    /** A turn spans pages, because recent pages are small and new ones would outpace a reader that got one a turn. */
     private void serveReader(BacklogReader reader, ScanBudget budget) {
-        EventPage page = loader.findLoadedPage(reader.getPosition() + 1);
-        if (page == null) {
-            waitingReaders.add(reader);
-            requestPages(reader);
-            return;
-        }
-        reader.readPage(page, budget);
-        if (reader.getPosition() == page.getLastOffset() && getReaderCount() == 0) {
-            loader.releasePage(page);
-        }
-        // Checked at once, because by the reader's next turn another live round may have passed it.
-        if (reader.continueReading()) {
-            readyReaders.add(reader);
-            requestPages(reader);
-        }
-    }
-
-    /**
-     * Every other load goes to the reader that is nearest to live. With equal shares only, enough readers would all read
-     * more slowly than the feed grows, and none would ever leave.
-     */
-    private void requestMissingPages() {
-        prefersNearestReader = !prefersNearestReader;
-        if (prefersNearestReader && !waitingReaders.isEmpty()) {
-            requestPages(Collections.max(waitingReaders, Comparator.comparingLong(BacklogReader::getPosition)));
-        }
-        for (Iterator<BacklogReader> readers = waitingReaders.iterator(); readers.hasNext() && loader.hasCapacity(); ) {
-            BacklogReader reader = readers.next();
-            if (loader.findLoadedPage(reader.getPosition() + 1) == null) {
-                requestPages(reader);
-            } else {
-                // A live round has supplied its events meanwhile.
-                readers.remove();
-                addReader(reader);
+        PageLoader loader = reader.needsAllJson() ? renderedLoader : compactLoader;
+        while (reader.continueReading()) {
+            if (budget.isSpent()) {
+                readyReaders.add(reader);
+                loader.requestPages(reader);
+                return;
+            }
+            EventPage page = loader.findLoadedPage(reader.getPosition() + 1);
+            if (page == null) {
+                loader.waitForPage(reader);
+                return;
+            }
+            reader.readPage(page, budget);
+            if (reader.getPosition() == page.getLastOffset() && getReaderCount() == 0) {
+                // No other reader needs it, and the garbage collector would copy it while it stayed cached.
+                renderedLoader.evictPage(page);
             }
         }
-    }
-
-    private void requestPages(BacklogReader reader) {
-        int pageCount = getReaderCount() <= MAX_READERS_FOR_READ_AHEAD ? 1 + READ_AHEAD_PAGES : 1;
-        loader.requestPages(reader.getPosition(), pageCount, reader.needsAllJson());
-    }
-
-    private List<BacklogReader> removeWaitingReaders(Predicate<BacklogReader> condition) {
-        List<BacklogReader> readers = waitingReaders.stream().filter(condition).toList();
-        waitingReaders.removeIf(condition);
-        return readers;
     }
 }

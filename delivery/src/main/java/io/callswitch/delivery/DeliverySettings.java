@@ -14,7 +14,7 @@ import io.callswitch.feed.FeedSettings;
  * @param maxPendingBytes the live events that may wait for a round; past it a loop's streams catch up from the feed
  * @param recentBytes the size of the latest events that stay decoded
  * @param pageBytes the size of one catch-up read
- * @param pageCacheBytes the size of a gateway's decoded catch-up pages
+ * @param pageCacheBytes the size of a gateway's cached pages for filtered catch-up
  * @param catchUpEventsPerCycle the events that a loop's catch-up readers match in one cycle, together
  * @param catchUpJsonBytesPerCycle the JSON that they send in one cycle, together
  * @param pauseAckedOffsets the count of acknowledged offsets above a cursor at which new delivery pauses. It is below
@@ -45,7 +45,7 @@ public record DeliverySettings(
                 /* maxPendingBytes= */ 16 << 20,
                 /* recentBytes= */ 512 << 10,
                 /* pageBytes= */ 256 << 10,
-                /* pageCacheBytes= */ 24 << 20,
+                /* pageCacheBytes= */ 32 << 20,
                 /* catchUpEventsPerCycle= */ 4096,
                 /* catchUpJsonBytesPerCycle= */ 256 << 10,
                 /* pauseAckedOffsets= */ FeedSettings.createDefault().maxAckedOffsets() / 2,

@@ -61,7 +61,7 @@ final class EventDispatcher implements FeedListener {
         if (events.isEmpty()) {
             return;
         }
-        var page = new EventPage(new EventBatch(lastOffset + 1 - events.size(), events), /* rendersJson= */ true);
+        var page = new RenderedPage(new EventBatch(lastOffset + 1 - events.size(), events));
         events.clear();
         byteCount = 0;
         for (DeliveryLoop loop : loops) {

@@ -1,65 +1,62 @@
 package io.callswitch.delivery;
 
-import com.google.protobuf.ByteString;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.feed.EventBatch;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** One or more consecutive events, which are decoded once, by the first thread that needs them. */
-final class EventPage {
+/** One or more consecutive events, in a form that filters can scan. */
+abstract sealed class EventPage permits RenderedPage, CompactPage {
     private final EventBatch batch;
     private final long byteCount;
-    private final boolean rendersJson;
-    private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();
-    private volatile @Nullable List<FeedEvent> events;
 
-    /** {@code rendersJson} renders every event while decoding, which a page that several loops share needs. */
-    EventPage(EventBatch batch, boolean rendersJson) {
+    EventPage(EventBatch batch) {
         this.batch = batch;
         this.byteCount = batch.countBytes();
-        this.rendersJson = rendersJson;
     }
 
-    long getFirstOffset() {
+    /** Does the page's expensive work now, so that a worker can do it instead of a delivery loop. */
+    abstract void prepare();
+
+    abstract FeedEvent getEvent(int index, ScanBudget budget);
+
+    abstract long[] getSignatures(IndexedField field, ScanBudget budget);
+
+    final long getFirstOffset() {
         return batch.firstOffset();
     }
 
-    long getLastOffset() {
+    final long getLastOffset() {
         return batch.getLastOffset();
     }
 
-    long getByteCount() {
+    final int getEventCount() {
+        return batch.events().size();
+    }
+
+    final long getByteCount() {
         return byteCount;
     }
 
-    boolean containsOffset(long offset) {
+    final boolean containsOffset(long offset) {
         return offset >= getFirstOffset() && offset <= getLastOffset();
     }
 
-    List<FeedEvent> getEvents() {
-        List<FeedEvent> decoded = events;
-        return decoded != null ? decoded : decodeEvents();
+    final FeedEvent decodeEvent(int index) {
+        return FeedEvent.decode(getFirstOffset() + index, batch.events().get(index));
     }
 
     /**
      * Passes the matching events after {@code afterOffset} to {@code receiver}, until it declines one, {@code budget} is
      * spent, or {@code limitOffset} or the end of the page is reached. Returns the last offset that was passed.
      */
-    long scanEvents(
+    final long scanEvents(
             long afterOffset,
             long limitOffset,
             EventMatcher matcher,
             ScanBudget budget,
             Predicate<FeedEvent> receiver) {
-        List<FeedEvent> decoded = getEvents();
-        long[] signatures =
-                signaturesByField.computeIfAbsent(matcher.getIndexedField(), field -> computeSignatures(field, budget));
+        long[] signatures = getSignatures(matcher.getIndexedField(), budget);
         int index = (int) (afterOffset + 1 - getFirstOffset());
         int endIndex = (int) (Math.min(limitOffset, getLastOffset()) + 1 - getFirstOffset());
         do {
@@ -69,7 +66,7 @@ final class EventPage {
             }
             budget.chargeScan(1, index - startIndex);
             if (index < endIndex) {
-                FeedEvent event = decoded.get(index);
+                FeedEvent event = getEvent(index, budget);
                 matcher.followEvent(event.getEvent());
                 if (matcher.matchesEvent(event.getEvent()) && !receiver.test(event)) {
                     break;
@@ -78,28 +75,5 @@ final class EventPage {
             }
         } while (index < endIndex && !budget.isSpent());
         return getFirstOffset() + index - 1;
-    }
-
-    private long[] computeSignatures(IndexedField field, ScanBudget budget) {
-        budget.chargeScan(getEvents().size(), 0);
-        return getEvents().stream()
-                .mapToLong(event -> field.computeSignature(event.getEvent()))
-                .toArray();
-    }
-
-    private synchronized List<FeedEvent> decodeEvents() {
-        List<FeedEvent> decoded = events;
-        if (decoded == null) {
-            decoded = new ArrayList<>(batch.events().size());
-            for (ByteString encoded : batch.events()) {
-                FeedEvent event = FeedEvent.decode(batch.firstOffset() + decoded.size(), encoded);
-                if (rendersJson) {
-                    event.getJson();
-                }
-                decoded.add(event);
-            }
-            events = decoded;
-        }
-        return decoded;
     }
 }

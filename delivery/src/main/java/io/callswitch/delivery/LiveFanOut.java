@@ -18,7 +18,7 @@ final class LiveFanOut {
     private final DeliverySettings settings;
     private final StreamGroups groups = new StreamGroups();
     private final PageCache recentPages;
-    private final Queue<EventPage> pendingPages = new ArrayDeque<>();
+    private final Queue<RenderedPage> pendingPages = new ArrayDeque<>();
     private final CycleEndTask roundTask;
     private long pendingBytes;
     private long offset;
@@ -55,7 +55,7 @@ final class LiveFanOut {
     }
 
     /** Adds the events that directly follow those added before. */
-    void addPage(EventPage page) {
+    void addPage(RenderedPage page) {
         if (pendingBytes > settings.maxPendingBytes()) {
             context.metrics().liveOverflows.increment();
             skipTo(page.getFirstOffset() - 1);
@@ -82,10 +82,10 @@ final class LiveFanOut {
     }
 
     private void runRound() {
-        List<EventPage> pages = new ArrayList<>();
+        List<RenderedPage> pages = new ArrayList<>();
         long roundBytes = 0;
         while (!pendingPages.isEmpty() && roundBytes < settings.roundBytes()) {
-            EventPage page = pendingPages.remove();
+            RenderedPage page = pendingPages.remove();
             pages.add(page);
             recentPages.addPage(page);
             roundBytes += page.getByteCount();
@@ -104,7 +104,7 @@ final class LiveFanOut {
         }
     }
 
-    private void sendPages(List<EventPage> pages) {
+    private void sendPages(List<RenderedPage> pages) {
         long nowMicros = context.scheduler().getMonotonicMicros();
         long writeCount = 0;
         List<EventStream> fullStreams = new ArrayList<>();

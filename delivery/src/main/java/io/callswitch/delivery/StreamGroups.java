@@ -63,9 +63,9 @@ final class StreamGroups {
     }
 
     /** Matches the next round. The streams that missed the previous round must have been removed. */
-    List<Match> matchPages(List<EventPage> pages) {
+    List<Match> matchPages(List<RenderedPage> pages) {
         forgetClosedCalls();
-        for (EventPage page : pages) {
+        for (RenderedPage page : pages) {
             for (FeedEvent event : page.getEvents()) {
                 index.visitCandidates(event.getEvent(), group -> matchEvent(group, event));
                 while (!extendedGroups.isEmpty()) {

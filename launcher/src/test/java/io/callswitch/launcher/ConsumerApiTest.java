@@ -313,6 +313,7 @@ class ConsumerApiTest {
     private static JsonNode waitForResponse(String path, Predicate<JsonNode> condition) {
         return await().atMost(ApiClient.TIMEOUT)
                 .pollDelay(Duration.ZERO)
+                .pollInterval(Duration.ofMillis(2))
                 .until(() -> sendRequest("GET", path, ""), condition);
     }
 

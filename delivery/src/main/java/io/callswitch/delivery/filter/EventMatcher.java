@@ -73,7 +73,7 @@ public final class EventMatcher {
 
     /** Returns false only if an event with this signature of the indexed field need be neither followed nor matched. */
     public boolean isCandidate(long eventSignature) {
-        return (signature & eventSignature) != 0;
+        return IndexedField.mayShareValue(signature, eventSignature);
     }
 
     /** Follows a join or split into its targets. Returns whether that added a call. */

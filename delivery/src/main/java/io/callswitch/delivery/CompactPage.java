@@ -1,0 +1,46 @@
+package io.callswitch.delivery;
+
+import io.callswitch.delivery.filter.IndexedField;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.protocol.proto.Event;
+import java.util.List;
+
+/**
+ * A page that keeps its events encoded, with their signatures, and decodes a candidate for each reader. Decoded events
+ * are dozens of objects each, so a large cache of them would lengthen every garbage collection.
+ */
+final class CompactPage extends EventPage {
+    /** Decoding an event costs about as much as matching this many. */
+    private static final int MATCHES_PER_DECODE = 8;
+
+    private static final List<IndexedField> FIELDS = List.of(IndexedField.values());
+
+    private final long[][] signatures;
+
+    CompactPage(EventBatch batch) {
+        super(batch);
+        signatures = new long[FIELDS.size()][getEventCount()];
+    }
+
+    /** {@inheritDoc} It must have finished before the page is scanned. */
+    @Override
+    void prepare() {
+        for (int index = 0; index < getEventCount(); index++) {
+            Event event = decodeEvent(index).getEvent();
+            for (int fieldIndex = 0; fieldIndex < FIELDS.size(); fieldIndex++) {
+                signatures[fieldIndex][index] = FIELDS.get(fieldIndex).computeSignature(event);
+            }
+        }
+    }
+
+    @Override
+    FeedEvent getEvent(int index, ScanBudget budget) {
+        budget.chargeScan(MATCHES_PER_DECODE, 0);
+        return decodeEvent(index);
+    }
+
+    @Override
+    long[] getSignatures(IndexedField field, ScanBudget budget) {
+        return signatures[FIELDS.indexOf(field)];
+    }
+}
