@@ -3,23 +3,22 @@ package io.callswitch.transport.peer;
 import com.google.protobuf.MessageLite;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.FlushTask;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
 
-/** Serializes a cycle's frames for one socket into pooled buffers, and flushes them with one system call. */
+/** Collects a cycle's frames for one socket, and flushes them with one system call. */
 final class FrameWriter {
-    private static final int BUFFER_BYTES = 16 * 1024;
+    private static final int BATCH_BYTES = 32 * 1024;
 
     private final Channel socket;
     private final FlushTask flushTask;
-    private @Nullable ByteBuf buffer;
+    private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
     private long unsentBytes;
 
     FrameWriter(Channel socket, EventLoopScheduler scheduler) {
         this.socket = socket;
         this.flushTask = new FlushTask(scheduler, () -> {
-            submitBuffer();
+            submitFrames(batch);
             socket.flush();
         });
     }
@@ -31,23 +30,26 @@ final class FrameWriter {
 
     void writeFrame(int channelNumber, MessageLite message) {
         int frameBytes = Frames.HEADER_BYTES + message.getSerializedSize();
-        if (buffer == null || buffer.writableBytes() < frameBytes) {
-            // Behind a blocked socket, each cycle would otherwise pin a whole buffer for a few bytes.
-            boolean blocked = unsentBytes > 0 && (buffer == null || buffer.capacity() < BUFFER_BYTES);
-            submitBuffer();
-            buffer = socket.alloc().directBuffer(blocked ? frameBytes : Math.max(BUFFER_BYTES, frameBytes));
+        if (batch.remaining() < frameBytes) {
+            submitFrames(batch);
         }
-        Frames.writeFrame(buffer, channelNumber, message);
         unsentBytes += frameBytes;
+        if (frameBytes <= BATCH_BYTES) {
+            Frames.writeFrame(batch, channelNumber, message);
+        } else {
+            ByteBuffer frame = ByteBuffer.allocate(frameBytes);
+            Frames.writeFrame(frame, channelNumber, message);
+            submitFrames(frame);
+        }
         flushTask.requestFlush();
     }
 
-    private void submitBuffer() {
-        ByteBuf submitted = buffer;
-        if (submitted != null) {
-            buffer = null;
-            int byteCount = submitted.readableBytes();
-            socket.write(submitted).addListener(_ -> unsentBytes -= byteCount);
+    private void submitFrames(ByteBuffer frames) {
+        int byteCount = frames.position();
+        if (byteCount > 0) {
+            socket.write(socket.alloc().directBuffer(byteCount).writeBytes(frames.flip()))
+                    .addListener(_ -> unsentBytes -= byteCount);
+            frames.clear();
         }
     }
 }

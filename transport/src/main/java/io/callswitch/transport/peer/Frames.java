@@ -1,12 +1,18 @@
 package io.callswitch.transport.peer;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
-/** The frame format: a big-endian 32-bit payload length, an 8-bit channel number and a Protocol Buffers payload. */
+/**
+ * The frame format: a big-endian 32-bit payload length, an 8-bit channel number and a Protocol Buffers payload.
+ * Payloads pass through arrays, because the array codecs save more than the copy costs (journal/peer-transport.md).
+ */
 final class Frames {
     static final int HEADER_BYTES = Integer.BYTES + 1;
 
@@ -15,16 +21,27 @@ final class Frames {
 
     private Frames() {}
 
-    static void writeFrame(ByteBuf target, int channelNumber, MessageLite message) {
+    /** Appends one frame to the heap buffer {@code target}, which must have room for it. */
+    static void writeFrame(ByteBuffer target, int channelNumber, MessageLite message) {
         int length = message.getSerializedSize();
-        target.ensureWritable(HEADER_BYTES + length).writeInt(length).writeByte(channelNumber);
+        target.putInt(length).put((byte) channelNumber);
         try {
-            CodedOutputStream output = CodedOutputStream.newInstance(target.nioBuffer(target.writerIndex(), length));
+            var output =
+                    CodedOutputStream.newInstance(target.array(), target.arrayOffset() + target.position(), length);
             message.writeTo(output);
             output.checkNoSpaceLeft();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        target.writerIndex(target.writerIndex() + length);
+        target.position(target.position() + length);
+    }
+
+    /** Parses {@code payload}, through {@code reusedArray} if it fits. The result refers to neither. */
+    static <M> M parsePayload(ByteBuf payload, Parser<M> parser, byte[] reusedArray)
+            throws InvalidProtocolBufferException {
+        int length = payload.readableBytes();
+        byte[] bytes = length <= reusedArray.length ? reusedArray : new byte[length];
+        payload.readBytes(bytes, 0, length);
+        return parser.parseFrom(bytes, 0, length);
     }
 }

@@ -10,7 +10,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
-import java.nio.ByteBuffer;
 import java.util.List;
 
 /** One socket to a peer: framing, the handshake and detection of a half-open connection. */
@@ -30,7 +29,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     interface Listener {
         void onAuthenticated(PeerConnection connection);
 
-        void onFrame(PeerConnection connection, int channelNumber, ByteBuffer payload) throws IOException;
+        void onFrame(PeerConnection connection, int channelNumber, ByteBuf payload) throws IOException;
 
         void onFailed(PeerConnection connection, Throwable cause);
 
@@ -106,9 +105,7 @@ final class PeerConnection extends ByteToMessageDecoder {
             while (!closed && hasCompleteFrame(input)) {
                 int length = input.readInt();
                 int channelNumber = input.readUnsignedByte();
-                ByteBuffer payload = input.nioBuffer(input.readerIndex(), length);
-                input.skipBytes(length);
-                handleFrame(channelNumber, payload);
+                handleFrame(channelNumber, input.readSlice(length));
             }
         } catch (IOException exception) {
             closeAfterFailure(exception);
@@ -132,9 +129,9 @@ final class PeerConnection extends ByteToMessageDecoder {
         return input.readableBytes() >= Frames.HEADER_BYTES + length;
     }
 
-    private void handleFrame(int channelNumber, ByteBuffer payload) throws IOException {
+    private void handleFrame(int channelNumber, ByteBuf payload) throws IOException {
         if (!authenticated) {
-            authenticated = handshake.handleFrame(payload, this::sendControlFrame);
+            authenticated = handshake.handleFrame(payload.nioBuffer(), this::sendControlFrame);
             if (authenticated) {
                 silentIntervals = 0;
                 scheduler.runGuarded(() -> listener.onAuthenticated(this));

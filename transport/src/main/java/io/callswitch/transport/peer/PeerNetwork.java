@@ -9,6 +9,7 @@ import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.Sockets;
 import io.callswitch.transport.TlsFiles;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.unix.Errors.NativeIoException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -16,7 +17,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.SocketException;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +33,7 @@ import org.slf4j.event.Level;
  */
 public final class PeerNetwork implements Network {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
+    private static final int PARSE_BUFFER_BYTES = 256 * 1024;
     private static final long FAILURE_LOG_INTERVAL_MICROS = 1_000_000;
 
     private final EventLoopScheduler scheduler;
@@ -45,6 +46,7 @@ public final class PeerNetwork implements Network {
     private final Map<String, PeerConnection> connections = new HashMap<>();
     private final Map<String, PeerDialer> dialers = new HashMap<>();
     private final List<ConnectionListener> listeners = new CopyOnWriteArrayList<>();
+    private final byte[] parseBuffer = new byte[PARSE_BUFFER_BYTES];
     private long nextFailureLogMicros = Long.MIN_VALUE;
     private long sentMessageCount;
     private long sentBytes;
@@ -167,12 +169,13 @@ public final class PeerNetwork implements Network {
         }
     }
 
-    private record Registration<M extends MessageLite>(Channel<M> channel, Receiver<M> receiver) {
-        void deliverPayload(String senderId, ByteBuffer payload, EventLoopScheduler scheduler) throws IOException {
-            M message = channel.parser().parseFrom(payload);
-            scheduler.runGuarded(() -> receiver.onMessage(senderId, message));
-        }
+    private <M extends MessageLite> void deliverPayload(Registration<M> registration, String senderId, ByteBuf payload)
+            throws IOException {
+        M message = Frames.parsePayload(payload, registration.channel().parser(), parseBuffer);
+        scheduler.runGuarded(() -> registration.receiver().onMessage(senderId, message));
     }
+
+    private record Registration<M extends MessageLite>(Channel<M> channel, Receiver<M> receiver) {}
 
     private final class ConnectionEvents implements PeerConnection.Listener {
         @Override
@@ -197,14 +200,14 @@ public final class PeerNetwork implements Network {
         }
 
         @Override
-        public void onFrame(PeerConnection connection, int channelNumber, ByteBuffer payload) throws IOException {
+        public void onFrame(PeerConnection connection, int channelNumber, ByteBuf payload) throws IOException {
             String peerId = connection.getPeerId();
             if (channelNumber != Channel.Id.TRUNK.getNumber() && Trunks.isTrunk(peerId)) {
                 throw new ProtocolException("a trunk may not use channel " + channelNumber);
             }
             Registration<?> registration = registrationsByChannel.get(channelNumber);
             if (registration != null) {
-                registration.deliverPayload(peerId, payload, scheduler);
+                deliverPayload(registration, peerId, payload);
             }
         }
 
