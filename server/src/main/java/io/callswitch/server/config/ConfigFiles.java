@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -105,7 +106,7 @@ public final class ConfigFiles {
     public static ObjectNode readTree(Path file) {
         try {
             byte[] content = FileOperations.callUnchecked("read", file, () -> Files.readAllBytes(file));
-            return MAPPER.readValue(content, ObjectNode.class);
+            return Objects.requireNonNullElseGet(MAPPER.readValue(content, ObjectNode.class), MAPPER::createObjectNode);
         } catch (UncheckedIOException exception) {
             throw new ConfigException(String.valueOf(exception.getMessage()), exception);
         } catch (MismatchedInputException exception) {
