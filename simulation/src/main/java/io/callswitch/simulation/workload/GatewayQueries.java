@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Compares a random gateway's snapshots and journals with the feed's history. */
 final class GatewayQueries {
@@ -36,8 +35,7 @@ final class GatewayQueries {
     void verifySnapshot() {
         long minOffset = history.getEndOffset();
         this.<Snapshot>sendQuery(
-                (queries, onResult) -> queries.readSnapshot(Filter.getDefaultInstance(), Function.identity(), onResult),
-                result -> {
+                (queries, onResult) -> queries.readSnapshot(Filter.getDefaultInstance(), onResult), result -> {
                     if (!(result instanceof Result.Success<Snapshot>(Snapshot snapshot))) {
                         return;
                     }
@@ -55,8 +53,7 @@ final class GatewayQueries {
         boolean mayExpire = SimulationSettings.hasSmallFeedCap(cluster.getSettings())
                 || SimulationSettings.hasShortFeedRetention(cluster.getSettings());
         this.<Journal>sendQuery(
-                (queries, onResult) -> queries.readJournal(callId, 0, Integer.MAX_VALUE, Function.identity(), onResult),
-                result -> {
+                (queries, onResult) -> queries.readJournal(callId, 0, Integer.MAX_VALUE, onResult), result -> {
                     boolean valid = switch (result) {
                         case Result.Success<Journal>(Journal journal) -> {
                             List<Event> events = journal.events().stream()
