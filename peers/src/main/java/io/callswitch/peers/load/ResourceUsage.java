@@ -45,6 +45,6 @@ public final class ResourceUsage {
 
     /** Returns the sum of each process's peak. */
     public double getPeakRssMib() {
-        return (double) Arrays.stream(peakResidentBytes).sum() / BYTES_PER_MIB;
+        return Arrays.stream(peakResidentBytes).sum() / BYTES_PER_MIB;
     }
 }
