@@ -39,7 +39,7 @@ public record DeliverySettings(
         return new DeliverySettings(
                 /* maxStreams= */ 20_000,
                 /* maxStartingStreams= */ 2048,
-                /* writesPerSecond= */ 30_000,
+                /* writesPerSecond= */ 60_000,
                 /* maxRoundIntervalMicros= */ 8000,
                 /* roundBytes= */ 128 << 10,
                 /* maxPendingBytes= */ 16 << 20,

@@ -1,0 +1,41 @@
+# Catch-up
+
+## Problem
+
+Two loads read stored events. One consumer that is 90 s behind needs 2.25 million events rendered as fast as possible. The consumers of a failed
+gateway all need the same last seconds, and most match 2% of them. Neither may delay live streams.
+
+The setup is that of [fan-out](fan-out.md), with 100 live streams at 25,000 events/s. The storm adds 5 unfiltered and 145 filtered streams, each
+about 1 s behind. The machine's load average was 27 to 56 on 8 cores, so a thread had a quarter of a core or less. These runs found failures; they do
+not show the attainable speed, nor each change's own gain.
+
+## Attempts
+
+| | Design | Result of the storm |
+| --- | --- | --- |
+| 1 | Workers decode pages into a shared 24 MiB cache. Readers get equal turns, and each matches every event. | None of the 150 caught up in 20 s. |
+| 2 | Each event gets a 64-bit Bloom signature per filter field, so a reader skips through an array. Every other load goes to the reader nearest to live. | None caught up in 10 s. Each young collection promoted about 90 MB and paused for 160 to 700 ms, mostly in page faults as the heap grew. |
+| 3 | Filtered readers share encoded pages with signatures, and decode only candidates. Only unfiltered readers get rendered pages, from a cache of 12. A turn spans pages. | All caught up in 3.4 s and in 9.4 s; in a third run 45 were still behind after 10 s. Late pauses in one logged run were 5 to 23 ms. |
+
+The runs of attempt 3 also used a fixed, pretouched heap of 768 MiB, which removes the page faults by itself. In attempt 2, the 90 s reader was
+still running during the storm.
+
+The wrong guesses:
+
+- That matching a decoded event is nearly free. It follows several pointers, and readers times events is large: at 50 ns, 1,000 agent streams
+  would need more than a second for each second of feed, and could never catch up.
+- That equal shares are enough. When each share is below the feed's rate, nobody finishes, positions drift apart and the cache stops helping.
+  Preferring the nearest reader empties the queue one reader at a time, while the other half of the loads keeps everyone moving.
+- That a cache is bounded by its bytes. For the collector, what counts is the objects that survive.
+
+One unfiltered reader, 90 s behind, took 16 s in attempt 1. In attempt 3 it took 8.6 s in one run, and in another was still behind after 10 s
+alone and 10 s beside a storm. The 8.6 s run cost about 0.8 core more than the live load, or 2.7 µs an event, and raised the live p99 from 7 to
+17 ms. The goal of 5 s needs about 1.3 cores, which the two workers and the read-ahead are meant to use on an idle machine.
+
+## Cursors
+
+- An `after_offset` that looks invalid locally is checked before the connect is committed. Checking only afterwards would let a mistyped request
+  supersede a healthy consumer. A valid resume still costs one commit.
+- The conflict check, and moving a cursor over filtered-out offsets after a per-call acknowledgment, are the same search, run as a catch-up reader.
+  A window of sent events in each stream would be cheaper, but would not work for an acknowledgment that is posted to another gateway.
+- A gateway does not advance an idle cursor by itself, which would cost an entry per subscription and interval. Consumers acknowledge heartbeats.
