@@ -36,3 +36,9 @@ tunings:
   n-p3-r1: {extends: n-p3-r3, consumer_replicas: 1}
   n-p1-r1: {extends: n-p3-r1, streams: 1}
   n-p3-r1-noack: {extends: n-p3-r1, ack_policy: none}
+  s-failover-500:
+    extends: kafka-synced-failover
+    server.broker.session.timeout.ms: 500
+    server.broker.heartbeat.interval.ms: 100
+    server.replica.socket.timeout.ms: 250
+    client.request.timeout.ms: 250

@@ -13,11 +13,6 @@ import java.util.stream.IntStream;
 public final class EventFactory {
     // Far more than a batch holds, so that a compressor never sees a template twice.
     private static final int TEMPLATE_COUNT = 32_768;
-    private static final String ENVELOPE_FORMAT = """
-            {"offset":%d,"call_id":"c%2$s","sequence":%3$d,"epoch":1,"owner":"switch-%4$d",\
-            "type":"speech.transcribed","time":"%5$s","interaction_id":"i%2$s","leg_id":"c%2$s-1",\
-            "agent_ids":["%6$s"],"queue":"%7$s","signal_sequence":%8$d,"data":{"occurred_at":"%9$s","user_data":"\
-            """;
     private static final String ENVELOPE_END = "\"}}";
 
     private final SplittableRandom random;
@@ -45,16 +40,20 @@ public final class EventFactory {
 
     private byte[] createTemplate(int index, RandomValues values, int meanEventBytes, Workload.Payload payload) {
         Instant time = Instant.EPOCH.plusSeconds(1).plusNanos((index * 40L + random.nextInt(40)) * 1_000);
-        String envelope = ENVELOPE_FORMAT.formatted(
-                1_000_000 + index,
-                random.nextInt(192) + "-" + Integer.toHexString(random.nextInt(4096)),
-                random.nextInt(100),
-                random.nextInt(1, 4),
-                time,
-                values.drawAgentId(),
-                values.drawQueue(),
-                random.nextInt(30),
-                time.minusNanos(random.nextLong(2_000) * 1_000));
+        String envelope = """
+            {"offset":%d,"call_id":"c%2$s","sequence":%3$d,"epoch":1,"owner":"switch-%4$d",\
+            "type":"speech.transcribed","time":"%5$s","interaction_id":"i%2$s","leg_id":"c%2$s-1",\
+            "agent_ids":["%6$s"],"queue":"%7$s","signal_sequence":%8$d,"data":{"occurred_at":"%9$s","user_data":"\
+            """.formatted(
+                        1_000_000 + index,
+                        random.nextInt(192) + "-" + Integer.toHexString(random.nextInt(4096)),
+                        random.nextInt(100),
+                        random.nextInt(1, 4),
+                        time,
+                        values.drawAgentId(),
+                        values.drawQueue(),
+                        random.nextInt(30),
+                        time.minusNanos(random.nextLong(2_000) * 1_000));
         int meanTextBytes = meanEventBytes - envelope.length() - ENVELOPE_END.length();
         int textBytes =
                 Math.clamp(Math.round(values.drawLognormal(meanTextBytes, payload.sigma())), 0, payload.maxBytes());
