@@ -90,4 +90,47 @@ class AvailabilityScenariosTest {
 
         assertThat(scenario.phones.getTrunk().getLegs()).isEmpty();
     }
+
+    @Test
+    void restartedNodeIgnoresReplyToItsPreviousProcess() {
+        CommandResult call = scenario.createCall("");
+        SimulatedNode entryNode = scenario.cluster.getNodes(Role.GATEWAY).getLast();
+        Command mute = scenario.client.parseCommand("{'type':'mute','leg_id':'" + call.getLegId() + "'}");
+        Command hangup = scenario.client.parseCommand("{'type':'hangup'}");
+        setSwitchDisksStalled(true);
+        restartNode(entryNode);
+        // Each of the next two processes sends its first request.
+        scenario.client.sendCommandOnce(entryNode, call.getCallId(), mute, _ -> {});
+        scenario.simulation.runFor(10_000);
+        restartNode(entryNode);
+
+        scenario.simulation.schedule(10_000, () -> setSwitchDisksStalled(false));
+        Result<CommandResult> result = scenario.waitForResult(
+                callback -> scenario.client.sendCommandOnce(entryNode, call.getCallId(), hangup, callback));
+
+        assertThat(Scenario.getValue(result).getSequence()).isEqualTo(4);
+    }
+
+    @Test
+    void gatewayWithStalledDiskStopsServingConsumers() {
+        SimulatedNode gateway = scenario.cluster.getNodes(Role.GATEWAY).getLast();
+
+        gateway.getMachine().getDisk().setStalled(true);
+        scenario.createCall("");
+        scenario.simulation.runFor(5 * SECOND_MICROS);
+
+        assertThat(gateway.findNode().getFeed().isAvailable()).isFalse();
+    }
+
+    private void setSwitchDisksStalled(boolean stalled) {
+        scenario.cluster
+                .getNodes(Role.SWITCH)
+                .forEach(node -> node.getMachine().getDisk().setStalled(stalled));
+    }
+
+    private void restartNode(SimulatedNode node) {
+        node.getMachine().crash();
+        node.startIfStopped();
+        scenario.simulation.runFor(150_000);
+    }
 }

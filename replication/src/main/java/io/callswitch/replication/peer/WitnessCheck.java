@@ -43,6 +43,12 @@ public final class WitnessCheck {
         this.remainingTicks = timeoutTicks;
         answeredNodeIds.add(localNodeId);
         environment.metrics().registerCounter("disk_rollbacks", "Old disks found by witnesses.", () -> rollbackCount);
+        environment
+                .metrics()
+                .registerGauge(
+                        "disk_verified",
+                        "1 once enough witnesses have confirmed that the disk is not old.",
+                        () -> hasPassed() ? 1 : 0);
     }
 
     /** Runs {@code callback} once the storage is active, either with its data or empty under a new storage id. */

@@ -62,6 +62,13 @@ public final class FaultInjector {
     public void healPartially() {
         List<SimulatedNode> disabledNodes = disks.getDamagedNodes();
         active.repairAll();
+        if (operator.hasDiscardedNode()) {
+            // A node that was down during a replacement has lost one of its witnesses, and needs all the others to
+            // start.
+            cluster.runUntil(
+                    () -> cluster.getNodes().stream().allMatch(node -> !node.isWaitingForWitnesses()),
+                    () -> "every node has passed its witness check");
+        }
         var candidates = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(candidates, random);
         for (SimulatedNode node : candidates) {
@@ -115,6 +122,7 @@ public final class FaultInjector {
             case CLIENT_MESSAGE_LOSS -> loseClientMessages();
             case CRASH -> processes.crashNode(node);
             case CRASH_DURING_JOIN -> processes.crashDuringJoins();
+            case FEED_OUTAGE -> processes.crashSequencers();
             case GRACEFUL_STOP -> processes.stopGracefully(node);
             case POWER_LOSS -> processes.cutPower(node);
             case POWER_LOSS_DURING_WRITE -> disks.cutPowerDuringWrite(node);

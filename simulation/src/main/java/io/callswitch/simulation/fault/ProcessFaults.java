@@ -2,12 +2,14 @@ package io.callswitch.simulation.fault;
 
 import static io.callswitch.simulation.cluster.SimulationSettings.SECOND_MICROS;
 
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.runtime.Channel;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
+import java.util.List;
 
 /** Crashes, power losses, pauses and clock jumps. */
 final class ProcessFaults {
@@ -26,6 +28,16 @@ final class ProcessFaults {
     void crashNode(SimulatedNode node) {
         node.getMachine().crash();
         faults.addFault("crash of " + node, faults.keepDown(node));
+    }
+
+    /** Keeps every sequencer down while the shards build a backlog. */
+    void crashSequencers() {
+        List<SimulatedNode> sequencers = cluster.getNodes(Role.SEQUENCER);
+        List<Runnable> restarts = sequencers.stream().map(faults::keepDown).toList();
+        sequencers.forEach(node -> node.getMachine().crash());
+        cluster.addTrace("crash of every sequencer");
+        simulation.runFor(2 * faults.drawDurationMicros());
+        faults.addFault("overlap of the feed's outage with further faults", () -> restarts.forEach(Runnable::run));
     }
 
     void cutPower(SimulatedNode node) {

@@ -1,0 +1,42 @@
+# The whole-cluster simulation
+
+## Decisions
+
+**Who sees every event.** The checker needs one unfiltered consumer that never misses an event. A real consumer cannot be
+that, once the size cap may expire its cursor during a fault. So the simulation listens to every feed replica directly. That
+also compares the replicas byte for byte at each offset.
+
+**A few fault types per seed.** With all 27 types in every run, rare pairs would seldom meet and some node would always be
+down. Each seed draws 2 to 11.
+
+**Planted bugs.** Flags in production code were ruled out. Decorators cannot reach the classes that `Node` creates, and
+message rewriting covers only the join timer. The tests therefore insert hooks with the JDK's class-file API, all in one class
+loader, so that the JIT warms up once. With random fault types, the first failing seeds for the seven bugs were 6, 25, 1, 14,
+10, 1 and 87, and the test took 84 s. The failure at 87 was only a `NullPointerException` in a state that the bug had made
+possible, which proves nothing about lost data. Each bug now names its symptom and the faults that expose it. The first
+seeds became 7, 12, 1, 6, 2, 1 and 17, in about 30 s with the build.
+
+**Cost.** 2,500 seeds took 611 CPU-seconds, or 0.24 s each; the first 100 took 0.88 s each, because of the JIT. The profile is
+flat: no method is above 5%.
+
+## Bugs that it found
+
+| First seed | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 14 | A phone heard one playback twice | Its leg left a conference and rejoined it while a prompt for the whole call ran. The reference model had the same rule, so only the phone's own record could show it. | A join finishes such playbacks |
+| 21 | A correct bill disagreed with the phone | The phone's record kept an answer that followed its hangup | The record ignores it |
+| 5 | A consumer never caught up | Its gateway's disk had stalled, but the gateway still applied entries from memory and sent heartbeats | A replica with a stalled disk is not caught up, so the gateway closes its streams |
+| 342 | The feed stopped with 2 of 3 voters up | A follower installed a snapshot older than the leader's membership, and looked for the missing events only on that snapshot's members, which were down | It also copies from the leader |
+| 61 | A stream stayed paused, with no error | It was at the cap on single acknowledgments, and the events that would move its cursor had expired | It closes with `cursor_expired` |
+| 292 | A removal never returned | It was sent to the removed node, which was dropped before it received the final topology | The node's own removal from the controller ends the request |
+| 19 | A restarted node crashed | It received a reply meant for its previous process. Request numbers restarted at 1, so that reply could also have answered another client's request. | Numbers start at a random value |
+| 48, 573 | A phone was never released | A stale directive reached a restarted trunk, or the trunk was away for longer than a release is kept | The trunk probes its legs |
+
+Five of the eight appeared only as missing progress after healing.
+
+## A failure that was the simulation's
+
+In seed 1281, a node crashed while its groups had four voters. One of the four was then removed and discarded, and partial
+healing cut off another. The node could not reach a majority of the voters that it knew, so it did not pass its witness check,
+and its shards stayed offline. Counting the newer voters would restore progress, but a node that joined during the outage has
+never seen that disk and cannot tell whether it is old. Waiting is the safe choice, so the fault model now names this case.
