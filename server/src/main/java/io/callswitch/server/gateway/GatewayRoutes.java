@@ -58,7 +58,7 @@ public final class GatewayRoutes {
     private void openStream(Exchange exchange, StreamRequest.Source source) {
         long heartbeatMillis = Inputs.parseQueryInteger(
                         exchange, "heartbeat_ms", MIN_HEARTBEAT_MILLIS, MAX_HEARTBEAT_MILLIS)
-                .orElse(TimeUnit.MICROSECONDS.toMillis(StreamRequest.DEFAULT_HEARTBEAT_MICROS));
+                .orElse(StreamRequest.DEFAULT_HEARTBEAT_MICROS / TimeUnit.MILLISECONDS.toMicros(1));
         var request =
                 new StreamRequest(source, parseAfterOffset(exchange), TimeUnit.MILLISECONDS.toMicros(heartbeatMillis));
         Scheduler scheduler = exchange.getScheduler();
