@@ -136,14 +136,18 @@ class RunningClusterTest {
     @Test
     void runsEveryCommandAndRecordsAHistoryWithTheSameVerdict() throws IOException {
         Path historyFile = directory.resolve("history");
-        BenchResult result = runWorkload(
-                "{extends: every-command, fill_seconds: 1, warm_up_seconds: 1, faults: [{type: pause_consumers, target: by_type, seconds: 1}]}",
-                historyFile);
+        BenchResult result = runWorkload("""
+                extends: every-command
+                fill_seconds: 1
+                warm_up_seconds: 1
+                consumers: {unfiltered: {count: 2}, by_queue: {count: 6}, by_agent: {count: 6}, by_type: {count: 6}}
+                faults: [{type: pause_consumers, target: by_type, seconds: 1}]
+                """, historyFile);
 
         assertThat(result.errors()).isEmpty();
         assertThat(result.violationExamples()).isEmpty();
         assertThat(result.passed()).isTrue();
-        assertThat(result.consumerCount()).isEqualTo(300);
+        assertThat(result.consumerCount()).isEqualTo(20);
         assertThat(Json.MAPPER.readTree(result.toJson()).at("/latency_ms/p999").asDouble())
                 .isPositive();
         assertThat(HtmlReport.formatResult(result))

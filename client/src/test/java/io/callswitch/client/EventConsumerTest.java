@@ -6,9 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.callswitch.client.ScriptedNode.Exchange;
 import io.callswitch.client.consumer.ConsumerBuilder;
+import io.callswitch.client.consumer.ConsumerListener;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.consumer.EventHandler;
 import io.callswitch.client.consumer.StreamTransport;
+import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.model.Filter;
 import java.io.IOException;
@@ -24,6 +26,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 class EventConsumerTest extends ScriptedCluster {
     private final List<Long> handledOffsets = new CopyOnWriteArrayList<>();
     private final CountDownLatch handlerLatch = new CountDownLatch(1);
+    private final List<String> disconnectReasons = new CopyOnWriteArrayList<>();
+    private final ConsumerListener disconnectRecorder = new ConsumerListener() {
+        @Override
+        public void onDisconnected(CallswitchException cause) {
+            disconnectReasons.add(cause.getMessage());
+        }
+    };
 
     @ParameterizedTest
     @EnumSource
@@ -145,12 +154,25 @@ class EventConsumerTest extends ScriptedCluster {
     void failsOverFromPausedGateway() throws Exception {
         try (var client =
                 configureClient().failoverTimeout(Duration.ofSeconds(2)).build()) {
-            var consumer = configureStream(client).start(this::recordEvent);
+            var consumer = configureStream(client).listener(disconnectRecorder).start(this::recordEvent);
             first.takeRequest().startStream(0, 41);
             assertThat(consumer.getReadiness().join()).isEqualTo(41);
             first.pause();
 
             assertThat(second.takeRequest().getParameter("after_offset")).containsExactly("41");
+            assertThat(disconnectReasons.get(0)).contains("liveness probe");
+        }
+    }
+
+    @Test
+    void keepsConnectingToGatewayThatFailsLivenessProbes() {
+        first.pause();
+        try (var client =
+                configureClient().failoverTimeout(Duration.ofMillis(100)).build()) {
+            configureStream(client).listener(disconnectRecorder).start(this::recordEvent);
+            waitUntil(() -> !disconnectReasons.isEmpty());
+
+            assertThat(disconnectReasons.get(0)).doesNotContain("liveness probe");
         }
     }
 

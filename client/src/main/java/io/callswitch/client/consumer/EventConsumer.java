@@ -140,7 +140,8 @@ public final class EventConsumer implements AutoCloseable {
 
     void failOverFrom(Endpoint gateway) {
         loop.execute(() -> {
-            if (stream.usesGateway(gateway)) {
+            // A gateway that absorbs a reconnect storm is slow to answer a probe, and leaving it would move the storm.
+            if (stream.usesGateway(gateway) && stream.isReady()) {
                 stream.abortConnection("failed a liveness probe");
             }
         });

@@ -28,6 +28,7 @@ import tools.jackson.databind.JsonNode;
 final class ResumingStream implements MessageConnection.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResumingStream.class);
     private static final long READY_TIMEOUT_MILLIS = 3_000;
+    private static final int MAX_READY_TIMEOUT_FACTOR = 10;
     private static final long IDLE_TIMEOUT_MILLIS = 5_000;
     private static final long MAX_BACKOFF_MILLIS = 1_000;
     private static final int WARNING_FAILURE_COUNT = 15;
@@ -44,6 +45,7 @@ final class ResumingStream implements MessageConnection.Listener {
     private long attemptCount;
     private long attemptStartNanos;
     private int failureCount;
+    private int readyTimeoutCount;
     private long retryHintMillis;
     private boolean ready;
     private boolean reading = true;
@@ -89,9 +91,12 @@ final class ResumingStream implements MessageConnection.Listener {
                 ? new ServerSentEventConnection(requests.getConnector(), selected, formatPath(), this)
                 : new WebSocketConnection(requests.getConnector(), selected, formatPath(), this);
         connection.connect(loop);
-        setTimer(
-                READY_TIMEOUT_MILLIS,
-                () -> abortConnection("did not start the stream in " + READY_TIMEOUT_MILLIS + " ms"));
+        // With a fixed timeout, no consumer could ever connect to gateways that are all slower than it.
+        long timeoutMillis = READY_TIMEOUT_MILLIS * Math.min(1 + readyTimeoutCount, MAX_READY_TIMEOUT_FACTOR);
+        setTimer(timeoutMillis, () -> {
+            readyTimeoutCount++;
+            abortConnection("did not start the stream in " + timeoutMillis + " ms");
+        });
     }
 
     /** Closes the connection and cancels any reconnect. */
@@ -232,6 +237,7 @@ final class ResumingStream implements MessageConnection.Listener {
     private void handleReady(JsonNode message) {
         ready = true;
         failureCount = 0;
+        readyTimeoutCount = 0;
         consumerEpoch = message.path("consumer_epoch").asLong(0);
         long afterOffset = message.path("after_offset").asLong();
         connectionOffset = Math.max(connectionOffset, afterOffset);
