@@ -1,6 +1,7 @@
-// Fills a new local cluster with events, then times unfiltered consumers that read them from a gateway.
+// Fills a new local cluster with events, then times unfiltered consumers of both SDKs that read them from a gateway.
+import { execFileSync } from "node:child_process";
 import { parseArgs } from "node:util";
-import { startCluster, waitUntil } from "@callswitch/testing";
+import { ROOT_DIRECTORY, startCluster, type TestCluster, waitUntil } from "@callswitch/testing";
 import { CallswitchClient, type ConsumerOptions } from "@callswitch/sdk";
 
 const EVENTS_PER_CALL = 10;
@@ -71,17 +72,36 @@ async function reportRate(label: string, operation: () => Promise<void>): Promis
   );
 }
 
+function runJavaConsumers({ nodes, gatewayUrls, token }: TestCluster): void {
+  const sourceFile = "client/src/test/java/io/callswitch/client/GatewayBenchmark.java";
+  const javaArguments = [
+    "--enable-native-access=ALL-UNNAMED",
+    "-cp",
+    "cli/target/lib/*",
+    sourceFile,
+    gatewayUrls[0]!,
+    String(eventCount),
+    values.runs,
+  ];
+  execFileSync(nodes[0]!.command[0], javaArguments, {
+    cwd: ROOT_DIRECTORY,
+    env: { ...process.env, CALLSWITCH_TOKEN: token },
+    stdio: "inherit",
+  });
+}
+
 const cluster = await startCluster({ switchCount: 1, gatewayCount: 1 });
 const client = new CallswitchClient({ urls: cluster.gatewayUrls, token: cluster.token, commandTransport: "websocket" });
 try {
   await reportRate("WebSocket commands", () => produceEvents(client));
   for (let run = 1; run <= Number(values.runs); run++) {
     for (const concurrency of [1, 64]) {
-      await reportRate(`Consumer with concurrency ${concurrency}`, () =>
+      await reportRate(`TypeScript consumer with concurrency ${concurrency}`, () =>
         consumeAllEvents(client, `run-${run}-${concurrency}`, { concurrency }),
       );
     }
   }
+  runJavaConsumers(cluster);
 } finally {
   await client.close();
   await cluster.stop();

@@ -5,10 +5,13 @@ import { type ConsumerOptions, EventConsumer } from "./consumer/event-consumer.j
 import { CallswitchError } from "./errors.js";
 import type * as api from "./generated/schemas.js";
 import { Endpoints } from "./transport/endpoints.js";
-import type { HttpMethod } from "./transport/http.js";
+import { type HttpMethod, IS_NODE } from "./transport/http.js";
 import { appendFilter, appendQuery, formatResourcePath } from "./transport/paths.js";
 import { Requests, type SendOptions } from "./transport/requests.js";
 import type { RequestOptions } from "./transport/retries.js";
+
+/** An unfiltered snapshot can have tens of megabytes. */
+const SNAPSHOT_ATTEMPT_TIMEOUT_MS = 5000;
 
 export interface ClientOptions {
   /** The URLs of gateways. List several, so that the client can fail over. */
@@ -45,7 +48,7 @@ export class CallswitchClient {
       throw new TypeError("token must be a non-empty string of printable ASCII characters with no whitespace");
     }
     this.#usesWebSocket = commandTransport === "websocket";
-    if (this.#usesWebSocket ? typeof process === "undefined" : commandTransport !== "http") {
+    if (this.#usesWebSocket ? !IS_NODE : commandTransport !== "http") {
       throw new TypeError(`commandTransport must be "http", or "websocket" in Node.js, not "${commandTransport}"`);
     }
     this.#gateways = new Endpoints(options.urls);
@@ -90,7 +93,8 @@ export class CallswitchClient {
 
   /** Returns the matching live calls, and the offset after which to consume their changes. */
   async getSnapshot(filter: api.Filter = {}, options?: RequestOptions): Promise<api.Snapshot> {
-    return this.sendRequest("GET", appendFilter("/v1/snapshot", filter), undefined, options);
+    const path = appendFilter("/v1/snapshot", filter);
+    return this.sendRequest("GET", path, undefined, { attemptTimeoutMs: SNAPSHOT_ATTEMPT_TIMEOUT_MS, ...options });
   }
 
   getCluster(options?: RequestOptions): Promise<api.ClusterStatus> {
@@ -126,6 +130,9 @@ export class CallswitchClient {
     filter: api.Filter,
     options?: RequestOptions & { ttlSeconds?: number; resource?: "events" | "snapshot" },
   ): Promise<api.Ticket> {
+    for (const [field, values] of Object.entries(filter)) {
+      if (!values?.length) throw new TypeError(`filter.${field} is empty, so the ticket would allow every value`);
+    }
     const path = appendFilter(`/v1/${options?.resource ?? "events"}`, filter);
     const body: api.TicketRequest = { path, ttl_seconds: options?.ttlSeconds };
     return this.sendRequest("POST", "/v1/tickets", body, { ...options, idempotent: true });

@@ -4,6 +4,7 @@ import type { ErrorCode, Outcome, Problem } from "./generated/schemas.js";
 type Code = ErrorCode | "aborted" | "invalid_response";
 
 const TRANSIENT_STATUSES = [0, 408, 429, 503];
+const CONNECT_FAILURE_CODES = /ECONNREFUSED|ENOTFOUND|EAI_AGAIN|CERT|UNABLE_TO_VERIFY/;
 
 /** A failed request or stream. `outcome` says whether the request may have taken effect. */
 export class CallswitchError extends Error {
@@ -39,10 +40,9 @@ export function convertProblem(problem: Problem): CallswitchError {
 /** Classifies the failure of one attempt on the node at `url`. Only a failure to connect proves that it had no effect. */
 export function convertFailure(url: string, cause: unknown): CallswitchError {
   if (cause instanceof CallswitchError) return cause;
-  const rootCause = cause instanceof Error && cause.cause instanceof Error ? cause.cause : cause;
-  const systemCode = rootCause instanceof Error && "code" in rootCause ? String(rootCause.code) : "";
-  const message = `The connection to ${url} failed: ${String(rootCause)}`;
-  return ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN"].includes(systemCode)
+  const systemCode = cause instanceof Error && "code" in cause && typeof cause.code === "string" ? cause.code : "";
+  const message = `The connection to ${url} failed: ${String(cause)}${systemCode && ` (${systemCode})`}`;
+  return CONNECT_FAILURE_CODES.test(systemCode)
     ? new CallswitchError("unavailable", "refused", message, { cause })
     : new CallswitchError("outcome_unknown", "unknown", message, { cause });
 }

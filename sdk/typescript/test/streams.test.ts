@@ -30,7 +30,7 @@ test("resumes after a disconnect at any byte of an event, and passes unknown typ
   });
   const events: unknown[] = [];
 
-  const consumer = client.consumeEvents((event) => events.push(event));
+  const consumer = client.consumeEvents((event) => events.push(event), { onRetry: () => undefined });
   await waitUntil("every event is handled", () => consumer.processedOffset === eventByteCount);
 
   assert.deepEqual(
@@ -138,6 +138,26 @@ for (const concurrency of [1, 4]) {
     assert.equal(requests.length, 1);
   });
 }
+
+test("resumes if the connection closes while a slow handler has paused reading", async (context) => {
+  const eventCount = 8;
+  const { client } = await startMockNode(context, async (response, request) => {
+    const offset = startStream(response, request) + 1;
+    if (offset > eventCount) return;
+    response.write(formatMessages(createEvent(offset)));
+    // Each connection sends more padding, so that one of them ends just as the client's buffers become full.
+    for (let index = 0; index < offset; index++) response.write(await setTimeout(5, ":".repeat(32_768)));
+    response.end();
+  });
+  const offsets: number[] = [];
+
+  const consumer = client.consumeEvents(async ({ offset }) => offsets.push(await setTimeout(200, offset)), {
+    onRetry: () => undefined,
+  });
+  await waitUntil("every event is handled", () => consumer.processedOffset === eventCount);
+
+  assert.deepEqual(offsets, listOffsets(0, eventCount));
+});
 
 test("rejects an offset that a database driver returned as a string", async (context) => {
   const { client } = await startMockNode(context, () => assert.fail("No request is expected"));

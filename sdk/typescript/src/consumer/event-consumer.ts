@@ -16,7 +16,7 @@ export interface ConsumerOptions {
   /** The silence after which the consumer changes gateways. A gateway sends a heartbeat each second. The default is 5,000. */
   idleTimeoutMs?: number;
   onConnected?: (connection: Connection) => void;
-  /** Called for each failed connection or acknowledgment that the consumer will retry. */
+  /** Called for each failed connection or acknowledgment that the consumer will retry. The default logs a warning. */
   onRetry?: (error: CallswitchError) => void;
 }
 
@@ -33,7 +33,7 @@ export class EventConsumer {
    */
   readonly done: Promise<void>;
   readonly #stopController = new AbortController();
-  readonly #options: ConsumerOptions;
+  readonly #onRetry: (error: CallswitchError) => void;
   readonly #stream: ResumingStream;
   readonly #dispatcher: Dispatcher;
   readonly #acknowledger: Acknowledger | undefined;
@@ -55,9 +55,9 @@ export class EventConsumer {
         this.#resolveReadiness(true);
         this.#callListener(options.onConnected, connection);
       },
-      onDisconnected: (error) => this.#callListener(options.onRetry, error),
+      onDisconnected: (error) => this.#callListener(this.#onRetry, error),
     };
-    this.#options = options;
+    this.#onRetry = options.onRetry ?? ((error) => console.warn(`A callswitch consumer is retrying: ${error.message}`));
     this.#stream = new ResumingStream(source, sink, idleTimeoutMs, afterOffset);
     this.#dispatcher =
       concurrency === 1
@@ -113,7 +113,7 @@ export class EventConsumer {
       await this.#saveProgress(signal).catch((error: CallswitchError) => {
         // This consumer's own next connection also supersedes the acknowledgment's epoch.
         if (signal.aborted || connection !== this.#stream.connection) return;
-        if (error.retryable) this.#callListener(this.#options.onRetry, error);
+        if (error.retryable) this.#callListener(this.#onRetry, error);
         else this.#stopWithFailure(error);
       });
     }

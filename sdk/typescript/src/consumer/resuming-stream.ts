@@ -3,7 +3,7 @@ import { v4 as generateUuid } from "uuid";
 import { CallswitchError, convertFailure } from "../errors.js";
 import type { CallEvent, ControlMessage } from "../generated/schemas.js";
 import type { Endpoints } from "../transport/endpoints.js";
-import { fetchResponse } from "../transport/http.js";
+import { fetchResponse, type HttpResponse } from "../transport/http.js";
 import { appendQuery } from "../transport/paths.js";
 import { AttemptController, getBackoffMs, waitForDelay } from "../transport/timers.js";
 
@@ -74,27 +74,25 @@ export class ResumingStream {
 
   async #readConnection(url: string, attempt: AttemptController): Promise<never> {
     const response = await attempt.runWithTimeout(this.idleTimeoutMs, () => this.#openConnection(url, attempt.signal));
-    const reader = response.body!.getReader();
-    const decoder = new TextDecoder();
     const messages: StreamMessage[] = [];
     const parser = createParser({ onEvent: ({ data }) => messages.push(JSON.parse(data) as StreamMessage) });
     for (;;) {
       // The timeout runs only during a read, so a slow handler does not look like a silent gateway.
-      const chunk = await attempt.runWithTimeout(this.idleTimeoutMs, () => reader.read());
-      if (chunk.done) throw new CallswitchError("unavailable", "refused", `${url} closed the stream`);
-      parser.feed(decoder.decode(chunk.value, { stream: true }));
+      const chunk = await attempt.runWithTimeout(this.idleTimeoutMs, () => response.readChunk());
+      if (chunk === undefined) throw new CallswitchError("unavailable", "refused", `${url} closed the stream`);
+      parser.feed(chunk);
       await this.#handleMessages(url, messages.splice(0));
     }
   }
 
-  async #openConnection(url: string, signal: AbortSignal): Promise<Response> {
+  async #openConnection(url: string, signal: AbortSignal): Promise<HttpResponse> {
     const path = appendQuery(await this.source.getPath(), {
       after_offset: this.sink.getResumeOffset(),
       instance_id: this.#instanceId,
       attempt: ++this.#attemptCount,
     });
     const headers = { ...this.source.headers, accept: "text/event-stream" };
-    return fetchResponse(url + path, headers.accept, { headers, signal });
+    return fetchResponse(url + path, headers.accept, { method: "GET", headers, signal });
   }
 
   async #handleMessages(url: string, messages: StreamMessage[]): Promise<void> {

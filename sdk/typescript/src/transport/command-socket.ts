@@ -2,9 +2,6 @@ import WebSocket from "ws";
 import { CallswitchError, convertFailure, convertProblem } from "../errors.js";
 import type { Problem, ReplyMessage } from "../generated/schemas.js";
 
-/** A node closes the connection on a much larger message, which would fail every other pending command. */
-const MAX_MESSAGE_BYTES = 64 * 1024;
-
 interface PendingRequest {
   message: string;
   resolve(body: unknown): void;
@@ -49,9 +46,6 @@ export class CommandSocket {
     return new Promise((resolve, reject) => {
       const id = this.#nextId++;
       const message = `{"id":${id},${messageJson.slice(1)}`;
-      if (Buffer.byteLength(message) > MAX_MESSAGE_BYTES) {
-        throw new CallswitchError("request_too_large", "rejected", `The message exceeds ${MAX_MESSAGE_BYTES} bytes`);
-      }
       const initialReplyCount = this.#replyCount;
       signal.addEventListener("abort", () => {
         const timedOut = signal.reason instanceof DOMException && signal.reason.name === "TimeoutError";

@@ -1,14 +1,27 @@
 import { CallswitchError, requireIntegers } from "../errors.js";
 import { CommandSocket } from "./command-socket.js";
 import type { Endpoints } from "./endpoints.js";
-import { fetchResponse, type HttpMethod } from "./http.js";
+import { fetchResponse, type HttpMethod, readJson } from "./http.js";
 import { type AttemptSender, type RequestOptions, sendWithRetries } from "./retries.js";
 
 const MAX_PENDING_REQUESTS = 16_384;
+const MAX_BODY_BYTES = 64 * 1024;
 
 export interface SendOptions extends RequestOptions {
   /** Whether the request may be sent again after an attempt with an unknown outcome. */
   idempotent?: boolean;
+}
+
+/** A node closes the connection on a much larger body, which would look like an unknown outcome and be retried. */
+function serializeBody(body: object): string {
+  const json = JSON.stringify(body);
+  const byteCount = new TextEncoder().encode(json).length;
+  if (byteCount <= MAX_BODY_BYTES) return json;
+  throw new CallswitchError(
+    "request_too_large",
+    "rejected",
+    `The request has ${byteCount} bytes, but the limit is ${MAX_BODY_BYTES}`,
+  );
 }
 
 /** Sends one client's requests over either transport, and ends them when the client closes. */
@@ -33,15 +46,15 @@ export class Requests {
     options?: SendOptions,
   ): Promise<T> {
     const headers = body ? { ...this.headers, "content-type": "application/json" } : this.headers;
-    const request = { method, headers, body: body && JSON.stringify(body) };
+    const request = { method, headers, body: body && serializeBody(body) };
     return this.#sendRequest(endpoints, options, async (url, signal) => {
       const response = await fetchResponse(url + path, "application/json", { ...request, signal });
-      return (await response.json()) as T;
+      return readJson<T>(response);
     });
   }
 
   async sendWebSocketMessage<T>(endpoints: Endpoints, message: object, options?: SendOptions): Promise<T> {
-    const messageJson = JSON.stringify(message);
+    const messageJson = serializeBody(message);
     return this.#sendRequest(
       endpoints,
       options,
@@ -69,8 +82,13 @@ export class Requests {
     options: SendOptions | undefined,
     sendAttempt: AttemptSender<T>,
   ): Promise<T> {
-    const { timeoutMs = this.requestTimeoutMs, idempotent = true, signal } = options ?? {};
-    requireIntegers(1, { timeoutMs });
+    const {
+      timeoutMs = this.requestTimeoutMs,
+      attemptTimeoutMs = this.attemptTimeoutMs,
+      idempotent = true,
+      signal,
+    } = options ?? {};
+    requireIntegers(1, { timeoutMs, attemptTimeoutMs });
     if (this.#pendingRequests.size >= MAX_PENDING_REQUESTS) {
       throw new CallswitchError("overloaded", "refused", `The client has ${MAX_PENDING_REQUESTS} pending requests`);
     }
@@ -80,7 +98,7 @@ export class Requests {
     signal?.addEventListener("abort", abortRequest);
     this.#pendingRequests.add(controller);
     try {
-      const policy = { timeoutMs, idempotent, attemptTimeoutMs: this.attemptTimeoutMs, signal: controller.signal };
+      const policy = { timeoutMs, idempotent, attemptTimeoutMs, signal: controller.signal };
       return await sendWithRetries(endpoints, policy, sendAttempt);
     } finally {
       this.#pendingRequests.delete(controller);

@@ -7,13 +7,13 @@ const MAX_BACKOFF_MS = 250;
 export interface RequestOptions {
   /** The limit for all attempts together. The default is the client's `requestTimeoutMs`. */
   timeoutMs?: number;
+  /** The limit for the first attempt, which doubles after each attempt that reaches it. The default is the client's. */
+  attemptTimeoutMs?: number;
   /** Ends the request early. The error's `outcome` says whether it may have taken effect. */
   signal?: AbortSignal;
 }
 
 export interface RetryPolicy extends Required<RequestOptions> {
-  /** The limit for the first attempt. It doubles after each attempt that reaches it. */
-  attemptTimeoutMs: number;
   /** Whether the request may be sent again after an attempt with an unknown outcome. */
   idempotent: boolean;
 }

@@ -50,7 +50,9 @@ export function formatMessages(...messages: object[]): string {
 /** Sends the headers and the `ready` message, whose epoch is the attempt number. Returns the requested offset. */
 export function startStream(response: ServerResponse, { url }: RecordedRequest): number {
   const afterOffset = Number(url.searchParams.get("after_offset"));
-  response.writeHead(200, { "content-type": "text/event-stream" });
+  // Like a gateway's, the body is not chunked and ends when the connection closes.
+  response.removeHeader("transfer-encoding");
+  response.writeHead(200, { "content-type": "text/event-stream", connection: "close" });
   response.write(
     formatMessages({
       type: "ready",
