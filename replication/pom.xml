@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
       <artifactId>callswitch-storage</artifactId>
       <version>${project.version}</version>
     </dependency>

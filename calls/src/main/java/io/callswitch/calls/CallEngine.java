@@ -3,7 +3,9 @@ package io.callswitch.calls;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Signal;
 import java.util.function.Predicate;
@@ -102,6 +104,32 @@ public final class CallEngine {
         var transition = new TransitionBuilder(context);
         Hangups.releaseLegs(transition.editCall(call), isLost, HangupCause.NETWORK_OUT_OF_ORDER, Reason.TRUNK_LOST);
         return transition.build();
+    }
+
+    /** Ends a call that cannot continue, because a recovery has lost some of its entries. */
+    public static Transition endAfterDataLoss(CallState call, CallContext context) {
+        var transition = new TransitionBuilder(context);
+        CallEditor editor = transition.editCall(call);
+        if (call.getLegsCount() == 0) {
+            Hangups.completeHangup(editor, /* answered= */ false, Reason.DATA_LOSS);
+        } else {
+            Hangups.releaseLegs(editor, _ -> true, HangupCause.NETWORK_OUT_OF_ORDER, Reason.DATA_LOSS);
+        }
+        return transition.build();
+    }
+
+    /**
+     * Returns the event that gives consumers a call's state, or says that it is no longer {@code live}, after the feed has
+     * lost events. It is not part of the call's journal, so its sequence is 0.
+     */
+    public static Event createResynchronization(CallState call, boolean live, CallContext context) {
+        Event.Builder event = CallEditor.createEvent(EventType.CALL_RESYNCHRONIZED)
+                .setReason(Reason.DATA_LOSS)
+                .setCallId(call.getCallId())
+                .setInteractionId(call.getInteractionId())
+                .setQueue(call.getQueue())
+                .addAllAgentIds(Calls.getAgentIds(call));
+        return new TransitionBuilder(context).addEvent(live ? event.setCall(call) : event);
     }
 
     private static boolean isDue(long deadlineMicros, long nowMicros) {

@@ -46,6 +46,14 @@ public final class CallReducer {
                 .build();
     }
 
+    /** Returns the state of a call whose last entries a recovery has lost. Its sequence is 0, for unknown. */
+    public static CallState abandonCall(CallState call) {
+        return closeCall(call, CallState.Status.ENDED, 0)
+                .clearSequence()
+                .addAllEndedInheritedLegIds(Calls.getLegIds(call))
+                .build();
+    }
+
     /** Returns the state after a signal whose result was {@link SignalResult.Skipped}. */
     public static CallState skipSignal(CallState call, String legId, long signalSequence) {
         int index = getLegIndex(call, legId);

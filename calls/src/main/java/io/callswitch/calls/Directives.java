@@ -50,7 +50,7 @@ public final class Directives {
         }
     }
 
-    static long getVersion(CallState call) {
+    public static long getVersion(CallState call) {
         return call.getDirectiveVersionBase() + call.getSequence();
     }
 

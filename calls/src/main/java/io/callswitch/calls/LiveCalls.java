@@ -6,6 +6,7 @@ import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.calls.proto.LiveCallsSnapshot;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +23,13 @@ public final class LiveCalls {
     /** Applies the feed's next event. */
     public void applyEvent(Event event) {
         LiveCall previous = calls.get(event.getCallId());
-        CallState call = CallReducer.applyEvent(previous == null ? null : previous.getCall(), event);
+        if (event.getType() == EventType.CALL_RESYNCHRONIZED && !event.hasCall()) {
+            calls.remove(event.getCallId());
+            return;
+        }
+        CallState call = event.getType() == EventType.CALL_RESYNCHRONIZED
+                ? event.getCall()
+                : CallReducer.applyEvent(previous == null ? null : previous.getCall(), event);
         for (int index = 0; index < event.getSourcesCount(); index++) {
             calls.remove(event.getSources(index).getCallId());
         }

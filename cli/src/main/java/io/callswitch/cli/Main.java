@@ -8,6 +8,7 @@ import io.callswitch.cli.cluster.DrainCommand;
 import io.callswitch.cli.cluster.InitCommand;
 import io.callswitch.cli.cluster.NodeCommand;
 import io.callswitch.cli.cluster.PhonesCommand;
+import io.callswitch.cli.cluster.RecoverCommand;
 import io.callswitch.cli.cluster.RemoveNodeCommand;
 import io.callswitch.cli.cluster.StatusCommand;
 import io.callswitch.cli.cluster.TokenCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.Command;
             UndrainCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,
+            RecoverCommand.class,
             TokenCommand.class,
             CallCommand.class,
             TailCommand.class,

@@ -9,6 +9,7 @@ import io.callswitch.protocol.proto.Role;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +38,31 @@ public record ClusterStatus(
                         .map(member -> createNodeStatus(member, reports))
                         .toList(),
                 shardCount,
-                shardCount - countShards(servedGroupIds),
+                Math.min(
+                        shardCount,
+                        shardCount
+                                - countShards(servedGroupIds)
+                                + reports.values().stream()
+                                        .mapToInt(NodeReport::getRecoveringShardCount)
+                                        .sum()),
                 leaders.get(Groups.CONTROLLER),
                 leaders.get(Groups.FEED),
                 reports.values().stream()
                         .mapToLong(NodeReport::getFeedOffset)
                         .max()
                         .orElse(0),
-                reports.values().stream()
-                        .flatMap(report -> report.getWarningsList().stream())
+                Stream.concat(
+                                describeLeaderlessGroups(topology.getPlacementsCount() - leaders.size()),
+                                reports.values().stream().flatMap(report -> report.getWarningsList().stream()))
                         .distinct()
                         .toList());
+    }
+
+    private static Stream<String> describeLeaderlessGroups(int groupCount) {
+        return groupCount <= 0
+                ? Stream.empty()
+                : Stream.of("Groups without a leader: " + groupCount
+                        + ". Start the nodes that are down. If disks are lost, run 'callswitch recover'.");
     }
 
     private static NodeStatus createNodeStatus(Member member, Map<String, NodeReport> reports) {

@@ -32,6 +32,7 @@ public final class Controller implements ClusterView {
     private final GroupReconciler reconciler;
     private final MemberMonitor monitor;
     private final ClusterAdmin admin;
+    private final ClusterRecovery recovery;
     private final TokenRegistry tokens = new TokenRegistry();
     private final List<Runnable> changeListeners = new ArrayList<>();
     private List<ClusterNode> nodes = List.of();
@@ -50,7 +51,13 @@ public final class Controller implements ClusterView {
         this.shardCount = shardCount;
         replica = new ControllerReplica(storage);
         submitter = new ChangeSubmitter(environment, replication, replica, settings);
-        collector = new ReportCollector(environment, replication, replica, settings);
+        collector = new ReportCollector(
+                environment,
+                replication,
+                replica,
+                settings,
+                queryId -> ControllerMessage.newBuilder().setReportQueryId(queryId));
+        recovery = new ClusterRecovery(environment, replication, replica, settings);
         peers = new PeerAvailability(environment, replication, settings);
         reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings);
@@ -107,6 +114,10 @@ public final class Controller implements ClusterView {
         return admin;
     }
 
+    public ClusterRecovery getRecovery() {
+        return recovery;
+    }
+
     public TokenRegistry getTokens() {
         return tokens;
     }
@@ -156,21 +167,35 @@ public final class Controller implements ClusterView {
         switch (message.getContentCase()) {
             case CHANGE -> submitter.proposeChange(message.getChange());
             case AVAILABILITY -> peers.onAvailability(senderId, message.getAvailability());
-            case REPORT_QUERY_ID -> sendReport(senderId, message.getReportQueryId(), activity);
-            case REPORT -> collector.onReport(senderId, message.getReport());
+            case REPORT_QUERY_ID -> sendReport(senderId, createReport(message.getReportQueryId(), activity));
+            case RECOVERY_QUERY ->
+                recovery.answerQuery(
+                        message.getRecoveryQuery(),
+                        storage -> sendReport(
+                                senderId,
+                                createReport(message.getRecoveryQuery().getQueryId(), activity)
+                                        .setStorage(storage)));
+            case REPORT -> {
+                collector.onReport(senderId, message.getReport());
+                recovery.onReport(senderId, message.getReport());
+            }
             case CONTENT_NOT_SET -> {}
         }
     }
 
-    private void sendReport(String receiverId, long queryId, NodeActivity activity) {
-        NodeReport.Builder report = NodeReports.describeGroups(replication.getLogs(), replica.getTopology())
+    private NodeReport.Builder createReport(long queryId, NodeActivity activity) {
+        return NodeReports.describeGroups(replication.getLogs(), replica.getTopology())
                 .setQueryId(queryId)
                 .setStateVersion(replica.getState().getVersion())
                 .setAvailability(availability)
                 .setCallCount(activity.getCallCount())
+                .setRecoveringShardCount(activity.getRecoveringShardCount())
                 .setConsumerCount(activity.getConsumerCount())
                 .setFeedOffset(activity.getFeedOffset())
                 .addAllWarnings(activity.getWarnings());
+    }
+
+    private void sendReport(String receiverId, NodeReport.Builder report) {
         environment
                 .network()
                 .send(

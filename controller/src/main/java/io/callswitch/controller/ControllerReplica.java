@@ -31,6 +31,9 @@ final class ControllerReplica {
     }
 
     static ControllerState applyChange(ControllerState state, ControllerChange change) {
+        if (change.hasRecoveredState()) {
+            return change.getRecoveredState().getVersion() > state.getVersion() ? change.getRecoveredState() : state;
+        }
         if (change.getBaseVersion() != state.getVersion()) {
             return state;
         }

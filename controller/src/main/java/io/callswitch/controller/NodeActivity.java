@@ -7,6 +7,11 @@ public interface NodeActivity {
     /** Returns the number of live calls that the node owns. */
     long getCallCount();
 
+    /** Returns the number of led shards that do not serve until they are reconciled with the feed. */
+    default int getRecoveringShardCount() {
+        return 0;
+    }
+
     /** Returns the number of open event streams. */
     int getConsumerCount();
 

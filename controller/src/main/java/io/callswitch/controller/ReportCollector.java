@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Queries every reachable node for its report. One query runs at a time, and callers that wait share the next one. */
@@ -20,11 +21,17 @@ final class ReportCollector {
     private final Replication replication;
     private final ControllerReplica replica;
     private final ControllerSettings settings;
+    private final LongFunction<ControllerMessage.Builder> queryFactory;
     private final List<Consumer<Map<String, NodeReport>>> waitingCallbacks = new ArrayList<>();
     private @Nullable Query query;
 
     ReportCollector(
-            Environment environment, Replication replication, ControllerReplica replica, ControllerSettings settings) {
+            Environment environment,
+            Replication replication,
+            ControllerReplica replica,
+            ControllerSettings settings,
+            LongFunction<ControllerMessage.Builder> queryFactory) {
+        this.queryFactory = queryFactory;
         this.environment = environment;
         this.replication = replication;
         this.replica = replica;
@@ -82,8 +89,7 @@ final class ReportCollector {
     }
 
     private void sendQuery(Query current) {
-        ControllerMessage message =
-                ControllerMessage.newBuilder().setReportQueryId(current.id).build();
+        ControllerMessage message = queryFactory.apply(current.id).build();
         current.pendingNodeIds.forEach(nodeId -> environment.network().send(nodeId, Controller.CHANNEL, message));
     }
 

@@ -8,6 +8,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -25,12 +26,8 @@ final class StreamOpener {
     private final StreamRequest request;
     private final StreamSink sink;
 
-    /** The offsets that a stream may start after. */
-    private record Bounds(long floorOffset, long endOffset) {
-        static Bounds of(Feed feed) {
-            return new Bounds(feed.getFloorOffset(), feed.getEndOffset());
-        }
-    }
+    /** The offsets that a stream may start after, and the requested one in the feed's current numbering. */
+    private record Bounds(long floorOffset, long endOffset, OptionalLong requestedOffset) {}
 
     /** A linearizable view of a subscription, which this stream has taken if {@code connected}. */
     private record SubscriptionView(Subscription subscription, Bounds bounds, boolean connected) {}
@@ -56,7 +53,7 @@ final class StreamOpener {
     }
 
     private void startEphemeral(Filter filter, Bounds bounds) {
-        long afterOffset = request.afterOffset().orElse(bounds.endOffset());
+        long afterOffset = bounds.requestedOffset().orElse(bounds.endOffset());
         if (checkBounds(afterOffset, bounds)) {
             startStream(filter, 0, afterOffset);
         }
@@ -70,7 +67,7 @@ final class StreamOpener {
         Subscription subscription = view.subscription();
         stream.setAckedOffsets(AckedOffsets.of(subscription));
         long cursor = subscription.ackedOffset();
-        long afterOffset = request.afterOffset().orElse(cursor);
+        long afterOffset = view.bounds().requestedOffset().orElse(cursor);
         if (!checkBounds(afterOffset, view.bounds())) {
             return;
         }
@@ -118,7 +115,7 @@ final class StreamOpener {
         } else if (afterOffset < bounds.floorOffset()) {
             refuseStream(new Problem(
                     ErrorCode.CURSOR_EXPIRED,
-                    "The offset %d has expired: retention has removed the events up to offset %d."
+                    "The offset %d has expired: the retained events start after offset %d."
                             .formatted(afterOffset, bounds.floorOffset())));
         }
         return !stream.isClosed();
@@ -153,11 +150,18 @@ final class StreamOpener {
 
     // The methods below run on the core thread.
 
+    private Bounds getBounds(Feed feed) {
+        return new Bounds(
+                feed.getFloorOffset(),
+                feed.getEndOffset(),
+                request.afterOffset().stream().map(feed::translateOffset).findFirst());
+    }
+
     private void readBounds(Feed feed, Consumer<Result<Bounds>> callback) {
         if (request.afterOffset().orElse(Long.MAX_VALUE) <= feed.getEndOffset()) {
-            callback.accept(Result.of(Bounds.of(feed)));
+            callback.accept(Result.of(getBounds(feed)));
         } else {
-            feed.readEndOffset(result -> callback.accept(result.map(_ -> Bounds.of(feed))));
+            feed.readEndOffset(result -> callback.accept(result.map(_ -> getBounds(feed))));
         }
     }
 
@@ -171,7 +175,7 @@ final class StreamOpener {
             if (local != null && hasOtherEpoch(feed, durable.key(), local.consumerEpoch())) {
                 callback.accept(createEpochRefusal());
             } else {
-                callback.accept(result.map(subscription -> new SubscriptionView(subscription, Bounds.of(feed), false)));
+                callback.accept(result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), false)));
             }
         });
     }
@@ -191,7 +195,7 @@ final class StreamOpener {
         feed.getSubscriptions()
                 .connect(durable.key(), durable.instanceId(), durable.attempt(), () -> !sink.isConnected(), result -> {
                     callback.accept(
-                            result.map(subscription -> new SubscriptionView(subscription, Bounds.of(feed), true)));
+                            result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), true)));
                     if (result instanceof Result.Success<Subscription>(Subscription subscription)) {
                         registry.addStream(subscription, stream);
                     }

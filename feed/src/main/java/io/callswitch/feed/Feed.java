@@ -22,6 +22,14 @@ public interface Feed {
     /** Returns the last offset that retention has removed, or 0. An {@code after_offset} below it has expired. */
     long getFloorOffset();
 
+    /**
+     * Returns the current value of an offset from before a recovery of the feed. Any other offset is returned unchanged,
+     * and so is one from which a consumer cannot resume without a loss or a repeat; that one is below the floor.
+     */
+    default long translateOffset(long offset) {
+        return offset;
+    }
+
     /** Reads the feed's end offset linearizably. This replica has applied that offset when the callback runs. */
     void readEndOffset(Consumer<Result<Long>> callback);
 

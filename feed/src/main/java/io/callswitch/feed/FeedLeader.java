@@ -1,13 +1,16 @@
 package io.callswitch.feed;
 
 import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.Retention;
+import io.callswitch.feed.recovery.Reconciliation;
 import io.callswitch.feed.sequencer.EntryProposer;
 import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 
 /** What the feed's leader does in one term. */
@@ -19,8 +22,16 @@ final class FeedLeader {
     private final EventStore store;
     private final PublicationIntake intake;
     private final EntryProposer proposer;
+    private final Reconciliation reconciliation;
 
-    FeedLeader(Environment environment, FeedSettings settings, ReplicatedLog log, FeedState state, EventStore store) {
+    FeedLeader(
+            Environment environment,
+            Replication replication,
+            FeedSettings settings,
+            int shardCount,
+            ReplicatedLog log,
+            FeedState state,
+            EventStore store) {
         nodeId = environment.nodeId();
         this.settings = settings;
         this.log = log;
@@ -33,6 +44,12 @@ final class FeedLeader {
                 state.getClockOffsetMicros(),
                 settings.maxHoldbackBytes(),
                 store::canAcceptEvents);
+        reconciliation =
+                new Reconciliation(environment, replication, state.getSequencer(), store, proposer, shardCount);
+        if (state.isBehindGenerationOf(log.getTerm())) {
+            // Any entry of this term starts its generation.
+            proposer.addRecoveryStep(RecoveryStep.newBuilder());
+        }
     }
 
     PublicationIntake getIntake() {
@@ -45,12 +62,20 @@ final class FeedLeader {
                 proposer.addRange(range);
             }
         }
+        if (message.getReconciliationNeeded()) {
+            reconciliation.requestStart();
+        }
+        message.getInventoriesList().forEach(reconciliation::handleInventory);
     }
 
     void handleOperations(OperationBatch batch) {
         if (!proposer.isFull()) {
             proposer.addOperations(batch);
         }
+    }
+
+    void reconcileShards() {
+        reconciliation.onTick();
     }
 
     void resumeProposals() {
@@ -60,7 +85,7 @@ final class FeedLeader {
     /** Proposes a higher retention floor if age or size calls for one. */
     void enforceRetention() {
         long agedOffset = state.findExpiredOffset(settings.retentionMicros());
-        long forcedOffset = Math.min(store.getSizeFloorOffset(), state.getEndOffset());
+        long forcedOffset = Math.min(state.getOffsets().toPublic(store.getSizeFloorOffset()), state.getEndOffset());
         long floorOffset = state.getFloorOffset();
         if (forcedOffset > floorOffset
                 || (agedOffset > floorOffset && state.limitToCursors(agedOffset) > floorOffset)) {

@@ -3,6 +3,8 @@ package io.callswitch.feed;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.recovery.OffsetMap;
+import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventCopier;
 import io.callswitch.feed.store.EventStore;
@@ -36,7 +38,7 @@ public final class FeedReplica implements Feed {
     private final ForwardedSubscriptions subscriptions;
 
     /** Creates the replica, which is unavailable and leaves the disk alone until {@link #createStateMachine}. */
-    public FeedReplica(Environment environment, Replication replication, FeedSettings settings) {
+    public FeedReplica(Environment environment, Replication replication, FeedSettings settings, int shardCount) {
         this.environment = environment;
         this.replication = replication;
         store = new EventStore(environment, settings, this::updateStatus);
@@ -44,7 +46,8 @@ public final class FeedReplica implements Feed {
         availability = new Availability(environment, settings.leaderlessTimeoutMicros(), listeners);
         var forwarder = new OperationForwarder(
                 environment, settings.operationTimeoutMicros(), this::getAppliedBatchCount, this::sendToLeader);
-        machine = new FeedStateMachine(environment, settings, store, forwarder, availability, listeners);
+        machine = new FeedStateMachine(
+                environment, replication, settings, shardCount, store, forwarder, availability, listeners);
         subscriptions = new ForwardedSubscriptions(settings, machine::getState, forwarder, store, availability);
         health = new FeedHealth(machine, store, availability);
         health.registerMetrics(environment.metrics());
@@ -63,6 +66,7 @@ public final class FeedReplica implements Feed {
         environment.scheduler().scheduleRepeating(STATUS_INTERVAL_MICROS, () -> {
             updateStatus();
             runIfLeader(FeedLeader::transferIfIncomplete);
+            runIfLeader(FeedLeader::reconcileShards);
         });
         environment
                 .scheduler()
@@ -101,35 +105,52 @@ public final class FeedReplica implements Feed {
     }
 
     @Override
+    public long translateOffset(long offset) {
+        return getOffsets().translateOffset(offset);
+    }
+
+    @Override
     public void readEndOffset(Consumer<Result<Long>> callback) {
         subscriptions.readLinearizably(this::getEndOffset, callback);
     }
 
     @Override
     public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
-        if (availability.admitRequest(callback)) {
-            store.readEvents(afterOffset, maxBytes, callback);
+        if (!availability.admitRequest(callback)) {
+            return;
+        }
+        if (afterOffset < getFloorOffset()) {
+            callback.accept(new Result.Failure<>(SegmentLog.describeExpiry(afterOffset, getFloorOffset())));
+        } else {
+            OffsetMap offsets = getOffsets();
+            store.readEvents(
+                    offsets.toStored(afterOffset),
+                    maxBytes,
+                    result -> callback.accept(result.map(offsets::toPublicBatch)));
         }
     }
 
     @Override
     public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback) {
         if (availability.admitRequest(callback)) {
-            store.readJournal(callId, afterSequence, maxEvents, callback);
+            OffsetMap offsets = getOffsets();
+            store.readJournal(
+                    callId, afterSequence, maxEvents, result -> callback.accept(result.map(offsets::toPublicPage)));
         }
     }
 
     @Override
     public void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback) {
         if (availability.admitRequest(callback)) {
-            store.readDescendants(filter, afterOffset, callback);
+            store.readDescendants(filter, getOffsets().toStored(afterOffset), callback);
         }
     }
 
     @Override
     public void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
         if (availability.admitRequest(callback)) {
-            store.readLiveCalls(filter, callback);
+            OffsetMap offsets = getOffsets();
+            store.readLiveCalls(filter, result -> callback.accept(result.map(offsets::toPublicSnapshot)));
         }
     }
 
@@ -138,7 +159,16 @@ public final class FeedReplica implements Feed {
         return subscriptions;
     }
 
+    private OffsetMap getOffsets() {
+        return machine.getState().getOffsets();
+    }
+
     private void handleMessage(String senderId, FeedMessage message) {
+        // Until a replica has applied a recovery, its store may hold events that the recovery has replaced.
+        int generationLead = message.getGeneration() - getOffsets().getGeneration();
+        if ((message.hasCopyRequest() && generationLead > 0) || (message.hasCopyReply() && generationLead < 0)) {
+            return;
+        }
         switch (message.getContentCase()) {
             case OPERATION_BATCH -> runIfLeader(leader -> leader.handleOperations(message.getOperationBatch()));
             case COPY_REQUEST ->
@@ -155,7 +185,11 @@ public final class FeedReplica implements Feed {
     private void updateStatus() {
         ReplicatedLog log = machine.getLog();
         if (log != null) {
-            availability.update(log.isCaughtUp() && store.canAcceptEvents(), store.isComplete());
+            availability.update(
+                    log.isCaughtUp()
+                            && !machine.getState().isBehindGenerationOf(log.getTerm())
+                            && store.canAcceptEvents(),
+                    store.isComplete());
             machine.onProposalsResumed();
             copier.copyMissingEvents();
         }
@@ -194,6 +228,13 @@ public final class FeedReplica implements Feed {
     }
 
     private void sendMessage(String nodeId, FeedMessage message) {
-        environment.network().send(nodeId, CHANNEL, message);
+        environment
+                .network()
+                .send(
+                        nodeId,
+                        CHANNEL,
+                        message.toBuilder()
+                                .setGeneration(getOffsets().getGeneration())
+                                .build());
     }
 }

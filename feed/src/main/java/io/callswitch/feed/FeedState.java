@@ -7,8 +7,10 @@ import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.sequencer.Sequencer;
 import io.callswitch.feed.subscription.SubscriptionTable;
+import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongImmutableList;
@@ -27,6 +29,7 @@ final class FeedState {
     private final SubscriptionTable subscriptionTable;
     private final Timeline timeline;
     private final Map<String, Long> batchCountsByNode = new TreeMap<>();
+    private OffsetMap offsets;
     private long endOffset;
     private long floorOffset;
 
@@ -39,6 +42,7 @@ final class FeedState {
         subscriptionTable = new SubscriptionTable(snapshot, listener);
         timeline = new Timeline(snapshot.getTimeSamplesList());
         snapshot.getBatchCountsList().forEach(count -> batchCountsByNode.put(count.getNodeId(), count.getCount()));
+        offsets = new OffsetMap(snapshot.getOffsetHistory());
         endOffset = snapshot.getEndOffset();
         floorOffset = snapshot.getFloorOffset();
         setClock(
@@ -61,6 +65,7 @@ final class FeedState {
                 .setFormatVersion(FORMAT_VERSION)
                 .setEndOffset(endOffset)
                 .setFloorOffset(floorOffset)
+                .setOffsetHistory(offsets.history())
                 .addAllTimeSamples(timeline.getSamples());
         subscriptionTable.writeState(builder);
         batchCountsByNode.forEach((nodeId, count) -> builder.addBatchCounts(
@@ -85,6 +90,36 @@ final class FeedState {
 
     long getFloorOffset() {
         return floorOffset;
+    }
+
+    OffsetMap getOffsets() {
+        return offsets;
+    }
+
+    /** Returns whether the feed was recovered before {@code term}, and this state is from before that recovery. */
+    boolean isBehindGenerationOf(long term) {
+        return offsets.getGeneration() < Generations.getGeneration(term);
+    }
+
+    /** Moves the events and cursors to offsets, and the subscriptions to epochs, that no lost replica has used. */
+    void startGeneration(int generation) {
+        long distance = moveEvents(offsets.addRestart(generation, endOffset));
+        subscriptionTable.startGeneration(generation, distance);
+        sequencer.startGeneration();
+    }
+
+    /** Moves the retained events past every offset that a consumer can hold, so that none skips a loss unawares. */
+    void expireAllOffsets() {
+        moveEvents(offsets.addLoss(endOffset - floorOffset + 1));
+    }
+
+    private long moveEvents(OffsetMap newOffsets) {
+        long distance = newOffsets.toPublic(0) - offsets.toPublic(0);
+        offsets = newOffsets;
+        endOffset += distance;
+        floorOffset += distance;
+        timeline.shiftOffsets(distance);
+        return distance;
     }
 
     long getBatchCount(String nodeId) {

@@ -4,12 +4,16 @@ import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.codec.Messages;
 import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.feed.proto.FeedRestart;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Environment;
 import java.util.ArrayList;
@@ -21,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** Applies the feed's log to the replicated state, and passes the effects to the event store and the listener. */
 final class FeedStateMachine implements StateMachine {
     private final Environment environment;
+    private final Replication replication;
     private final FeedSettings settings;
+    private final int shardCount;
     private final EventStore store;
     private final OperationForwarder forwarder;
     private final Availability availability;
@@ -35,13 +41,17 @@ final class FeedStateMachine implements StateMachine {
 
     FeedStateMachine(
             Environment environment,
+            Replication replication,
             FeedSettings settings,
+            int shardCount,
             EventStore store,
             OperationForwarder forwarder,
             Availability availability,
             FeedListener listener) {
         this.environment = environment;
+        this.replication = replication;
         this.settings = settings;
+        this.shardCount = shardCount;
         this.store = store;
         this.forwarder = forwarder;
         this.availability = availability;
@@ -78,6 +88,10 @@ final class FeedStateMachine implements StateMachine {
     public void applyEntry(long index, long term, ByteString payload) {
         FeedEntry entry = Messages.parse(FeedEntry.parser(), payload);
         state.setClock(entry.getTimeMicros());
+        if (state.isBehindGenerationOf(term)) {
+            state.startGeneration(Generations.getGeneration(term));
+            discardSupersededEvents();
+        }
         applyPublications(entry);
         for (OperationBatch batch : entry.getOperationBatchesList()) {
             var results = state.applyOperations(batch);
@@ -89,12 +103,24 @@ final class FeedStateMachine implements StateMachine {
             // Cursors are checked here, not when proposing, because a seek or a put may have been applied in between.
             state.raiseFloor(entry.getRetention().getForcedOffset());
             state.raiseFloor(state.limitToCursors(entry.getRetention().getAgedOffset()));
-            store.removeThrough(state.getFloorOffset());
+            store.removeThrough(state.getOffsets().toStored(state.getFloorOffset()));
+        }
+    }
+
+    private void discardSupersededEvents() {
+        List<FeedRestart> restarts = state.getOffsets().history().getRestartsList();
+        if (!restarts.isEmpty()) {
+            store.applyRestarts(restarts);
         }
     }
 
     private void applyPublications(FeedEntry entry) {
         for (ShardEvents range : entry.getPublicationsList()) {
+            if (range.hasGap()
+                    && range.getPreviousIndex() == state.getSequencer().getLastIndex(range.getShard())) {
+                availability.reset();
+                state.expireAllOffsets();
+            }
             EventHeader refusedEvent =
                     state.getSequencer().takeRange(range, entry.getMaxHoldbackBytes(), releasedEvents);
             if (refusedEvent != null) {
@@ -104,20 +130,23 @@ final class FeedStateMachine implements StateMachine {
                 leader.getIntake().onRangeApplied(range.getShard(), refusedEvent);
             }
         }
+        for (RecoveryStep step : entry.getRecoveryStepsList()) {
+            state.getSequencer().applyRecoveryStep(step, releasedEvents);
+        }
         if (leader != null) {
             leader.getIntake().resumeShards();
         }
         if (!releasedEvents.isEmpty()) {
             EventBatch batch = state.assignOffsets(releasedEvents, entry.getTimeMicros());
             releasedEvents.clear();
-            store.appendEvents(batch);
+            store.appendEvents(state.getOffsets().toStoredBatch(batch));
             listener.onEvents(batch);
         }
     }
 
     @Override
     public Supplier<ByteString> captureSnapshot() {
-        capturedOffset = state.getEndOffset();
+        capturedOffset = state.getOffsets().toStored(state.getEndOffset());
         store.syncThrough(capturedOffset);
         return state.captureSnapshot();
     }
@@ -143,13 +172,15 @@ final class FeedStateMachine implements StateMachine {
         availability.reset();
         forwarder.failOperations("Node " + environment.nodeId() + " replaced its state of the feed");
         state = new FeedState(snapshot, environment.scheduler(), listener);
-        store.requireThrough(state.getEndOffset());
-        store.removeThrough(state.getFloorOffset());
+        store.requireThrough(state.getOffsets().toStored(state.getEndOffset()));
+        discardSupersededEvents();
+        store.removeThrough(state.getOffsets().toStored(state.getFloorOffset()));
     }
 
     @Override
     public void onLeadershipAcquired(long term) {
-        leader = new FeedLeader(environment, settings, Objects.requireNonNull(log), state, store);
+        leader = new FeedLeader(
+                environment, replication, settings, shardCount, Objects.requireNonNull(log), state, store);
     }
 
     @Override

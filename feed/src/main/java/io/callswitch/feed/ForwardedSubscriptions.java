@@ -3,10 +3,12 @@ package io.callswitch.feed;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -98,7 +100,7 @@ final class ForwardedSubscriptions implements Subscriptions {
 
     @Override
     public void seek(SubscriptionKey key, long offset, Consumer<Result<Subscription>> callback) {
-        submit(createOperation(key).setSeekOffset(offset), callback);
+        submit(createOperation(key).setSeekOffset(state.get().getOffsets().translateOffset(offset)), callback);
     }
 
     @Override
@@ -146,6 +148,7 @@ final class ForwardedSubscriptions implements Subscriptions {
             long consumerEpoch,
             Map<String, Long> sequences,
             Consumer<Result<Subscription>> callback) {
+        OffsetMap offsetMap = state.get().getOffsets();
         // The read also brings this replica up to the events that the consumer received from another one.
         get(
                 key,
@@ -153,11 +156,17 @@ final class ForwardedSubscriptions implements Subscriptions {
                         callback,
                         (Subscription subscription) -> store.findOffsets(
                                 sequences,
-                                subscription.ackedOffset(),
+                                offsetMap.toStored(subscription.ackedOffset()),
                                 2 * settings.maxAckedOffsets(),
                                 continueWith(
                                         callback,
-                                        (LongList offsets) -> acknowledge(key, consumerEpoch, 0, offsets, callback)))));
+                                        (LongList offsets) -> acknowledge(
+                                                key,
+                                                consumerEpoch,
+                                                0,
+                                                LongArrayList.toList(
+                                                        offsets.longStream().map(offsetMap::toPublic)),
+                                                callback)))));
     }
 
     /** Evaluates {@code read} once this replica has applied an entry that was proposed after this call. */

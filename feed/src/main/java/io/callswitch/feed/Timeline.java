@@ -35,6 +35,12 @@ final class Timeline {
         }
     }
 
+    void shiftOffsets(long distance) {
+        samples.replaceAll(sample -> sample.toBuilder()
+                .setFirstOffset(sample.getFirstOffset() + distance)
+                .build());
+    }
+
     /** Returns the age of the event at {@code offset}. It is too high by at most 100 ms plus 1/32 of the age. */
     long getAgeMicros(long offset, long nowMicros) {
         if (samples.isEmpty()) {

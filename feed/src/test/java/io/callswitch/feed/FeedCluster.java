@@ -46,7 +46,7 @@ final class FeedCluster {
                 .toList();
         nodes = new ReplicationCluster(
                 simulation, nodeIds, ReplicationSettings.createSmall(), StorageSettings.createSmall(), node -> {
-                    var feed = new FeedReplica(node.environment(), node.replication(), settings);
+                    var feed = new FeedReplica(node.environment(), node.replication(), settings, /* shardCount= */ 0);
                     feed.addListener(new FeedListener() {
                         @Override
                         public void onEvents(EventBatch batch) {

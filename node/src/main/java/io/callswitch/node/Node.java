@@ -50,7 +50,7 @@ public final class Node {
                 ? new ShardHost(environment, replication, controller, callRequests, settings.shard())
                 : null;
         feed = roles.contains(Role.SEQUENCER) || roles.contains(Role.GATEWAY)
-                ? new FeedReplica(environment, replication, settings.feed())
+                ? new FeedReplica(environment, replication, settings.feed(), shardCount)
                 : null;
         gateway = feed != null && roles.contains(Role.GATEWAY) ? createGateway(feed, deliverySchedulers) : null;
         controller.start(new RoleActivity(shards, feed, gateway));

@@ -18,6 +18,11 @@ record RoleActivity(
     }
 
     @Override
+    public int getRecoveringShardCount() {
+        return shards == null ? 0 : shards.getRecoveringShardCount();
+    }
+
+    @Override
     public int getConsumerCount() {
         return gateway == null ? 0 : gateway.getStreamCount();
     }

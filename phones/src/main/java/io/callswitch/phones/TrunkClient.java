@@ -106,12 +106,7 @@ public final class TrunkClient {
         message.getSwitchNodesList().forEach(node -> links.addNode(node.getId(), node.getPeerAddress()));
         message.getSignalAcksList().forEach(this::handleSignalAck);
         for (Directive directive : message.getDirectivesList()) {
-            DirectiveAck ack = DirectiveAck.newBuilder()
-                    .setCallId(directive.getCallId())
-                    .setLegId(directive.getLegId())
-                    .setVersion(directive.getVersion())
-                    .setLegUnknown(isLegUnknown(directive))
-                    .build();
+            DirectiveAck ack = createAck(directive);
             links.getBatch(nodeId).addDirectiveAcks(ack);
             if (!ack.getLegUnknown()) {
                 handleDirective(directive);
@@ -127,11 +122,27 @@ public final class TrunkClient {
         }
     }
 
-    /** A leg that has sent signals, though not from this process, lost its phone when the trunk restarted. */
+    private DirectiveAck createAck(Directive directive) {
+        var ack = DirectiveAck.newBuilder()
+                .setCallId(directive.getCallId())
+                .setLegId(directive.getLegId())
+                .setVersion(directive.getVersion())
+                .setLegUnknown(isLegUnknown(directive));
+        TrunkLeg leg = legs.get(directive.getLegId());
+        if (leg != null) {
+            ack.setAppliedVersion(leg.getAppliedVersion()).setConfirmedSignalSequence(leg.confirmedSignalSequence);
+        }
+        return ack.build();
+    }
+
+    /**
+     * A leg that has sent signals, though not from this process, lost its phone when the trunk restarted. A finished leg
+     * is live in the switch only if a recovery has lost its hangup.
+     */
     private boolean isLegUnknown(Directive directive) {
-        return directive.getLastSignalSequence() > 0
-                && !legs.containsKey(directive.getLegId())
-                && !finishedLegIds.contains(directive.getLegId());
+        return finishedLegIds.contains(directive.getLegId())
+                ? directive.getState() != Directive.State.RELEASE
+                : directive.getLastSignalSequence() > 0 && !legs.containsKey(directive.getLegId());
     }
 
     private void handleDirective(Directive directive) {
@@ -151,10 +162,12 @@ public final class TrunkClient {
         if (leg == null) {
             return;
         }
-        if (ack.getLegUnknown()) {
+        // If the leg has moved meanwhile, the resend names its new call.
+        if (ack.getLegUnknown() && ack.getCallId().equals(leg.getCallId())) {
             leg.unconfirmedSignals.clear();
             releaseUnknownLeg(leg);
         }
+        leg.confirmedSignalSequence = Math.max(leg.confirmedSignalSequence, ack.getSignalSequence());
         while (!leg.unconfirmedSignals.isEmpty()
                 && leg.unconfirmedSignals.element().getSignalSequence() <= ack.getSignalSequence()) {
             listener.onSignalConfirmed(leg.unconfirmedSignals.remove());
@@ -171,7 +184,6 @@ public final class TrunkClient {
             leg.applyDirective(Directive.newBuilder()
                     .setLegId(leg.getLegId())
                     .setCallId(leg.getCallId())
-                    .setVersion(Long.MAX_VALUE)
                     .setState(Directive.State.RELEASE)
                     .setCause(CAUSE_NORMAL_UNSPECIFIED)
                     .build());
@@ -198,8 +210,7 @@ public final class TrunkClient {
     }
 
     private void finishLegIfDone(TrunkLeg leg) {
-        if (leg.isReleased() && leg.unconfirmedSignals.isEmpty()) {
-            legs.remove(leg.getLegId());
+        if (leg.isReleased() && leg.unconfirmedSignals.isEmpty() && legs.remove(leg.getLegId()) != null) {
             finishedLegIds.add(leg.getLegId());
             if (finishedLegIds.size() > settings.finishedLegCapacity()) {
                 finishedLegIds.removeFirst();

@@ -18,6 +18,7 @@ public final class TrunkLeg {
     long lastSendMicros;
     long probeAtMicros;
     int resendCount;
+    long confirmedSignalSequence;
 
     private final String legId;
     private final List<String> playbackIds = new ArrayList<>();
@@ -79,9 +80,14 @@ public final class TrunkLeg {
         return CallIds.parseShard(callId);
     }
 
-    /** Returns false if {@code candidate} is not newer than the current directive. */
+    long getAppliedVersion() {
+        return directive == null ? 0 : directive.getVersion();
+    }
+
+    /** Returns false if {@code candidate} is out of date. A release is final, and after a recovery it may have a lower version. */
     boolean applyDirective(Directive candidate) {
-        if (directive != null && candidate.getVersion() <= directive.getVersion()) {
+        if (isReleased()
+                || (candidate.getState() != Directive.State.RELEASE && candidate.getVersion() <= getAppliedVersion())) {
             return false;
         }
         for (Directive.Playback playback : findNewPlaybacks(directive, candidate)) {

@@ -70,4 +70,14 @@ public final class RaftReplication implements Replication {
                 && getLogs().stream().allMatch(ReplicatedLog::isCaughtUp)
                 && !exchange.getLiveness().isReplacementPending();
     }
+
+    @Override
+    public long getClusterTimeMicros() {
+        return exchange.getClock().getWallMicros();
+    }
+
+    @Override
+    public GroupRecovery getRecovery() {
+        return host.getRecovery();
+    }
 }

@@ -37,6 +37,15 @@ public interface ReplicatedLog {
     /** Reads about {@code maxBytes} of applied entries from {@code firstIndex}; none if that index is compacted. */
     void readAppliedEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 
+    /** Returns the last index that is compacted, or 0. */
+    long getSnapshotIndex();
+
+    /** Reads the snapshot at {@link #getSnapshotIndex}, which must be above 0. */
+    void readSnapshot(Consumer<ByteString> callback);
+
+    /** Takes a snapshot soon, whatever the size of the log. */
+    void requestSnapshot();
+
     /**
      * Starts to hand the leadership to a reachable voter. Proposals pause until that succeeds or times out. After a
      * timeout, the same target is ignored for three times as long.

@@ -34,4 +34,9 @@ public interface Replication {
 
     /** Returns whether the disk has passed its witness check and every local replica has caught up. */
     boolean isReady();
+
+    /** Returns the time since the Unix epoch. It is right while a majority of the reachable nodes' wall clocks are. */
+    long getClusterTimeMicros();
+
+    GroupRecovery getRecovery();
 }

@@ -5,6 +5,13 @@ import static io.callswitch.replication.Scenario.SECOND;
 import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.replication.group.Members;
+import io.callswitch.replication.group.RaftLog;
+import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.replication.proto.GroupRestart;
+import io.callswitch.replication.proto.StorageReport;
+import io.callswitch.replication.proto.StoredReplica;
+import io.callswitch.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -132,11 +139,30 @@ class DiskLossTest {
         scenario.simulation.runFor(10 * SECOND);
         assertThat(scenario.cluster.findLeader(GROUP)).isEmpty();
 
-        GroupRecovery.Report report = recoverGroup(survivorId);
+        StoredReplica seed = recoverGroup(survivorId);
         scenario.waitUntil(() -> scenario.getVoterIds().equals(VOTERS) && scenario.cluster.areActiveNodesReady());
 
-        assertThat(report.describeLoss()).contains("committed after index " + index);
+        assertThat(seed.getCommitIndex()).isEqualTo(index);
         VOTERS.forEach(nodeId -> assertRebuilt(nodeId, index));
+    }
+
+    @Test
+    void rebuildsReplicaThatIsAheadOfSeed() {
+        long index = scenario.commitEntries(3);
+        scenario.simulation.runFor(SECOND);
+        scenario.getMachine("c").crash();
+        scenario.commitEntries(5);
+        scenario.simulation.runFor(SECOND);
+        scenario.restartWithEmptyDisk("a");
+        scenario.restartWithEmptyDisk("b");
+        scenario.cluster.startNode("c");
+        scenario.simulation.runFor(5 * SECOND);
+
+        recoverGroup("c");
+        scenario.simulation.runFor(5 * SECOND);
+
+        assertThat(scenario.getStateMachine("d").lastIndex).isEqualTo(index);
+        assertThat(scenario.getLog("d").isCaughtUp()).isTrue();
     }
 
     @Test
@@ -149,21 +175,39 @@ class DiskLossTest {
         scenario.simulation.setFailureHandler(
                 failure -> assertThat(failure.cause()).hasMessageContaining("committed through index " + index));
 
-        recoverGroup("c");
+        scenario.cluster.editStorage("c", storage -> makeOnlyVoter("c", storage));
+        scenario.cluster.startNode("c");
         scenario.waitUntil(() -> !scenario.getMachine("d").isRunning());
 
-        List<GroupRecovery.Report> reports = new ArrayList<>();
-        scenario.cluster.editStorage("d", storage -> reports.addAll(GroupRecovery.inspectGroups(storage)));
-        assertThat(reports).extracting(GroupRecovery.Report::lastIndex).containsExactly(index);
+        scenario.cluster.editStorage(
+                "d",
+                storage -> assertThat(storage.openGroup(GROUP).getLastIndex()).isEqualTo(index));
     }
 
-    private GroupRecovery.Report recoverGroup(String nodeId) {
-        scenario.getMachine(nodeId).crash();
-        List<GroupRecovery.Report> reports = new ArrayList<>();
-        scenario.cluster.editStorage(
-                nodeId, storage -> reports.add(GroupRecovery.recoverGroup(storage, nodeId, GROUP)));
-        scenario.cluster.startNode(nodeId);
-        return reports.getFirst();
+    /** Creates a leader that lacks committed entries, as a rollback with no witness can. */
+    private static void makeOnlyVoter(String nodeId, Storage storage) {
+        var log = new RaftLog(GROUP, storage.openGroup(GROUP));
+        var voter = GroupMember.newBuilder()
+                .setNodeId(nodeId)
+                .setStorageId(storage.getStorageId())
+                .setVoter(true);
+        log.setTermAndVote(log.getTerm() + 100, 0);
+        log.appendEntry(new Members(log.getMembers().getConfiguration().toBuilder()
+                        .clearMembers()
+                        .addMembers(voter)
+                        .build())
+                .toEntry(log.getTerm()));
+    }
+
+    private StoredReplica recoverGroup(String nodeId) {
+        GroupRecovery recovery = scenario.cluster.getNode(nodeId).replication().getRecovery();
+        StorageReport report = recovery.inspectStorage();
+        recovery.restartGroups(List.of(GroupRestart.newBuilder()
+                .setGroupId(GROUP)
+                .setGeneration(1)
+                .setSeedStorageId(report.getStorageId())
+                .build()));
+        return report.getReplicas(0);
     }
 
     private void assertRebuilt(String nodeId, long lastIndex) {

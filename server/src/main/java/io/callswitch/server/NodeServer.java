@@ -6,6 +6,7 @@ import io.callswitch.node.Node;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.server.admin.ClusterRoutes;
+import io.callswitch.server.admin.RecoveryRoutes;
 import io.callswitch.server.admin.TicketRoutes;
 import io.callswitch.server.admin.TokenRoutes;
 import io.callswitch.server.auth.AccessControl;
@@ -128,6 +129,7 @@ final class NodeServer {
             new GatewayRoutes(gateway).register(router);
         }
         new ClusterRoutes(core, controller.getAdmin(), config.cluster().id()).register(router);
+        new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
         new TicketRoutes(access.tickets()).register(router);
         new MonitoringRoutes(core, metrics, node::isReady).register(router);

@@ -47,7 +47,7 @@ public final class ShardHost implements StateMachine.Factory {
         node = new NodeContext(
                 environment.nodeId(),
                 scheduler,
-                scheduler.getWallMicros() - scheduler.getMonotonicMicros(),
+                replication,
                 cluster,
                 settings,
                 new OwnerCounters(environment.metrics()),
@@ -56,11 +56,12 @@ public final class ShardHost implements StateMachine.Factory {
                         replication,
                         (senderId, message) ->
                                 runOnOwner(message.getShard(), owner -> owner.handleJoinMessage(senderId, message))),
-                new TrunkEndpoint(environment, cluster, requests, settings, new TrunkDispatcher()),
+                new TrunkEndpoint(environment, replication, cluster, requests, settings, new TrunkDispatcher()),
                 new FeedChannel(
                         environment,
                         replication,
-                        progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress))));
+                        progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress)),
+                        request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))));
         requests.setLocalShards(new RequestDispatcher());
         cluster.addChangeListener(this::updateServing);
         replication.addLeaderListener(groupId -> resendToLeader(groupId, FIRST_RESEND_DELAY_MICROS));
@@ -78,6 +79,11 @@ public final class ShardHost implements StateMachine.Factory {
     /** Returns the number of active calls in the shards that this node leads. */
     public int getOwnedCallCount() {
         return owners.values().stream().mapToInt(ShardOwner::getCallCount).sum();
+    }
+
+    /** Returns the number of led shards that do not serve until they are reconciled with the feed. */
+    public int getRecoveringShardCount() {
+        return (int) owners.values().stream().filter(ShardOwner::isRecovering).count();
     }
 
     public int getOwnedShardCount() {
@@ -182,7 +188,7 @@ public final class ShardHost implements StateMachine.Factory {
         @Override
         public void handleAttempt(Attempt attempt) {
             ShardOwner owner = owners.get(attempt.getRequest().getShard());
-            if (owner == null || !node.isServing()) {
+            if (owner == null || !node.isServing() || owner.isRecovering()) {
                 attempt.sendRedirect();
             } else if (attempt.getRequest().hasProbe()) {
                 attempt.sendReply(Reply.newBuilder().setServing(true));

@@ -242,7 +242,7 @@ final class TestCluster {
                     .as("snapshot of shard %d", shard)
                     .isEqualTo(expectedSnapshot);
         }
-        assertThat(ShardState.restoreSnapshot(shard, settings.retention(), 1, expectedSnapshot)
+        assertThat(ShardState.restoreSnapshot(shard, settings.retention(), expectedSnapshot)
                         .captureSnapshot()
                         .get())
                 .isEqualTo(expectedSnapshot);

@@ -41,6 +41,12 @@ public final class EventJson {
         if (event.getReason() != Event.Reason.REASON_UNSPECIFIED) {
             output.writeString("reason", EnumNames.REASONS.getName(event.getReason()));
         }
+        if (event.getType() == EventType.CALL_RESYNCHRONIZED) {
+            output.writeBoolean("live", event.hasCall());
+            if (event.hasCall()) {
+                output.writeNumber("last_sequence", event.getCall().getSequence());
+            }
+        }
         output.writeOptionalString("source_call_id", event.getSourceCallId());
         if (event.getSourcesCount() > 0) {
             output.writeObjects("sources", event.getSourcesList(), EventJson::writeRelatedCall);

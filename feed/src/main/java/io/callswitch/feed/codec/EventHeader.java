@@ -9,9 +9,18 @@ import io.callswitch.protocol.proto.RelatedCall;
 import java.io.IOException;
 import java.util.List;
 
-/** The fields of an event that determine its order. */
+/**
+ * The fields of an event that determine its order.
+ *
+ * @param liveSequence the call's sequence after the event, or 0 if the event closes the call
+ */
 public record EventHeader(
-        String callId, long sequence, int typeNumber, List<RelatedCall> sources, List<RelatedCall> targets) {
+        String callId,
+        long sequence,
+        long liveSequence,
+        int typeNumber,
+        List<RelatedCall> sources,
+        List<RelatedCall> targets) {
     /** Reads fields up to {@code type}, which is encoded after the id and sequence. Only a join or split is decoded in full. */
     public static EventHeader parse(ByteString event) {
         CodedInputStream input = event.newCodedInput();
@@ -33,9 +42,21 @@ public record EventHeader(
         }
         if (typeNumber == EventType.CALL_JOINED_VALUE || typeNumber == EventType.CALL_SPLIT_VALUE) {
             Event decoded = Messages.parse(Event.parser(), event);
-            return new EventHeader(callId, sequence, typeNumber, decoded.getSourcesList(), decoded.getTargetsList());
+            return new EventHeader(
+                    callId,
+                    sequence,
+                    typeNumber == EventType.CALL_SPLIT_VALUE ? 0 : sequence,
+                    typeNumber,
+                    decoded.getSourcesList(),
+                    decoded.getTargetsList());
         }
-        return new EventHeader(callId, sequence, typeNumber, List.of(), List.of());
+        long liveSequence = switch (typeNumber) {
+            case EventType.CALL_ENDED_VALUE -> 0;
+            case EventType.CALL_RESYNCHRONIZED_VALUE ->
+                Messages.parse(Event.parser(), event).getCall().getSequence();
+            default -> sequence;
+        };
+        return new EventHeader(callId, sequence, liveSequence, typeNumber, List.of(), List.of());
     }
 
     public boolean hasSource(String sourceCallId) {
@@ -51,7 +72,7 @@ public record EventHeader(
         return typeNumber == EventType.CALL_SPLIT_VALUE;
     }
 
-    public boolean isCallEnd() {
-        return typeNumber == EventType.CALL_ENDED_VALUE;
+    public boolean isResynchronization() {
+        return typeNumber == EventType.CALL_RESYNCHRONIZED_VALUE;
     }
 }

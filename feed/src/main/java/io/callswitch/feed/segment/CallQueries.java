@@ -69,7 +69,8 @@ public final class CallQueries {
                     EventHeader header = EventHeader.parse(block.getEvents(index));
                     Long throughSequence = sequences.get(header.callId());
                     if (throughSequence != null) {
-                        lastSequences.put(header.callId(), header.sequence());
+                        lastSequences.merge(
+                                header.callId(), Math.max(header.sequence(), header.liveSequence()), Math::max);
                         if (header.sequence() <= throughSequence) {
                             offsets.add(block.getFirstOffset() + index);
                         }
@@ -123,7 +124,9 @@ public final class CallQueries {
     private static boolean canStartAt(BlockAddress address, String callId, long afterSequence) {
         return address.readBlock().getEventsList().stream()
                 .map(EventHeader::parse)
-                .anyMatch(header -> header.callId().equals(callId) && header.sequence() - 1 <= afterSequence);
+                .anyMatch(header -> header.callId().equals(callId)
+                        && !header.isResynchronization()
+                        && header.sequence() - 1 <= afterSequence);
     }
 
     private int getFirstVisibleIndex(EventBlock block) {

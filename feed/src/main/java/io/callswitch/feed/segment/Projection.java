@@ -27,7 +27,7 @@ final class Projection {
 
     void applyEvent(Event event) {
         // A call is unknown after its first event only if that event was lost on every replica.
-        if (event.getSequence() == 1 || liveCalls.findCall(event.getCallId()) != null) {
+        if (event.getSequence() <= 1 || liveCalls.findCall(event.getCallId()) != null) {
             liveCalls.applyEvent(event);
         }
         lineage.applyEvent(event);

@@ -6,13 +6,16 @@ import io.callswitch.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Names the segment files by their first offset, and keeps suspect data in a quarantine directory. */
 final class SegmentDirectory {
     private static final String PATH = "events";
     private static final String QUARANTINE_PATH = PATH + "/quarantine";
     private static final String TEMPORARY_PATH = PATH + "/segment.tmp";
+    private static final String RESTART_PREFIX = "restart-";
     private static final int NAME_DIGITS = 18;
     private static final Pattern NAME = Pattern.compile("[0-9]{" + NAME_DIGITS + "}\\.segment");
 
@@ -35,6 +38,25 @@ final class SegmentDirectory {
                 .filter(NAME.asMatchPredicate())
                 .map(name -> Long.parseLong(name.substring(0, NAME_DIGITS)))
                 .toList();
+    }
+
+    /** Returns the recoveries that the segments have been adjusted to, as the stored end offset by generation. */
+    Map<Integer, Long> listRestarts() {
+        return disk.listDirectory(PATH).stream()
+                .filter(name -> name.startsWith(RESTART_PREFIX))
+                .map(name -> name.split("-", -1))
+                .collect(Collectors.toMap(parts -> Integer.parseInt(parts[1]), parts -> Long.parseLong(parts[2])));
+    }
+
+    /** Durably adds a recovery to {@link #listRestarts}, or removes it. */
+    void setRestart(int generation, long endOffset, boolean present) {
+        String path = PATH + "/" + RESTART_PREFIX + generation + "-" + endOffset;
+        if (present) {
+            disk.openFile(path).close();
+        } else {
+            disk.delete(path);
+        }
+        sync();
     }
 
     SegmentFile openSegment(long firstOffset) {

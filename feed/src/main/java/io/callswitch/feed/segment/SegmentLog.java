@@ -7,6 +7,7 @@ import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.EventBlock;
+import io.callswitch.feed.proto.FeedRestart;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -172,6 +173,56 @@ public final class SegmentLog {
             restartAt(
                     firstOffset, firstOffset == detachedOffset ? null : new Projection(), directory::quarantineSegment);
         }
+    }
+
+    /** Quarantines the events after the first recovery that only one of the disk and {@code restarts} has. */
+    public void applyRestarts(List<FeedRestart> restarts) {
+        // While the log is replayed, the disk has recoveries that the applied state has not reached yet.
+        var stored = new TreeMap<>(directory.listRestarts())
+                .headMap(restarts.getLast().getGeneration(), true);
+        var differences = new TreeMap<>(stored);
+        for (FeedRestart restart : restarts) {
+            if (differences.remove(restart.getGeneration()) == null) {
+                differences.put(restart.getGeneration(), restart.getStoredEndOffset());
+            }
+        }
+        differences.values().stream().min(Long::compare).ifPresent(this::truncateAfter);
+        differences.forEach((generation, endOffset) ->
+                directory.setRestart(generation, endOffset, !stored.containsKey(generation)));
+    }
+
+    private void truncateAfter(long offset) {
+        if (offset >= getLastOffset() && detachedOffset == Long.MAX_VALUE) {
+            return;
+        }
+        long lastOffset = Math.min(offset, getLastOffset());
+        long firstOffset = 0;
+        Projection projection = null;
+        List<EventBatch> keptEvents = List.of();
+        try {
+            if (lastOffset + 1 >= getFirstOffset()) {
+                firstOffset = findSegment(lastOffset + 1).getFirstOffset();
+                projection = Projection.restore(
+                        directory.readRecord(firstOffset, 0).content().getCheckpoint());
+                keptEvents = lastOffset < firstOffset
+                        ? keptEvents
+                        : List.of(readEvents(firstOffset - 1, lastOffset, Integer.MAX_VALUE));
+            }
+        } catch (CorruptSegmentException damage) {
+            recordDamage(damage);
+        }
+        getActive().syncAndClose();
+        for (long segmentOffset : directory.listSegments().reversed()) {
+            if (segmentOffset >= firstOffset) {
+                directory.quarantineSegment(segmentOffset);
+            }
+        }
+        if (projection != null) {
+            ActiveSegment.create(directory, firstOffset, projection).syncAndClose();
+        }
+        active = recover(Long.MAX_VALUE);
+        appendEvents(keptEvents);
+        getActive().sync();
     }
 
     /** Ends the run at the damaged record, or only rebuilds the segment's indexes if its events are intact. */

@@ -2,6 +2,7 @@ package io.callswitch.feed.sequencer;
 
 import io.callswitch.feed.proto.FeedEntry;
 import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.Retention;
 import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.replication.ReplicatedLog;
@@ -9,7 +10,9 @@ import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ public final class EntryProposer {
     private final ArrayDeque<ShardEvents> ranges = new ArrayDeque<>();
     private final ArrayDeque<OperationBatch> operationBatches = new ArrayDeque<>();
     private final Map<String, BatchIdentity> lastBatchesByNode = new HashMap<>();
+    private final Set<RecoveryStep> recoverySteps = new LinkedHashSet<>();
     private @Nullable Retention retention;
     private long queuedBytes;
 
@@ -72,6 +76,11 @@ public final class EntryProposer {
         proposal.requestRun();
     }
 
+    public void addRecoveryStep(RecoveryStep.Builder step) {
+        recoverySteps.add(step.build());
+        proposal.requestRun();
+    }
+
     /** Proposes the input that waited for room in the log or the event store. */
     public void resumeProposals() {
         if (hasInput()) {
@@ -80,7 +89,7 @@ public final class EntryProposer {
     }
 
     private boolean hasInput() {
-        return queuedBytes > 0 || retention != null;
+        return queuedBytes > 0 || retention != null || !recoverySteps.isEmpty();
     }
 
     private void proposeEntries() {
@@ -98,6 +107,8 @@ public final class EntryProposer {
                 entry.addPublications(ranges.remove());
             }
             queuedBytes -= entryBytes;
+            entry.addAllRecoverySteps(recoverySteps);
+            recoverySteps.clear();
             if (retention != null) {
                 entry.setRetention(retention);
                 retention = null;

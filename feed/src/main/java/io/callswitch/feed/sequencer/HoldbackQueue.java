@@ -5,6 +5,7 @@ import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.codec.Messages;
 import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.RelatedCall;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -29,13 +31,16 @@ final class HoldbackQueue {
     private final Map<String, String> joinTargetsBySource = new HashMap<>();
     private final Map<Long, ByteString> heldEventsByArrival = new LinkedHashMap<>();
     private final ArrayDeque<String> callsToRecheck = new ArrayDeque<>();
+    private final LostSources lostSources;
     private long arrivalCount;
     private long heldBytes;
 
-    HoldbackQueue(SequencerState state) {
+    HoldbackQueue(SequencerState state, LostSources lostSources) {
+        this.lostSources = lostSources;
         for (int index = 0; index < state.getCallKeysCount(); index++) {
             lastSequences.put(state.getCallKeys(index), state.getLastSequences(index));
         }
+
         state.getHeldEventsList().forEach(event -> holdEvent(EventHeader.parse(event), event));
     }
 
@@ -54,12 +59,24 @@ final class HoldbackQueue {
             holdEvent(header, event);
             return true;
         }
-        released.add(event);
-        recordRelease(header);
+        if (!header.isResynchronization() || lastSequences.get(toCallKey(header.callId())) != header.liveSequence()) {
+            released.add(event);
+            recordRelease(header, event);
+            recheckCalls(released);
+        }
+        return true;
+    }
+
+    /** Appends to {@code released} the events that no longer wait, after a truncation. */
+    void recheckJoins(List<ByteString> released) {
+        callsToRecheck.addAll(new TreeSet<>(joinTargetsBySource.values()));
+        recheckCalls(released);
+    }
+
+    private void recheckCalls(List<ByteString> released) {
         while (!callsToRecheck.isEmpty()) {
             releaseHeldEvents(callsToRecheck.remove(), released);
         }
-        return true;
     }
 
     int getHeldEventCount() {
@@ -74,6 +91,7 @@ final class HoldbackQueue {
     Consumer<SequencerState.Builder> captureState() {
         Long2LongOpenHashMap sequences = lastSequences.clone();
         List<ByteString> heldEvents = List.copyOf(heldEventsByArrival.values());
+
         return state -> {
             long[] callKeys = sequences.keySet().toLongArray();
             Arrays.sort(callKeys);
@@ -91,12 +109,18 @@ final class HoldbackQueue {
     private boolean hasUnreleasedSource(EventHeader header) {
         if (header.isJoin()) {
             for (RelatedCall source : header.sources()) {
-                if (lastSequences.get(toCallKey(source.getCallId())) < source.getLastSequence()) {
+                if (!isReleased(source)
+                        && (!lostSources.isTruncated(source.getCallId())
+                                || heldCalls.containsKey(source.getCallId()))) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    private boolean isReleased(RelatedCall source) {
+        return lastSequences.get(toCallKey(source.getCallId())) >= source.getLastSequence();
     }
 
     private void holdEvent(EventHeader header, ByteString event) {
@@ -126,19 +150,23 @@ final class HoldbackQueue {
             heldEventsByArrival.remove(heldEvent.arrivalNumber());
             heldBytes -= heldEvent.event().size();
             released.add(heldEvent.event());
-            recordRelease(heldEvent.header());
+            recordRelease(heldEvent.header(), heldEvent.event());
         }
         heldCalls.remove(callId);
     }
 
-    private void recordRelease(EventHeader header) {
-        if (header.isCallEnd() || header.isSplit()) {
+    private void recordRelease(EventHeader header, ByteString event) {
+        if (header.liveSequence() == 0) {
             lastSequences.remove(toCallKey(header.callId()));
         } else {
-            lastSequences.put(toCallKey(header.callId()), header.sequence());
+            lastSequences.put(toCallKey(header.callId()), header.liveSequence());
         }
         if (header.isJoin()) {
             for (RelatedCall source : header.sources()) {
+                if (!isReleased(source)) {
+                    lostSources.addMovedLegs(
+                            Messages.parse(Event.parser(), event).getCall());
+                }
                 lastSequences.remove(toCallKey(source.getCallId()));
                 joinTargetsBySource.remove(source.getCallId());
             }

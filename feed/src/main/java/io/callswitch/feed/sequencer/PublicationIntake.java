@@ -52,7 +52,7 @@ public final class PublicationIntake {
         shard.ownerId = senderId;
         boolean paused = shard.refusedEvent != null;
         boolean contiguous = range.getPreviousIndex() == shard.proposedIndex;
-        if (!paused && contiguous && range.getEventsCount() > 0) {
+        if (!paused && contiguous && (range.getEventsCount() > 0 || range.hasGap())) {
             shard.proposedIndex = range.getLastIndex();
             shard.unappliedRangeCount++;
             return true;

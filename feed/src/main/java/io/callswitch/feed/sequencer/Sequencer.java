@@ -2,9 +2,12 @@ package io.callswitch.feed.sequencer;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.proto.LossState;
+import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.feed.proto.SequencerState.ShardPosition;
 import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.protocol.proto.Truncation;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
@@ -16,9 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class Sequencer {
     private final Int2ObjectMap<Position> positions = new Int2ObjectLinkedOpenHashMap<>();
     private final HoldbackQueue holdback;
+    private final LostSources lostSources;
+    private LossState losses;
 
     public Sequencer(SequencerState state) {
-        holdback = new HoldbackQueue(state);
+        lostSources = new LostSources(state);
+        holdback = new HoldbackQueue(state, lostSources);
+        losses = state.getLosses();
         for (ShardPosition shard : state.getShardsList()) {
             positions.put(shard.getShard(), new Position(shard.getLastIndex(), shard.getTakenEventCount()));
         }
@@ -42,6 +49,14 @@ public final class Sequencer {
         if (range.getPreviousIndex() != position.lastIndex()) {
             return null;
         }
+        if (range.hasGap()) {
+            // The live calls bound these events, and held joins may be waiting for them.
+            range.getEventsList().forEach(event -> holdback.addEvent(event, Long.MAX_VALUE, released));
+            truncateShard(range.getGap(), range.getLastIndex(), released);
+            startReconciliation();
+            losses = losses.toBuilder().setEventsLost(true).build();
+            return null;
+        }
         for (int index = position.takenEventCount(); index < range.getEventsCount(); index++) {
             if (!holdback.addEvent(range.getEvents(index), maxHoldbackBytes, released)) {
                 positions.put(range.getShard(), new Position(position.lastIndex(), index));
@@ -51,6 +66,58 @@ public final class Sequencer {
         int takenEventCount = Math.max(0, position.takenEventCount() - range.getEventsCount());
         positions.put(range.getShard(), new Position(range.getLastIndex(), takenEventCount));
         return null;
+    }
+
+    /** Starts the reconciliation of a recovered feed. A shard that was recovering in this state may be serving by now. */
+    public void startGeneration() {
+        lostSources.removeTruncations(lostSources::isFullyTruncated);
+        startReconciliation();
+    }
+
+    public void applyRecoveryStep(RecoveryStep step, List<ByteString> released) {
+        if (step.getStart() && !losses.getReconciling()) {
+            startReconciliation();
+        }
+        for (int shard : step.getTruncatedShardsList()) {
+            truncateShard(
+                    Truncation.newBuilder()
+                            .setShard(shard)
+                            .setLastCallNumber(Long.MAX_VALUE)
+                            .build(),
+                    getLastIndex(shard),
+                    released);
+        }
+        if (step.getLossCount() == losses.getLossCount()) {
+            if (step.getClearTruncations()) {
+                lostSources.removeTruncations(_ -> true);
+            } else if (step.getFinish()) {
+                lostSources.clearMovedLegs();
+                losses = LossState.newBuilder()
+                        .setLossCount(losses.getLossCount())
+                        .build();
+            }
+        }
+    }
+
+    public LossState getLosses() {
+        return losses;
+    }
+
+    public LostSources getLostSources() {
+        return lostSources;
+    }
+
+    private void truncateShard(Truncation truncation, long lastIndex, List<ByteString> released) {
+        positions.put(truncation.getShard(), new Position(lastIndex, 0));
+        lostSources.addTruncation(truncation);
+        holdback.recheckJoins(released);
+    }
+
+    private void startReconciliation() {
+        losses = losses.toBuilder()
+                .setReconciling(true)
+                .setLossCount(losses.getLossCount() + 1)
+                .build();
     }
 
     boolean canTake(EventHeader header, long maxHoldbackBytes) {
@@ -67,7 +134,8 @@ public final class Sequencer {
 
     /** Copies the state now. The result encodes it later, on any thread. */
     public Supplier<SequencerState> captureState() {
-        var state = SequencerState.newBuilder();
+        var state = SequencerState.newBuilder().setLosses(losses);
+        lostSources.writeState(state);
         for (var entry : positions.int2ObjectEntrySet()) {
             state.addShards(ShardPosition.newBuilder()
                     .setShard(entry.getIntKey())

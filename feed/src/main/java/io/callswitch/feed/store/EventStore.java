@@ -7,6 +7,7 @@ import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.CopyReply;
 import io.callswitch.feed.proto.CopyRequest;
+import io.callswitch.feed.proto.FeedRestart;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.segment.CallQueries;
 import io.callswitch.feed.segment.CorruptSegmentException;
@@ -57,6 +58,7 @@ public final class EventStore {
     private long syncTargetOffset;
     private long unsubmittedBytes;
     private int queuedTaskCount;
+    private int queuedRestartCount;
 
     /** Creates the store. {@code statusListener} runs after each task of the worker. */
     public EventStore(Environment environment, FeedSettings settings, Runnable statusListener) {
@@ -133,6 +135,13 @@ public final class EventStore {
         snapshotOffset = offset;
         updateContiguousOffset();
         syncThrough(offset);
+    }
+
+    /** Quarantines the stored events that are not part of the history with these {@code restarts}. */
+    public void applyRestarts(List<FeedRestart> restarts) {
+        opened = false;
+        queuedRestartCount++;
+        update(log -> log.applyRestarts(restarts), () -> opened = --queuedRestartCount == 0);
     }
 
     /** Starts to make the events through {@code offset} durable. */
@@ -268,7 +277,7 @@ public final class EventStore {
         queuedTaskCount++;
         worker.submit(() -> runTask(batches, syncOffset, task), outcome -> {
             queuedTaskCount--;
-            opened = true;
+            opened = queuedRestartCount == 0;
             status = outcome.status();
             cache.evictBatches(status.lastOffset(), settings.cacheBytes());
             updateContiguousOffset();

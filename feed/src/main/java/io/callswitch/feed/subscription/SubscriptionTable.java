@@ -8,6 +8,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import java.util.Collection;
@@ -45,6 +46,18 @@ public final class SubscriptionTable {
 
     public @Nullable SubscriptionState findSubscription(SubscriptionKey key) {
         return subscriptions.get(key);
+    }
+
+    /** Moves every cursor by {@code distance}, and skips the epochs that earlier generations may have used. */
+    public void startGeneration(int generation, long distance) {
+        lastConsumerEpoch = Math.max(lastConsumerEpoch, Generations.getFirstTerm(generation));
+        subscriptions.replaceAll((_, subscription) -> subscription.toBuilder()
+                .setAckedOffset(subscription.getAckedOffset() + distance)
+                .clearAckedOffsetsAboveCursor()
+                .addAllAckedOffsetsAboveCursor(subscription.getAckedOffsetsAboveCursorList().stream()
+                        .map(offset -> offset + distance)
+                        .toList())
+                .build());
     }
 
     /** Applies a committed operation to a feed that retains the offsets in ({@code floorOffset}, {@code endOffset}]. */

@@ -121,12 +121,23 @@ final class Replica implements ReplicatedLog {
         if (position.isBefore(log.getLastPosition()) || position.isBefore(log.getRemovalPosition())) {
             return;
         }
-        if (!compactor.isSaving() && !snapshotReceiver.isInstalling()) {
-            removed = true;
-            election.cancelCampaign();
+        if (!isWritingSnapshot()) {
+            close();
             log.clear(position);
             node.incrementCounter(Counter.REPLICAS_REMOVED);
         }
+    }
+
+    /** Stops all activity and leaves the stored state as it is. */
+    void close() {
+        endLeadership();
+        removed = true;
+        election.cancelCampaign();
+        log.saveCommitIndex();
+    }
+
+    boolean isWritingSnapshot() {
+        return compactor.isSaving() || snapshotReceiver.isInstalling();
     }
 
     private void enterTerm(long term) {
@@ -169,7 +180,7 @@ final class Replica implements ReplicatedLog {
     void onPeersChanged() {
         if (leader != null) {
             leader.onPeersChanged();
-        } else {
+        } else if (!removed) {
             follower.checkLeader();
             election.onPeersChanged();
         }
@@ -253,6 +264,21 @@ final class Replica implements ReplicatedLog {
     @Override
     public void readAppliedEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         applier.readAppliedEntries(firstIndex, maxBytes, callback);
+    }
+
+    @Override
+    public long getSnapshotIndex() {
+        return log.getSnapshotIndex();
+    }
+
+    @Override
+    public void readSnapshot(Consumer<ByteString> callback) {
+        log.getStore().readSnapshot(callback);
+    }
+
+    @Override
+    public void requestSnapshot() {
+        compactor.requestSnapshot();
     }
 
     @Override

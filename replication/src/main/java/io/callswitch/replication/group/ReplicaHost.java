@@ -1,5 +1,6 @@
 package io.callswitch.replication.group;
 
+import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
@@ -8,6 +9,7 @@ import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.replication.peer.WitnessCheck;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.GroupRestart;
 import io.callswitch.replication.proto.RemovalReply;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
@@ -25,29 +27,41 @@ public final class ReplicaHost implements PeerExchange.Listener {
     private final PeerExchange exchange;
     private final NodeContext node;
     private final CycleEndTask membersTask;
+    private final ReplicaRecovery recovery;
     private final Int2ObjectMap<Replica> replicasById = new Int2ObjectOpenHashMap<>();
     private List<Replica> replicas = List.of();
     private StateMachine.@Nullable Factory factory;
+    private boolean restartsPending;
 
     public ReplicaHost(Environment environment, Storage storage, ReplicationSettings settings) {
         this.exchange = new PeerExchange(environment, storage, settings.timing(), this);
         this.node = new NodeContext(environment, storage, settings, exchange);
+        this.recovery = new ReplicaRecovery(environment.nodeId(), storage, exchange.getRestarts());
         this.membersTask = new CycleEndTask(environment.scheduler(), this::publishMembers);
     }
 
     public void start(StateMachine.Factory stateMachineFactory) {
         factory = stateMachineFactory;
+        exchange.getRestarts().loadTable();
         List<WitnessCheck.Voters> voters = new ArrayList<>();
         List<List<GroupMember>> members = new ArrayList<>();
         for (int groupId : getStoredGroupIds(node.storage)) {
-            Members groupMembers = loadLog(groupId).getMembers();
-            voters.add(new WitnessCheck.Voters(groupId, groupMembers.getVoterNodeIds()));
-            members.add(groupMembers.getAll());
+            RaftLog log = loadLog(groupId);
+            if (recovery.isCurrent(groupId, log.getTerm())) {
+                voters.add(new WitnessCheck.Voters(groupId, log.getMembers().getVoterNodeIds()));
+                members.add(log.getMembers().getAll());
+            }
         }
         exchange.getLiveness().setGroupMembers(members);
         exchange.start(voters, () -> {
             node.storage.setCompactionListener(this::requestSnapshot);
-            getStoredGroupIds(node.storage).forEach(groupId -> openReplica(groupId, loadLog(groupId)));
+            for (int groupId : getStoredGroupIds(node.storage)) {
+                RaftLog log = loadLog(groupId);
+                if (recovery.isCurrent(groupId, log.getTerm())) {
+                    openReplica(groupId, log);
+                }
+            }
+            onRestartsChanged();
             membersTask.requestRun();
         });
         node.scheduler.scheduleRepeating(node.settings.timing().tickMicros(), this::onTick);
@@ -62,6 +76,10 @@ public final class ReplicaHost implements PeerExchange.Listener {
 
     public void setAvoidLeadership(boolean avoidLeadership) {
         node.avoidLeadership = avoidLeadership;
+    }
+
+    public GroupRecovery getRecovery() {
+        return recovery;
     }
 
     public PeerExchange getExchange() {
@@ -81,12 +99,13 @@ public final class ReplicaHost implements PeerExchange.Listener {
     public void onGroupMessage(Peer sender, GroupMessage message) {
         int groupId = message.getGroupId();
         Replica replica = replicasById.get(groupId);
+        if (!recovery.isCurrent(groupId, message.getTerm()) || (replica != null && replica.isRemoved())) {
+            return;
+        }
         if (replica != null) {
             replica.handleMessage(sender, message);
             if (replica.isRemoved()) {
-                replicasById.remove(groupId);
-                updateReplicas();
-                replica.getStateMachine().onRemoved();
+                dropReplica(replica);
             }
         } else if (message.hasRemoval()) {
             node.outbox.sendMessage(
@@ -98,6 +117,10 @@ public final class ReplicaHost implements PeerExchange.Listener {
                             .build());
         } else if (message.hasAppend() || message.hasSnapshotChunk()) {
             RaftLog log = loadLog(groupId);
+            if (!recovery.isCurrent(groupId, log.getTerm())) {
+                log.clear(new LogPosition(0, 0));
+                log = loadLog(groupId);
+            }
             if (message.getTerm() >= log.getRemovalPosition().term()) {
                 openReplica(groupId, log).handleMessage(sender, message);
             }
@@ -109,8 +132,45 @@ public final class ReplicaHost implements PeerExchange.Listener {
         replicas.forEach(Replica::onPeersChanged);
     }
 
+    @Override
+    public void onRestartsChanged() {
+        restartsPending = false;
+        for (GroupRestart restart : exchange.getRestarts().getRestarts()) {
+            Replica replica = replicasById.get(restart.getGroupId());
+            if (replica == null || closeIfSuperseded(replica)) {
+                RaftLog log = loadLog(restart.getGroupId());
+                if (recovery.restartIfSeed(restart, log)) {
+                    openReplica(restart.getGroupId(), log);
+                }
+            }
+        }
+    }
+
+    /** Returns whether the replica is of an earlier generation and has released its store. */
+    private boolean closeIfSuperseded(Replica replica) {
+        if (recovery.isCurrent(replica.getGroupId(), replica.getTerm())) {
+            return false;
+        }
+        replica.close();
+        if (replica.isWritingSnapshot()) {
+            restartsPending = true;
+            return false;
+        }
+        dropReplica(replica);
+        return true;
+    }
+
+    private void dropReplica(Replica replica) {
+        replicasById.remove(replica.getGroupId());
+        updateReplicas();
+        replica.getStateMachine().onRemoved();
+    }
+
     private void onTick() {
         exchange.onTick();
+        if (restartsPending) {
+            onRestartsChanged();
+        }
         if (node.isDiskStalled()) {
             // The leaders of idle groups step down too.
             replicas.forEach(replica -> replica.work.requestTicks());

@@ -21,6 +21,7 @@ public final class LeaderDirectory {
     private final String localNodeId;
     private final PeerTable peers;
     private final Outbox outbox;
+    private final RestartTable restarts;
     private final CycleEndTask notificationTask;
     private final Int2LongMap localTerms = new Int2LongOpenHashMap();
     private final Int2ObjectMap<Claim> leaders = new Int2ObjectOpenHashMap<>();
@@ -30,7 +31,8 @@ public final class LeaderDirectory {
 
     private record Claim(String nodeId, long term) {}
 
-    LeaderDirectory(Environment environment, PeerTable peers, Outbox outbox) {
+    LeaderDirectory(Environment environment, PeerTable peers, Outbox outbox, RestartTable restarts) {
+        this.restarts = restarts;
         this.localNodeId = environment.nodeId();
         this.peers = peers;
         this.outbox = outbox;
@@ -63,7 +65,7 @@ public final class LeaderDirectory {
     }
 
     Announcement createAnnouncement() {
-        var announcement = Announcement.newBuilder().setVersion(version);
+        var announcement = Announcement.newBuilder().setVersion(version).addAllRestarts(restarts.getRestarts());
         for (Int2LongMap.Entry entry : localTerms.int2LongEntrySet()) {
             announcement.addGroups(
                     LedGroup.newBuilder().setGroupId(entry.getIntKey()).setTerm(entry.getLongValue()));
@@ -72,6 +74,7 @@ public final class LeaderDirectory {
     }
 
     void replaceAnnouncement(Peer peer, Announcement announcement) {
+        restarts.addRestarts(announcement.getRestartsList());
         Int2LongMap previousTerms = peer.ledTerms;
         peer.announcementVersion = announcement.getVersion();
         peer.ledTerms = new Int2LongOpenHashMap(announcement.getGroupsCount());
@@ -88,8 +91,12 @@ public final class LeaderDirectory {
     }
 
     private void publishChange(int groupId) {
-        version++;
         resolveLeader(groupId);
+        sendAnnouncement();
+    }
+
+    void sendAnnouncement() {
+        version++;
         for (Peer peer : peers.getPeers()) {
             if (peer.intervalTicks > 0) {
                 outbox.sendHeartbeat(peer);

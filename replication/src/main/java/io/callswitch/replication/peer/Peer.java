@@ -23,6 +23,7 @@ public final class Peer {
     long announcementVersion;
     long confirmedAnnouncementVersion;
     Int2LongMap ledTerms = Int2LongMaps.EMPTY_MAP;
+    final ClusterClock.Samples clockSamples = new ClusterClock.Samples();
 
     // What this node needs of the peer.
     boolean clusterNode;

@@ -21,6 +21,8 @@ public final class PeerExchange {
     private final Outbox outbox;
     private final LeaderDirectory directory;
     private final Liveness liveness;
+    private final RestartTable restarts;
+    private final ClusterClock clock;
     private final WitnessedPositions witnessedPositions;
     private final WitnessCheck witnessCheck;
     private long incompatibleBatchCount;
@@ -32,6 +34,9 @@ public final class PeerExchange {
 
         /** Called after a peer's reachability, storage id or announcement has changed. */
         void onPeersChanged();
+
+        /** Called after a group has got a new generation, once the groups are open. */
+        void onRestartsChanged();
     }
 
     public PeerExchange(Environment environment, Storage storage, Timing timing, Listener listener) {
@@ -39,8 +44,13 @@ public final class PeerExchange {
         this.storage = storage;
         this.listener = listener;
         this.outbox = new Outbox(environment, this::createHeader);
-        this.directory = new LeaderDirectory(environment, peers, outbox);
-        this.liveness = new Liveness(environment, timing, peers, outbox, directory, listener::onPeersChanged);
+        this.restarts = new RestartTable(storage, this::onRestartsChanged);
+        this.clock = new ClusterClock(environment.scheduler(), peers);
+        this.directory = new LeaderDirectory(environment, peers, outbox, restarts);
+        this.liveness = new Liveness(environment, timing, peers, outbox, directory, () -> {
+            clock.updateMedian();
+            listener.onPeersChanged();
+        });
         this.witnessedPositions = new WitnessedPositions(storage);
         this.witnessCheck = new WitnessCheck(environment, storage, peers, timing.witnessTicks());
         environment
@@ -49,13 +59,19 @@ public final class PeerExchange {
                         "replication_incompatible_batches",
                         "Batches dropped because of their format version.",
                         () -> incompatibleBatchCount);
+        environment
+                .metrics()
+                .registerGauge(
+                        "clock_skew_seconds", "The wall clock minus the median of all nodes.", clock::getSkewSeconds);
     }
 
     /** Starts the heartbeats and the witness check, and runs {@code callback} once the groups may be opened. */
     public void start(List<WitnessCheck.Voters> storedGroups, Runnable callback) {
         environment.network().registerReceiver(CHANNEL, this::handleBatch);
         environment.network().addConnectionListener(liveness);
+
         witnessCheck.start(storedGroups, () -> {
+            restarts.startSaving();
             witnessedPositions.startSaving();
             callback.run();
             peers.getPeers().forEach(outbox::sendHeartbeat);
@@ -68,6 +84,7 @@ public final class PeerExchange {
 
     public void onTick() {
         liveness.onTick();
+        clock.onTick();
         witnessCheck.onTick();
     }
 
@@ -87,6 +104,21 @@ public final class PeerExchange {
         return liveness;
     }
 
+    public RestartTable getRestarts() {
+        return restarts;
+    }
+
+    public ClusterClock getClock() {
+        return clock;
+    }
+
+    private void onRestartsChanged() {
+        directory.sendAnnouncement();
+        if (isStarted()) {
+            listener.onRestartsChanged();
+        }
+    }
+
     private PeerBatch.Builder createHeader(Peer peer) {
         var batch = PeerBatch.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
@@ -101,6 +133,7 @@ public final class PeerExchange {
         if (peer.heartbeatQueued) {
             batch.setHeartbeat(liveness.createHeartbeat(peer)
                     .setStarted(isStarted())
+                    .setWallMicros(environment.scheduler().getWallMicros())
                     .setWitnessedPosition(witnessedPositions.getPosition(peer.storageId)));
         }
         return batch;
@@ -114,6 +147,9 @@ public final class PeerExchange {
         Peer peer = peers.getOrAddPeer(senderId);
         boolean addressed = batch.getTargetStorageId() == storage.getStorageId();
         witnessedPositions.recordPosition(batch.getStorageId(), batch.getPosition());
+        if (batch.hasHeartbeat()) {
+            clock.recordSample(peer, batch.getHeartbeat().getWallMicros());
+        }
         if (batch.hasHeartbeat()
                 && liveness.handleHeartbeat(peer, batch.getStorageId(), batch.getHeartbeat())
                 && addressed) {

@@ -49,7 +49,7 @@ final class CallTimers {
             var deadline = new Deadline(wallMicros, callNumber);
             deadlines.add(deadline);
             deadlinesByCall.put(callNumber, deadline);
-            scheduleIfImminent(wallMicros, node.scheduler().getWallMicros());
+            scheduleIfImminent(wallMicros, node.getWallMicros());
         }
     }
 
@@ -58,7 +58,7 @@ final class CallTimers {
         if (deadlines.isEmpty()) {
             return;
         }
-        long nowMicros = node.scheduler().getWallMicros();
+        long nowMicros = node.getWallMicros();
         for (Deadline deadline : deadlines) {
             if (deadline.wallMicros() > nowMicros) {
                 scheduleIfImminent(deadline.wallMicros(), nowMicros);

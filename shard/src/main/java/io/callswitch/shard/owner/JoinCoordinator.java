@@ -4,6 +4,7 @@ import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.Transition;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.shard.owner.OwnerCounters.Name;
@@ -99,6 +100,12 @@ final class JoinCoordinator {
             }
         } else if (decided != null) {
             node.joins().sendToNode(senderId, createCommit(decided.decision()));
+        } else if (Generations.getGeneration(transaction.getEpoch()) < state.getGeneration()) {
+            node.joins()
+                    .sendToNode(
+                            senderId,
+                            JoinChannel.createMessage(message.getSenderShard(), transaction)
+                                    .setInDoubt(true));
         } else if (transaction.getEpoch() <= proposer.getEpoch() && !proposedTransactions.contains(transaction)) {
             // This owner has applied every decision of earlier epochs. A decision is forgotten only after the
             // participant has committed its unlock, so no lock remains that this answer could wrongly release.

@@ -1,20 +1,17 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.protocol.ClusterView;
+import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 
-/**
- * What all shard owners of one node share.
- *
- * @param wallOffsetMicros the wall clock minus the monotonic clock when the node started
- */
+/** What all shard owners of one node share. */
 public record NodeContext(
         String nodeId,
         Scheduler scheduler,
-        long wallOffsetMicros,
+        Replication replication,
         ClusterView cluster,
         ShardSettings settings,
         OwnerCounters counters,
@@ -29,6 +26,10 @@ public record NodeContext(
 
     long getMonotonicMicros() {
         return scheduler.getMonotonicMicros();
+    }
+
+    long getWallMicros() {
+        return replication.getClusterTimeMicros();
     }
 
     void incrementCounter(OwnerCounters.Name name) {

@@ -4,6 +4,7 @@ import io.callswitch.calls.CallContext;
 import io.callswitch.calls.Transition;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.replication.ReplicatedLog;
@@ -60,12 +61,13 @@ final class Proposer implements CallContext {
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.clockMicros = state.getClockMicros();
         this.startMonotonicMicros = node.getMonotonicMicros();
-        this.startClockMicros = Math.max(clockMicros, startMonotonicMicros + node.wallOffsetMicros());
+        this.wallMicros = node.getWallMicros();
+        this.startClockMicros = Math.max(clockMicros, wallMicros);
     }
 
     /** Fixes the time of the next action. The replicated clock ignores forward jumps, which would expire request ids. */
     void readClock() {
-        wallMicros = node.scheduler().getWallMicros();
+        wallMicros = node.getWallMicros();
         long elapsedMicros = node.getMonotonicMicros() - startMonotonicMicros;
         long maxClockMicros = startClockMicros + elapsedMicros + elapsedMicros / CLOCK_DRIFT_DIVISOR;
         clockMicros = Math.max(clockMicros, Math.min(wallMicros, maxClockMicros));
@@ -99,7 +101,20 @@ final class Proposer implements CallContext {
         return state;
     }
 
+    /** Returns whether the shard has restarted after a loss and is not reconciled with the feed yet. */
+    boolean isRecovering() {
+        return state.getGeneration() < Generations.getGeneration(epoch);
+    }
+
+    void onRecovered() {
+        lastCallNumber = state.getCalls().getLastCallNumber();
+    }
+
     boolean canPropose() {
+        return canProposeRepair() && !isRecovering();
+    }
+
+    boolean canProposeRepair() {
         return node.isServing() && log.canPropose();
     }
 
@@ -118,13 +133,20 @@ final class Proposer implements CallContext {
     CallState resolveCall(String targetId) {
         long proposedNumber =
                 CallIds.isConferenceId(targetId) ? proposedConferences.get(CallIds.parseCallNumber(targetId)) : 0;
-        return findCall(proposedNumber != 0 ? proposedNumber : state.getCalls().resolveCallNumber(targetId));
+        CallState call =
+                findCall(proposedNumber != 0 ? proposedNumber : state.getCalls().resolveCallNumber(targetId));
+        return isKnown(call) ? call : null;
     }
 
     /** Returns whether an id that does not resolve may once have existed. */
     boolean isForgotten(String targetId) {
         long number = CallIds.parseCallNumber(targetId);
-        return number <= lastCallNumber && findCall(number) == null;
+        return number <= lastCallNumber && !isKnown(findCall(number));
+    }
+
+    /** An abandoned call has sequence 0, and counts as forgotten. */
+    private static boolean isKnown(@Nullable CallState call) {
+        return call != null && call.getSequence() > 0;
     }
 
     /** Answers an attempt whose target does not resolve, once it is certain that no newer owner has created it. */

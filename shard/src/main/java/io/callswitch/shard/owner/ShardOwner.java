@@ -1,8 +1,10 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.calls.Commands;
+import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
@@ -35,6 +37,7 @@ public final class ShardOwner {
     private final TrunkLegs trunkLegs;
     private final LegProbes legProbes;
     private final ShardPublisher publisher;
+    private final ShardReconciler reconciler;
     private final Consumer<RequestTask> requestHandler = this::handleRequest;
     private long maintenanceAtMicros;
     private long legProbeAtMicros;
@@ -59,7 +62,9 @@ public final class ShardOwner {
                 node.feed(),
                 log,
                 state.getBacklog(),
+                proposer,
                 node.settings().tickMicros());
+        reconciler = new ShardReconciler(node, proposer, locks, publisher);
         maintenanceAtMicros = node.getMonotonicMicros() + node.settings().maintenanceMicros();
         legProbeAtMicros =
                 node.getMonotonicMicros() + node.scheduler().getRandom().nextLong(getLegProbeIntervalMicros());
@@ -72,6 +77,11 @@ public final class ShardOwner {
 
     public long getEpoch() {
         return proposer.getEpoch();
+    }
+
+    /** Returns whether the shard serves nothing, because it is not reconciled with the feed yet. */
+    public boolean isRecovering() {
+        return proposer.isRecovering();
     }
 
     public int getCallCount() {
@@ -87,16 +97,24 @@ public final class ShardOwner {
     }
 
     public void handleJoinMessage(String senderId, JoinMessage message) {
+        if (isRecovering()) {
+            return;
+        }
         switch (message.getBodyCase()) {
             case PREPARE -> participant.handlePrepare(senderId, message.getTransaction(), message.getPrepare());
             case COMMIT -> participant.handleCommit(senderId, message.getCommit());
             case ABORT -> participant.handleAbort(message.getTransaction());
+            case IN_DOUBT -> reconciler.addInDoubtTransaction(message.getTransaction());
             case PREPARED, PREPARE_FAILURE, INQUIRY -> coordinator.handleVote(senderId, message);
             case COMMITTED -> coordinator.handleCommitted(message.getTransaction());
             case LEG_PROBE -> legProbes.handleProbe(senderId, message);
             case EXPIRED_LEGS -> legProbes.handleExpiredLegs(message.getExpiredLegs());
             case BODY_NOT_SET -> {}
         }
+    }
+
+    public void handleReconciliation(ReconciliationRequest request) {
+        reconciler.handleRequest(request);
     }
 
     public void handleProgress(ShardProgress progress) {
@@ -125,6 +143,7 @@ public final class ShardOwner {
         timers.fireDueTimers();
         trunkLegs.resendDirectives(nowMicros);
         publisher.checkTimeout(nowMicros);
+        reconciler.requestPassIfNeeded();
         if (nowMicros >= legProbeAtMicros && node.isServing()) {
             legProbeAtMicros = nowMicros + getLegProbeIntervalMicros();
             legProbes.sendProbes();
@@ -145,8 +164,9 @@ public final class ShardOwner {
         tasks.requestRun();
     }
 
-    void applyEntry(long index) {
-        Proposer.Proposal proposal = proposer.removeProposal(index);
+    void applyEntry(long logIndex) {
+        long index = Generations.toPublicationIndex(getEpoch(), logIndex);
+        Proposer.Proposal proposal = proposer.removeProposal(logIndex);
         EntryEffect effect = proposal.effect();
         ShardEntry entry = effect.entry();
         long previousEventIndex = state.getBacklog().getLastEventIndex();
@@ -162,6 +182,10 @@ public final class ShardOwner {
         }
         for (int callIndex = 0; callIndex < effect.calls().size(); callIndex++) {
             timers.updateDeadline(effect.calls().get(callIndex));
+        }
+        if (entry.hasStartedGeneration()) {
+            proposer.onRecovered();
+            trunkLegs.reconcileLegs(_ -> true);
         }
         trunkLegs.sendChanges(effect);
         proposal.callbacks().forEach(callback -> callback.accept(true));

@@ -1,10 +1,10 @@
 package io.callswitch.shard.owner;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.Generations;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.shard.proto.CallRead;
-import io.callswitch.shard.state.Backlog;
 import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.EntryEffect;
 import io.callswitch.shard.state.ShardState;
@@ -18,6 +18,7 @@ public final class ShardReplica implements StateMachine {
     private final Listener listener;
     private ShardState state;
     private @Nullable ShardOwner owner;
+    private long capturedEventIndex;
 
     public ShardReplica(NodeContext node, ReplicatedLog log, Listener listener) {
         this.node = node;
@@ -43,21 +44,27 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public void applyEntry(long index, long term, ByteString payload) {
+        int generation = state.getGeneration();
         if (owner != null) {
             owner.applyEntry(index);
         } else {
-            state.applyEntry(index, EntryEffect.replayEntry(payload, state));
+            state.applyEntry(Generations.toPublicationIndex(term, index), EntryEffect.replayEntry(payload, state));
+        }
+        if (state.getGeneration() != generation) {
+            // The log lacks the lost entries, so a recovered feed must not be rebuilt from it as if it were complete.
+            log.requestSnapshot();
         }
     }
 
     @Override
     public Supplier<ByteString> captureSnapshot() {
+        capturedEventIndex = state.getBacklog().getLastEventIndex();
         return state.captureSnapshot();
     }
 
     @Override
     public void restoreSnapshot(long index, ByteString content) {
-        state = ShardState.restoreSnapshot(log.getGroupId(), node.settings().retention(), index, content);
+        state = ShardState.restoreSnapshot(log.getGroupId(), node.settings().retention(), content);
     }
 
     @Override
@@ -84,9 +91,7 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public boolean canCompactThrough(long index) {
-        Backlog backlog = state.getBacklog();
-        backlog.skipToIndex(index);
-        return index <= backlog.getCompactableIndex();
+        return capturedEventIndex <= state.getBacklog().getPublishedIndex();
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.Calls;
 import io.callswitch.calls.Directives;
+import io.callswitch.calls.Transition;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Directive;
@@ -13,6 +15,7 @@ import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.EntryEffect;
 import io.callswitch.shard.state.ShardState;
 import java.util.LinkedHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Keeps the trunks in step with a shard's applied legs: sends directives until acknowledged, and ends lost legs. */
@@ -57,6 +60,12 @@ public final class TrunkLegs {
         }
         if (sent.isRelease()) {
             proposer.getCleanup().addReleasedLegIds(ack.getLegId());
+        } else if (isTrunkAhead(sent.directive(), ack)) {
+            proposeEnd(
+                    CallIds.parseCallNumber(sent.directive().getCallId()),
+                    call -> CallEngine.endAfterDataLoss(call, proposer),
+                    Name.CALLS_LOST);
+            return;
         } else if (ack.getLegUnknown()) {
             // The directive stays unacknowledged, so its resend repeats this if the leg cannot be ended now.
             endLegs(
@@ -102,7 +111,19 @@ public final class TrunkLegs {
         }
     }
 
+    /** Returns whether the trunk has seen entries of a leg's call that a recovery has lost. */
+    private boolean isTrunkAhead(Directive newest, DirectiveAck ack) {
+        CallState call = state.getGeneration() == 0 ? null : proposer.resolveCall(newest.getCallId());
+        Leg leg = call == null ? null : Calls.findLeg(call, ack.getLegId());
+        return leg != null
+                && (ack.getAppliedVersion() > newest.getVersion()
+                        || ack.getConfirmedSignalSequence() > leg.getLastSignalSequence());
+    }
+
     private void sendDirective(String trunk, Directive directive) {
+        if (proposer.isRecovering()) {
+            return;
+        }
         directivesByLeg.putLast(
                 directive.getLegId(),
                 new SentDirective(
@@ -113,12 +134,16 @@ public final class TrunkLegs {
     }
 
     private void endLegs(long callNumber, Predicate<Leg> isLost) {
+        proposeEnd(callNumber, call -> CallEngine.endLostLegs(call, isLost, proposer), Name.LOST_LEG_ENTRIES);
+    }
+
+    private void proposeEnd(long callNumber, Function<CallState, Transition> createTransition, Name counter) {
         CallState call = proposer.findCall(callNumber);
         if (call != null
                 && locks.findLock(call) == null
                 && tasks.prepareProposal()
-                && proposer.proposeTransition(CallEngine.endLostLegs(call, isLost, proposer))) {
-            node.incrementCounter(Name.LOST_LEG_ENTRIES);
+                && proposer.proposeTransition(createTransition.apply(call))) {
+            node.incrementCounter(counter);
         }
     }
 

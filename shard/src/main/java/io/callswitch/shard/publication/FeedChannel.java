@@ -2,6 +2,8 @@ package io.callswitch.shard.publication;
 
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.PublicationMessage;
+import io.callswitch.protocol.proto.ReconciliationRequest;
+import io.callswitch.protocol.proto.ShardInventory;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Channel;
@@ -22,15 +24,37 @@ public final class FeedChannel {
     private final Replication replication;
     private final Outbox<PublicationMessage.Builder> outbox;
 
-    public FeedChannel(Environment environment, Replication replication, Consumer<ShardProgress> progressHandler) {
+    public FeedChannel(
+            Environment environment,
+            Replication replication,
+            Consumer<ShardProgress> progressHandler,
+            Consumer<ReconciliationRequest> reconciliationHandler) {
         this.network = environment.network();
         this.replication = replication;
         this.outbox = new Outbox<>(
                 environment.scheduler(),
                 PublicationMessage::newBuilder,
                 (nodeId, message) -> network.send(nodeId, CHANNEL, message.build()));
-        network.registerReceiver(
-                PROGRESS_CHANNEL, (_, message) -> message.getProgressList().forEach(progressHandler));
+        network.registerReceiver(PROGRESS_CHANNEL, (_, message) -> {
+            message.getProgressList().forEach(progressHandler);
+            if (message.hasReconciliation()) {
+                reconciliationHandler.accept(message.getReconciliation());
+            }
+        });
+    }
+
+    public void requestReconciliation() {
+        PublicationMessage.Builder message = getMessage(0);
+        if (message != null) {
+            message.setReconciliationNeeded(true);
+        }
+    }
+
+    public void sendInventory(ShardInventory.Builder inventory) {
+        PublicationMessage.Builder message = getMessage(0);
+        if (message != null) {
+            message.addInventories(inventory);
+        }
     }
 
     boolean isWritable() {

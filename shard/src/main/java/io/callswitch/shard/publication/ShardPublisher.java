@@ -1,11 +1,18 @@
 package io.callswitch.shard.publication;
 
+import io.callswitch.calls.CallContext;
+import io.callswitch.calls.CallEngine;
+import io.callswitch.protocol.Generations;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.protocol.proto.ShardProgress;
+import io.callswitch.protocol.proto.Truncation;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.proto.ShardSnapshot;
+import io.callswitch.shard.proto.StoredCall;
 import io.callswitch.shard.state.Backlog;
 import io.callswitch.shard.state.Messages;
 import io.callswitch.storage.proto.LogEntry;
@@ -24,6 +31,7 @@ public final class ShardPublisher {
     private final FeedChannel channel;
     private final ReplicatedLog log;
     private final Backlog backlog;
+    private final CallContext context;
     private final long timeoutMicros;
 
     /** The index after which the next range starts. A new owner assumes that its predecessor sent everything. */
@@ -31,6 +39,12 @@ public final class ShardPublisher {
 
     /** The start of the last range that was read from the log. The next read waits until the feed has committed it. */
     private long windowIndex;
+
+    /** The last index that the feed has reported. It is below the backlog's published index after the feed's recovery. */
+    private long committedIndex;
+
+    /** A log index through which every event has been sent. */
+    private long scannedLogIndex;
 
     private long progressAtMicros;
     private long rewoundIndex = -1;
@@ -41,7 +55,14 @@ public final class ShardPublisher {
     private ShardEvents.@Nullable Builder openRange;
 
     public ShardPublisher(
-            Scheduler scheduler, FeedChannel channel, ReplicatedLog log, Backlog backlog, long timeoutMicros) {
+            Scheduler scheduler,
+            FeedChannel channel,
+            ReplicatedLog log,
+            Backlog backlog,
+            CallContext context,
+            long timeoutMicros) {
+        this.context = context;
+        this.committedIndex = backlog.getPublishedIndex();
         this.scheduler = scheduler;
         this.channel = channel;
         this.log = log;
@@ -53,7 +74,7 @@ public final class ShardPublisher {
 
     /** Publishes the applied entry at {@code index}. The entry with events before it is at {@code previousIndex}. */
     public void publishEntry(long previousIndex, long index, ShardEntry entry) {
-        if (backlog.getPublishedIndex() >= previousIndex) {
+        if (committedIndex >= previousIndex) {
             progressAtMicros = scheduler.getMonotonicMicros();
         }
         if (sentIndex == previousIndex) {
@@ -65,7 +86,8 @@ public final class ShardPublisher {
 
     public void handleProgress(ShardProgress progress) {
         long nowMicros = scheduler.getMonotonicMicros();
-        if (progress.getCommittedIndex() > backlog.getPublishedIndex()) {
+        if (progress.getCommittedIndex() > committedIndex) {
+            committedIndex = progress.getCommittedIndex();
             backlog.advancePublishedIndex(progress.getCommittedIndex());
             progressAtMicros = nowMicros;
         }
@@ -77,15 +99,23 @@ public final class ShardPublisher {
             rewoundAtMicros = nowMicros;
             sentIndex = rewoundIndex;
             windowIndex = 0;
+            scannedLogIndex = 0;
+            committedIndex = progress.getCommittedIndex();
         }
         sentIndex = Math.max(sentIndex, progress.getCommittedIndex());
         readNextRange();
     }
 
-    /** Sends an empty range if events are unpublished. The feed answers it with the index at which to continue. */
+    /** Probes the feed if events are unpublished. */
     public void requestProgress() {
-        PublicationMessage.Builder message =
-                backlog.getPublishedIndex() < backlog.getLastEventIndex() ? channel.getMessage(0) : null;
+        if (committedIndex < backlog.getLastEventIndex()) {
+            probeFeed();
+        }
+    }
+
+    /** Sends an empty range. The feed answers it with the index at which to continue. */
+    public void probeFeed() {
+        PublicationMessage.Builder message = channel.getMessage(0);
         if (message != null) {
             addRange(message);
         }
@@ -126,38 +156,82 @@ public final class ShardPublisher {
     }
 
     private void readNextRange() {
-        // Entries with no events may be compacted beyond the last published one.
-        long firstIndex = Math.max(sentIndex, backlog.getCompactableIndex()) + 1;
         if (stopped
                 || reading
-                || firstIndex > backlog.getLastEventIndex()
-                || backlog.getPublishedIndex() < windowIndex
+                || sentIndex >= backlog.getLastEventIndex()
+                || committedIndex < windowIndex
                 || !channel.isWritable()) {
             return;
         }
         reading = true;
         long startIndex = sentIndex;
+        long snapshotIndex = log.getSnapshotIndex();
+        long sentLogIndex = Math.max(scannedLogIndex, Generations.toLogIndex(context.getEpoch(), sentIndex));
+        if (sentLogIndex < snapshotIndex && sentIndex < backlog.getPublishedIndex()) {
+            log.readSnapshot(content -> {
+                finishRead(
+                        startIndex,
+                        () -> sendGap(snapshotIndex, Messages.parseMessage(ShardSnapshot.parser(), content)));
+                readNextRange();
+            });
+            return;
+        }
+        long firstIndex = Math.max(sentLogIndex, snapshotIndex) + 1;
         log.readAppliedEntries(firstIndex, RANGE_BYTES, entries -> {
-            reading = false;
-            if (!stopped && sentIndex == startIndex) {
-                windowIndex = startIndex;
-                sendEntries(firstIndex, entries);
-            }
+            finishRead(startIndex, () -> sendEntries(firstIndex, entries));
             if (!entries.isEmpty()) {
                 readNextRange();
             }
         });
     }
 
+    private void finishRead(long startIndex, Runnable sendRange) {
+        reading = false;
+        if (!stopped && sentIndex == startIndex) {
+            windowIndex = startIndex;
+            sendRange.run();
+        }
+    }
+
+    /** Sends the states of the snapshot's active calls in place of the compacted events, if the feed lacks any. */
+    private void sendGap(long snapshotIndex, ShardSnapshot snapshot) {
+        if (sentIndex < snapshot.getLastEventIndex()) {
+            var gap =
+                    Truncation.newBuilder().setShard(log.getGroupId()).setLastCallNumber(snapshot.getLastCallNumber());
+            var range = ShardEvents.newBuilder()
+                    .setShard(log.getGroupId())
+                    .setPreviousIndex(sentIndex)
+                    .setLastIndex(snapshot.getLastEventIndex());
+            for (StoredCall stored : snapshot.getCallsList()) {
+                if (stored.getClosedAtMicros() == 0) {
+                    CallState call = Messages.parseMessage(CallState.parser(), stored.getState());
+                    gap.addContinuingCallNumbers(stored.getNumber());
+                    range.addEvents(CallEngine.createResynchronization(call, /* live= */ true, context)
+                            .toByteString());
+                }
+            }
+            ShardEvents publication = range.setGap(gap).build();
+            PublicationMessage.Builder message = channel.getMessage(publication.getSerializedSize());
+            if (message == null) {
+                return;
+            }
+            message.addPublications(publication);
+            sentIndex = snapshot.getLastEventIndex();
+        }
+        scannedLogIndex = snapshotIndex;
+    }
+
     private void sendEntries(long firstIndex, List<LogEntry> entries) {
         for (int offset = 0; offset < entries.size(); offset++) {
             LogEntry logEntry = entries.get(offset);
-            ShardEntry entry = logEntry.hasPayload()
+            long index = Generations.toPublicationIndex(logEntry.getTerm(), firstIndex + offset);
+            ShardEntry entry = logEntry.hasPayload() && index > sentIndex
                     ? Messages.parseEntry(logEntry.getPayload())
                     : ShardEntry.getDefaultInstance();
-            if (entry.getEventsCount() > 0 && !sendEntry(firstIndex + offset, entry)) {
+            if (entry.getEventsCount() > 0 && !sendEntry(index, entry)) {
                 return;
             }
+            scannedLogIndex = firstIndex + offset;
         }
     }
 }

@@ -3,23 +3,21 @@ package io.callswitch.shard.state;
 import io.callswitch.shard.proto.ShardEntry;
 import java.util.ArrayDeque;
 
-/** Tracks which of a replica's applied entries have events that the feed has not committed. */
+/** Tracks, by publication index, which of a replica's applied entries have events that the feed has not committed. */
 public final class Backlog {
     private static final int BLOCK_BYTES = 16 << 10;
 
     private final ArrayDeque<Block> blocks = new ArrayDeque<>();
-    private long appliedIndex;
+
     private long lastEventIndex;
     private long publishedIndex;
-    private long compactableIndex;
+
     private long sizeBytes;
 
-    /** Starts after a snapshot at {@code appliedIndex}, all of whose events are published. */
-    Backlog(long appliedIndex, long lastEventIndex) {
-        this.appliedIndex = appliedIndex;
+    /** Starts after a snapshot, all of whose events are published. */
+    Backlog(long lastEventIndex) {
         this.lastEventIndex = lastEventIndex;
         this.publishedIndex = lastEventIndex;
-        this.compactableIndex = appliedIndex;
     }
 
     public long getLastEventIndex() {
@@ -31,11 +29,6 @@ public final class Backlog {
         return publishedIndex;
     }
 
-    /** Returns an index through which no entry has unpublished events. It never decreases. */
-    public long getCompactableIndex() {
-        return compactableIndex;
-    }
-
     /** Returns the size of the unpublished entries, overestimated by at most one block. */
     public long getSizeBytes() {
         return sizeBytes;
@@ -43,20 +36,16 @@ public final class Backlog {
 
     public void advancePublishedIndex(long index) {
         publishedIndex = Math.max(publishedIndex, index);
-        compactableIndex = Math.max(compactableIndex, publishedIndex >= lastEventIndex ? appliedIndex : publishedIndex);
+
         while (!blocks.isEmpty() && blocks.getFirst().lastIndex <= publishedIndex) {
             sizeBytes -= blocks.removeFirst().sizeBytes;
         }
     }
 
-    /** Records that the log is applied through {@code index} with no further payload. */
-    public void skipToIndex(long index) {
-        appliedIndex = Math.max(appliedIndex, index);
-        advancePublishedIndex(publishedIndex);
-    }
-
     void addEntry(long index, ShardEntry entry) {
-        appliedIndex = index;
+        // After a recovery, the feed may have taken entries that this log has lost.
+        lastEventIndex = Math.max(lastEventIndex, entry.getPublishedIndex());
+
         if (entry.getEventsCount() > 0) {
             lastEventIndex = index;
             if (blocks.isEmpty() || blocks.getLast().sizeBytes >= BLOCK_BYTES) {

@@ -90,6 +90,23 @@ public final class CallTable {
         }
     }
 
+    /** Makes a call active with {@code state}, whether it is active, closed or not stored. */
+    CallRecord adoptCall(CallState state) {
+        long number = CallIds.parseCallNumber(state.getCallId());
+        CallRecord stored = findCall(number);
+        CallRecord call = stored == null
+                ? new CallRecord(number, new CallRecord.Active(state), OutcomeLog.EMPTY, OutcomeLog.EMPTY, 0, 0)
+                : stored.withState(state, 0);
+        closedCalls.remove(number);
+        putCall(call);
+
+        return call;
+    }
+
+    void skipCallNumbers(long lastSkippedNumber) {
+        lastCallNumber = Math.max(lastCallNumber, lastSkippedNumber);
+    }
+
     CallRecord updateCall(CallState state, long clockMicros) {
         long number = CallIds.parseCallNumber(state.getCallId());
         CallRecord call = getCall(number).withState(state, clockMicros);

@@ -1,9 +1,11 @@
 package io.callswitch.shard.state;
 
+import io.callswitch.shard.proto.GenerationStart;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredCreations;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -39,7 +41,7 @@ public final class CreationTable {
 
     /** Finds a creation. An id is never in a bucket before its own time, so a new UUIDv7 costs one lookup. */
     @Nullable
-    Creation findCreation(long key, long idTimeMicros, long lastCallNumber) {
+    Creation findCreation(long key, long idTimeMicros, long lastCallNumber, List<GenerationStart> generationStarts) {
         long firstBucket = Math.floorDiv(idTimeMicros, bucketMicros);
         Long2LongOpenHashMap openBucket = openBuckets.get(Math.max(firstBucket, currentBucket));
         long value = openBucket == null ? 0 : openBucket.get(key);
@@ -51,8 +53,13 @@ public final class CreationTable {
         if (value == 0) {
             return null;
         }
-        long laterCallCount = (lastCallNumber - value) & Integer.MAX_VALUE;
-        return new Creation((int) (value >>> Integer.SIZE), lastCallNumber - laterCallCount);
+        long callNumber = lastCallNumber - ((lastCallNumber - value) & Integer.MAX_VALUE);
+        for (GenerationStart start : generationStarts.reversed()) {
+            if (callNumber <= start.getLastSkippedCallNumber()) {
+                callNumber -= start.getLastSkippedCallNumber() - start.getPreviousCallNumber();
+            }
+        }
+        return new Creation((int) (value >>> Integer.SIZE), callNumber);
     }
 
     void addCreation(long key, long idTimeMicros, Creation creation) {

@@ -21,6 +21,12 @@ public record EntryEffect(ShardEntry entry, List<Event> events, List<CallState> 
     public static EntryEffect replayEntry(ByteString payload, ShardState state) {
         ShardEntry entry = Messages.parseEntry(payload);
         var effect = new EntryEffect(entry, new ArrayList<>(entry.getEventsCount()), new ArrayList<>(1));
+        if (entry.hasAdoptedCall()) {
+            effect.calls.add(entry.getAdoptedCall());
+        } else if (entry.hasAbandonedCallNumber()) {
+            effect.calls.add(CallReducer.abandonCall(
+                    state.getCalls().getCall(entry.getAbandonedCallNumber()).getState()));
+        }
         for (int index = 0; index < entry.getEventsCount(); index++) {
             effect.replayEvent(Messages.parseMessage(Event.parser(), entry.getEvents(index)), state);
         }
@@ -43,6 +49,9 @@ public record EntryEffect(ShardEntry entry, List<Event> events, List<CallState> 
     }
 
     private void replayEvent(Event event, ShardState state) {
+        if (event.getType() == EventType.CALL_RESYNCHRONIZED) {
+            return;
+        }
         events.add(event);
         if (event.getType() == EventType.CALL_JOINED) {
             for (RelatedCall source : event.getSourcesList()) {

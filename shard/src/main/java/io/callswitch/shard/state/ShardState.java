@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.Directives;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.Event;
@@ -11,6 +12,7 @@ import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.Decision;
+import io.callswitch.shard.proto.GenerationStart;
 import io.callswitch.shard.proto.Lock;
 import io.callswitch.shard.proto.PendingRelease;
 import io.callswitch.shard.proto.SavedOutcome;
@@ -19,6 +21,7 @@ import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.TransactionId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -39,7 +42,8 @@ public final class ShardState {
     private final Long2ObjectMap<Lock> locks = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
     private final SequencedMap<String, PendingRelease> releases = new LinkedHashMap<>();
-    private Backlog backlog = new Backlog(0, 0);
+    private final List<GenerationStart> generationStarts = new ArrayList<>();
+    private Backlog backlog = new Backlog(0);
     private long clockMicros;
 
     /** No closed call or release is older than this, so most entries skip the search for expired ones. */
@@ -52,12 +56,12 @@ public final class ShardState {
         this.creations = new CreationTable(retention.creationMicros());
     }
 
-    public static ShardState restoreSnapshot(
-            int shard, ShardSettings.Retention retention, long index, ByteString content) {
+    public static ShardState restoreSnapshot(int shard, ShardSettings.Retention retention, ByteString content) {
         ShardSnapshot snapshot = Messages.parseMessage(ShardSnapshot.parser(), content);
         Messages.requireFormatVersion(snapshot.getFormatVersion());
         var state = new ShardState(shard, retention);
-        state.backlog = new Backlog(index, snapshot.getLastEventIndex());
+        state.backlog = new Backlog(snapshot.getLastEventIndex());
+        state.generationStarts.addAll(snapshot.getGenerationStartsList());
         state.calls.restoreSnapshot(snapshot);
         state.legLocations.restoreSnapshot(snapshot);
         state.creations.restoreSnapshot(snapshot);
@@ -76,6 +80,7 @@ public final class ShardState {
                 .setFormatVersion(Messages.FORMAT_VERSION)
                 .setClockMicros(clockMicros)
                 .setLastEventIndex(backlog.getLastEventIndex())
+                .addAllGenerationStarts(generationStarts)
                 .addAllLocks(locks.values())
                 .addAllDecisions(decisions.values())
                 .addAllReleases(releases.values())
@@ -90,6 +95,11 @@ public final class ShardState {
 
     public int getShard() {
         return shard;
+    }
+
+    /** Returns the generation of the last recovery that has finished, or 0. */
+    public int getGeneration() {
+        return generationStarts.isEmpty() ? 0 : generationStarts.getLast().getGeneration();
     }
 
     public boolean isLocal(String callId) {
@@ -117,7 +127,7 @@ public final class ShardState {
     }
 
     public CreationTable.@Nullable Creation findCreation(long key, long idTimeMicros) {
-        return creations.findCreation(key, idTimeMicros, calls.getLastCallNumber());
+        return creations.findCreation(key, idTimeMicros, calls.getLastCallNumber(), generationStarts);
     }
 
     public Backlog getBacklog() {
@@ -146,6 +156,7 @@ public final class ShardState {
         ShardEntry entry = effect.entry();
         advanceClock(entry.getClockMicros());
         applyJoinChange(entry);
+        applyRepair(entry);
         // The outcome comes first, so that a call that this entry supersedes passes it on.
         if (entry.hasOutcome()) {
             addOutcome(entry.getOutcome(), effect);
@@ -180,6 +191,24 @@ public final class ShardState {
             locks.remove(entry.getUnlock().getCallNumber());
         } else if (entry.hasDecision()) {
             decisions.put(entry.getDecision().getTransaction(), entry.getDecision());
+        }
+    }
+
+    private void applyRepair(ShardEntry entry) {
+        if (entry.hasAdoptedCall()) {
+            locks.remove(calls.adoptCall(entry.getAdoptedCall()).number());
+        } else if (entry.hasAbandonedCallNumber()) {
+            locks.remove(entry.getAbandonedCallNumber());
+        } else if (entry.getStartedGeneration() > getGeneration()) {
+            long previousNumber = calls.getLastCallNumber();
+            // The low bits continue, because they are all that the creation table stores of a call number.
+            calls.skipCallNumbers(
+                    Generations.getCallNumberBase(entry.getStartedGeneration()) + (previousNumber & Integer.MAX_VALUE));
+            generationStarts.add(GenerationStart.newBuilder()
+                    .setGeneration(entry.getStartedGeneration())
+                    .setPreviousCallNumber(previousNumber)
+                    .setLastSkippedCallNumber(calls.getLastCallNumber())
+                    .build());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.callswitch.shard.trunk;
 
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
@@ -13,6 +14,7 @@ import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
@@ -25,11 +27,19 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One switch node's connections to trunks: takes their signals, carries directives, and detects a trunk's absence. */
+/**
+ * One switch node's connections to trunks: takes their signals, carries directives, and detects a trunk's absence. If
+ * only the link to this node is cut, another switch node relays the trunk's heartbeats and directives.
+ */
 public final class TrunkEndpoint {
     public static final Channel<TrunkMessage> CHANNEL = new Channel<>(Channel.Id.TRUNK, TrunkMessage.parser());
 
+    /** Two and a half heartbeat intervals. */
+    private static final long LINK_TIMEOUT_MICROS = 2_500_000;
+
+    private final String nodeId;
     private final Network network;
+    private final Replication replication;
     private final ClusterView cluster;
     private final CallRequests requests;
     private final ShardSettings settings;
@@ -42,13 +52,17 @@ public final class TrunkEndpoint {
 
     private long timeoutCount;
     private long reconciliationCount;
+    private long relayedDirectiveCount;
 
     public TrunkEndpoint(
             Environment environment,
+            Replication replication,
             ClusterView cluster,
             CallRequests requests,
             ShardSettings settings,
             Owners owners) {
+        this.nodeId = environment.nodeId();
+        this.replication = replication;
         this.network = environment.network();
         this.cluster = cluster;
         this.requests = requests;
@@ -76,11 +90,26 @@ public final class TrunkEndpoint {
                 .metrics()
                 .registerCounter(
                         "trunk_reconciliations", "Connections and restarts of trunks.", () -> reconciliationCount);
+        environment
+                .metrics()
+                .registerCounter(
+                        "trunk_relayed_directives",
+                        "Directives sent through another node.",
+                        () -> relayedDirectiveCount);
     }
 
     /** Sends a directive, or drops it if its trunk cannot take it now. */
     public void sendDirective(String trunkName, Directive directive) {
         Trunk trunk = getTrunk(trunkName);
+        if (trunk.relayNodeId != null && !trunk.isLinked()) {
+            relayedDirectiveCount++;
+            relayMessage(trunk.relayNodeId, trunk, TrunkMessage.newBuilder().addDirectives(directive));
+        } else {
+            sendOverLink(trunk, directive);
+        }
+    }
+
+    private void sendOverLink(Trunk trunk, Directive directive) {
         if (network.isWritable(trunk.peerId)) {
             outbox.getBuilder(trunk.peerId, directive.getSerializedSize()).addDirectives(directive);
         }
@@ -99,33 +128,82 @@ public final class TrunkEndpoint {
                 timeoutCount++;
                 trunks.remove(trunk.name);
             }
+            trunk.linkSilentMicros += settings.tickMicros();
+            if (!trunk.isLinked() && trunk.linkSilentMicros % settings.resendMicros() < settings.tickMicros()) {
+                requestHeartbeat(trunk);
+            }
+        }
+    }
+
+    private void requestHeartbeat(Trunk trunk) {
+        for (ClusterNode node : cluster.getNodes()) {
+            if (node.getRolesList().contains(Role.SWITCH)) {
+                relayMessage(node.getId(), trunk, TrunkMessage.newBuilder().setHeartbeatRequested(true));
+            }
+        }
+    }
+
+    private void relayMessage(@Nullable String receiverId, Trunk trunk, TrunkMessage.Builder message) {
+        if (receiverId != null && !receiverId.equals(nodeId) && network.isWritable(receiverId)) {
+            network.send(
+                    receiverId, CHANNEL, message.setRelayedTrunk(trunk.name).build());
+        }
+    }
+
+    private void handleRelayedMessage(String senderId, TrunkMessage message) {
+        Trunk trunk = trunks.get(message.getRelayedTrunk());
+        if (trunk == null) {
+            return;
+        }
+        message.getDirectivesList().forEach(directive -> sendOverLink(trunk, directive));
+        message.getDirectiveAcksList().forEach(ack -> owners.handleAck(trunk.name, ack));
+        if (message.getHeartbeatRequested() && trunk.isLinked() && trunk.heartbeat != null) {
+            relayMessage(senderId, trunk, TrunkMessage.newBuilder().setHeartbeat(trunk.heartbeat));
+        }
+        if (message.hasHeartbeat() && !trunk.isLinked()) {
+            trunk.silentMicros = 0;
+            trunk.relayNodeId = senderId;
+            reconcileIfRestarted(trunk, message.getHeartbeat());
         }
     }
 
     private void handleMessage(String senderId, TrunkMessage message) {
         if (!Trunks.isTrunk(senderId)) {
+            handleRelayedMessage(senderId, message);
             return;
         }
         Trunk trunk = getTrunk(Trunks.toTrunkName(senderId));
         trunk.silentMicros = 0;
+        trunk.linkSilentMicros = 0;
         for (Signal signal : message.getSignalsList()) {
             requests.sendSignal(signal, result -> acknowledgeSignal(trunk, signal, result));
         }
         for (DirectiveAck ack : message.getDirectiveAcksList()) {
-            owners.handleAck(trunk.name, ack);
+            String ownerId = CallIds.isCallId(ack.getCallId())
+                    ? replication.getLeaderId(CallIds.parseShard(ack.getCallId()))
+                    : null;
+            if (nodeId.equals(ownerId)) {
+                owners.handleAck(trunk.name, ack);
+            } else {
+                relayMessage(ownerId, trunk, TrunkMessage.newBuilder().addDirectiveAcks(ack));
+            }
         }
         if (message.hasHeartbeat()) {
             handleHeartbeat(trunk, message.getHeartbeat());
         }
     }
 
-    private void handleHeartbeat(Trunk trunk, TrunkHeartbeat heartbeat) {
+    private void reconcileIfRestarted(Trunk trunk, TrunkHeartbeat heartbeat) {
         if (!heartbeat.equals(trunk.heartbeat)) {
             reconciliationCount++;
             trunk.heartbeat = heartbeat;
             trunk.announcedNodes = List.of();
             owners.reconcileLegs(trunk.name);
         }
+    }
+
+    private void handleHeartbeat(Trunk trunk, TrunkHeartbeat heartbeat) {
+        reconcileIfRestarted(trunk, heartbeat);
         List<ClusterNode> nodes = cluster.getNodes();
         if (!nodes.equals(trunk.announcedNodes)) {
             trunk.announcedNodes = List.copyOf(nodes);
@@ -149,6 +227,7 @@ public final class TrunkEndpoint {
                         SignalAck.newBuilder()
                                 .setLegId(signal.getLegId())
                                 .setLegUnknown(true)
+                                .setCallId(signal.getCallId())
                                 .build();
                     // The trunk resends what is unconfirmed.
                     case REFUSED, UNKNOWN -> null;
@@ -179,7 +258,17 @@ public final class TrunkEndpoint {
     private static final class Trunk {
         final String name;
         final String peerId;
+
+        /** The time since the last message from the trunk, direct or relayed. */
         long silentMicros;
+
+        /** The time since the last direct message. */
+        long linkSilentMicros = LINK_TIMEOUT_MICROS;
+
+        /** The last node that relayed a heartbeat. */
+        @Nullable
+        String relayNodeId;
+
         List<ClusterNode> announcedNodes = List.of();
 
         /** The last heartbeat on the current connection. */
@@ -189,6 +278,10 @@ public final class TrunkEndpoint {
         Trunk(String name) {
             this.name = name;
             this.peerId = Trunks.toPeerId(name);
+        }
+
+        boolean isLinked() {
+            return linkSilentMicros < LINK_TIMEOUT_MICROS;
         }
     }
 }

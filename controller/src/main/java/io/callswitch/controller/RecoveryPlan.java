@@ -1,0 +1,64 @@
+package io.callswitch.controller;
+
+import io.callswitch.protocol.Groups;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * What a recovery would do now.
+ *
+ * @param groups the groups that have provably lost a majority of their disks
+ * @param warnings what the operator should know or do first
+ */
+public record RecoveryPlan(List<LostGroup> groups, List<String> warnings) {
+    /** Returns an id that changes with the groups, their seeds or the seeds' content. */
+    public String getId() {
+        long hash = 0;
+        for (LostGroup group : groups) {
+            hash = 31 * (31 * (31 * hash + group.groupId()) + group.seedStorageId()) + group.commitIndex();
+        }
+        return HexFormat.of().toHexDigits(hash);
+    }
+
+    /** Returns what may be lost, and how clients will notice. */
+    public List<String> describeConsequences() {
+        List<String> consequences = new ArrayList<>();
+        for (LostGroup group : groups) {
+            consequences.addAll(group.describeConsequences());
+        }
+        return consequences.stream().distinct().toList();
+    }
+
+    /**
+     * One group, and the replica from which it restarts.
+     *
+     * @param commitIndex the last entry that is kept, or 0 if no replica has survived
+     */
+    public record LostGroup(
+            int groupId, List<String> lostNodeIds, String seedNodeId, long seedStorageId, long commitIndex) {
+        public String getName() {
+            return Topologies.describeGroup(groupId);
+        }
+
+        private List<String> describeConsequences() {
+            return switch (groupId) {
+                case Groups.CONTROLLER ->
+                    List.of(
+                            "Controller: later changes of nodes, drains and tokens are undone, so a revoked token may be valid again.");
+                case Groups.FEED ->
+                    List.of(
+                            commitIndex == 0
+                                    ? "Feed: every subscription is lost, and so is every event that the shards have compacted."
+                                    : "Feed: later changes of subscriptions are undone, so acknowledged events may be delivered again.",
+                            "Feed: offsets jump to a new range. A consumer that is ahead of the seed gets cursor_expired,"
+                                    + " and so does every consumer if the shards cannot publish the missing events again.");
+                default ->
+                    List.of(
+                            "Shards: a confirmed action is lost if it reached neither the seed nor the feed.",
+                            "Shards: a call whose latest state the seed lacks is ended, with the reason data_loss.",
+                            "Shards: a creation whose request id the seed lacks runs again if it is retried.");
+            };
+        }
+    }
+}

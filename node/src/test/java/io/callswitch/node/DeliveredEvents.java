@@ -1,0 +1,92 @@
+package io.callswitch.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.calls.Calls;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.codec.Messages;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Everything that any gateway has ever applied, including gateways whose disks were lost afterwards. */
+final class DeliveredEvents implements FeedListener {
+    private final NavigableMap<Long, Event> eventsByOffset = new TreeMap<>();
+
+    static Event parseEvent(ByteString encoded) {
+        return Messages.parse(Event.parser(), encoded);
+    }
+
+    @Override
+    public void onEvents(EventBatch batch) {
+        for (int index = 0; index < batch.events().size(); index++) {
+            Event event = parseEvent(batch.events().get(index));
+            long offset = batch.firstOffset() + index;
+            assertThat(eventsByOffset.computeIfAbsent(offset, _ -> event))
+                    .as("offset %d", offset)
+                    .isEqualTo(event);
+        }
+    }
+
+    List<Event> listDistinctEvents() {
+        return eventsByOffset.values().stream()
+                .filter(event -> event.getSequence() > 0)
+                .distinct()
+                .toList();
+    }
+
+    /** Checks that no (call id, sequence) has two contents, no leg two hangups, and no call an event after its join. */
+    void verifyIdentities() {
+        List<Event> events = listDistinctEvents();
+        List<String> ids = events.stream()
+                .map(event -> event.getCallId() + "#" + event.getSequence())
+                .toList();
+        assertThat(ids).doesNotHaveDuplicates();
+        assertThat(events)
+                .filteredOn(event -> event.getType() == EventType.LEG_HANGUP)
+                .extracting(Event::getLegId)
+                .doesNotHaveDuplicates();
+        List<RelatedCall> sources = events.stream()
+                .flatMap(event -> event.getSourcesList().stream())
+                .toList();
+        assertThat(sources).extracting(RelatedCall::getCallId).doesNotHaveDuplicates();
+        assertThat(sources)
+                .noneMatch(source -> ids.contains(source.getCallId() + "#" + (source.getLastSequence() + 1)));
+    }
+
+    /** Checks that each call counts from 1 with no gap, and that each leg hangs up unless its call shows a loss. */
+    static void verifyJournals(List<Event> events) {
+        Map<String, Long> sequences = new HashMap<>();
+        Map<String, String> callIdsByLiveLeg = new TreeMap<>();
+        Set<String> incompleteCallIds = new HashSet<>();
+        for (Event event : events) {
+            String callId = event.getCallId();
+            if (event.getType() == EventType.CALL_RESYNCHRONIZED) {
+                incompleteCallIds.add(callId);
+                continue;
+            }
+            assertThat(event.getSequence()).as(callId).isEqualTo(sequences.merge(callId, 1L, Long::sum));
+            event.getSourcesList().stream()
+                    .filter(source -> sequences.getOrDefault(source.getCallId(), 0L) < source.getLastSequence())
+                    .forEach(source -> incompleteCallIds.add(source.getCallId()));
+            Calls.getLegIds(event.getCall()).forEach(legId -> callIdsByLiveLeg.put(legId, callId));
+            if (event.getType() == EventType.LEG_CREATED) {
+                callIdsByLiveLeg.put(event.getLegId(), callId);
+            } else if (event.getType() == EventType.LEG_HANGUP) {
+                assertThat(callIdsByLiveLeg.remove(event.getLegId()))
+                        .as(event.getLegId())
+                        .isEqualTo(callId);
+            }
+        }
+        assertThat(callIdsByLiveLeg.values()).isSubsetOf(incompleteCallIds);
+    }
+}

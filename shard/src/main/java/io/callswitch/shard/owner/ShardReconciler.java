@@ -1,0 +1,215 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.CallReducer;
+import io.callswitch.calls.Calls;
+import io.callswitch.calls.Transition;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Generations;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.ReconciliationPhase;
+import io.callswitch.protocol.proto.ReconciliationRequest;
+import io.callswitch.protocol.proto.ShardInventory;
+import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Lock;
+import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.proto.TransactionId;
+import io.callswitch.shard.proto.Unlock;
+import io.callswitch.shard.publication.ShardPublisher;
+import io.callswitch.shard.state.ShardState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An owner's side of reconciling its shard with the feed after a loss. Consumers have seen the feed, so the feed decides:
+ * a call continues only if both hold it at the same sequence, and one that only the feed holds as live is ended.
+ */
+final class ShardReconciler {
+    private final NodeContext node;
+    private final Proposer proposer;
+    private final CallLocks locks;
+    private final ShardPublisher publisher;
+    private final ShardState state;
+
+    /** The transactions that hold a lock here, and whose coordinator may have lost its decision. */
+    private final Set<TransactionId> inDoubtTransactions = new LinkedHashSet<>();
+
+    private @Nullable Pass pass;
+
+    /** The shard at the start of one pass. */
+    private final class Pass {
+        final long id;
+        final int earlierCleanCount;
+        final boolean recovering = proposer.isRecovering();
+        final long lastCallNumber = state.getCalls().getLastCallNumber();
+        final Set<Long> activeNumbers = new LinkedHashSet<>();
+        final List<Lock> markedLocks = List.copyOf(state.getLocks());
+        final List<TransactionId> inDoubt = List.copyOf(inDoubtTransactions);
+        boolean repaired;
+        boolean clean;
+
+        Pass(long id, int earlierCleanCount) {
+            this.id = id;
+            this.earlierCleanCount = earlierCleanCount;
+            state.getCalls().getActiveCalls().forEach(call -> activeNumbers.add(call.number()));
+        }
+    }
+
+    ShardReconciler(NodeContext node, Proposer proposer, CallLocks locks, ShardPublisher publisher) {
+        this.node = node;
+        this.proposer = proposer;
+        this.locks = locks;
+        this.publisher = publisher;
+        this.state = proposer.getAppliedState();
+    }
+
+    void addInDoubtTransaction(TransactionId transaction) {
+        inDoubtTransactions.add(transaction);
+    }
+
+    /** Runs once a tick. */
+    void requestPassIfNeeded() {
+        inDoubtTransactions.removeIf(transaction -> locks.findLock(transaction) == null);
+        if (proposer.isRecovering() || !inDoubtTransactions.isEmpty()) {
+            node.feed().requestReconciliation();
+        }
+    }
+
+    void handleRequest(ReconciliationRequest request) {
+        proposer.confirmLeadership(confirmed -> {
+            if (confirmed) {
+                answerRequest(request);
+            }
+        });
+    }
+
+    private void answerRequest(ReconciliationRequest request) {
+        long passId = request.getPassId();
+        if (request.getPhase() == ReconciliationPhase.MARK && (pass == null || pass.id != passId)) {
+            pass = new Pass(
+                    passId, pass != null && pass.clean && pass.id + 1 == passId ? pass.earlierCleanCount + 1 : 0);
+        }
+        if (request.getPhase() != ReconciliationPhase.REPAIR) {
+            publisher.probeFeed();
+            // Repairs that are in flight belong to the index that the feed waits for.
+            proposer.runAfterProposals(applied -> {
+                if (applied) {
+                    sendInventory(request);
+                }
+            });
+        } else if (pass != null && pass.id == passId && !pass.repaired && pass.recovering == proposer.isRecovering()) {
+            pass.repaired = true;
+            repairShard(pass, request);
+        }
+    }
+
+    private void sendInventory(ReconciliationRequest request) {
+        node.feed()
+                .sendInventory(ShardInventory.newBuilder()
+                        .setShard(state.getShard())
+                        .setPassId(request.getPassId())
+                        .setPhase(request.getPhase())
+                        .setLastEventIndex(state.getBacklog().getLastEventIndex())
+                        .setRecovering(proposer.isRecovering())
+                        .setCleanPassCount(pass == null ? 0 : pass.earlierCleanCount));
+    }
+
+    /** Proposes one entry for each difference. The next pass finds those for which the log has no room. */
+    private void repairShard(Pass current, ReconciliationRequest request) {
+        List<Runnable> repairs = planRepairs(current, request);
+        current.clean = repairs.isEmpty() && current.markedLocks.stream().noneMatch(state.getLocks()::contains);
+        for (int index = 0; index < repairs.size() && proposer.canProposeRepair(); index++) {
+            proposer.readClock();
+            repairs.get(index).run();
+        }
+    }
+
+    private List<Runnable> planRepairs(Pass current, ReconciliationRequest request) {
+        List<Runnable> repairs = new ArrayList<>();
+        Set<Long> closedInFeed = new LinkedHashSet<>(current.activeNumbers);
+        for (CallState published : request.getLiveCallsList()) {
+            long number = CallIds.parseCallNumber(published.getCallId());
+            boolean active = closedInFeed.remove(number);
+            boolean continues = current.recovering
+                    ? active && getCall(number).getSequence() == published.getSequence()
+                    : active || number > current.lastCallNumber;
+            if (request.getSupersededCallIdsList().contains(published.getCallId())
+                    || (!continues && request.getEventsLost())) {
+                repairs.add(() -> withdrawCall(published));
+            } else if (!continues) {
+                repairs.add(() -> endCall(published));
+            }
+        }
+        for (TransactionId transaction : current.inDoubt) {
+            Lock lock = locks.findLock(transaction);
+            if (lock != null && current.markedLocks.contains(lock)) {
+                long number = lock.getCallNumber();
+                repairs.add(
+                        closedInFeed.contains(number)
+                                ? () -> abandonCall(number, ShardEntry.newBuilder())
+                                : () -> abortJoin(lock));
+            }
+        }
+        if (current.recovering) {
+            closedInFeed.forEach(number -> repairs.add(() -> abandonCall(number, ShardEntry.newBuilder())));
+            repairs.add(() -> proposer.proposeEntry(
+                    ShardEntry.newBuilder().setStartedGeneration(Generations.getGeneration(proposer.getEpoch()))));
+        }
+        return repairs;
+    }
+
+    /** Hangs up a call from the state that consumers have seen, so its sequence continues and no leg hangs up twice. */
+    private void endCall(CallState published) {
+        node.incrementCounter(Name.CALLS_LOST);
+        removeLock(published);
+        Transition transition = CallEngine.endAfterDataLoss(published, proposer);
+        proposer.proposeEntry(
+                ShardEntry.newBuilder().setAdoptedCall(published), transition.events(), transition.calls());
+    }
+
+    /** Closes a call with no hangup, because lost events may have ended or moved its legs. */
+    private void withdrawCall(CallState published) {
+        node.incrementCounter(Name.CALLS_LOST);
+        Event event = CallEngine.createResynchronization(published, /* live= */ false, proposer);
+        abandonCall(
+                CallIds.parseCallNumber(published.getCallId()),
+                ShardEntry.newBuilder().addEvents(event.toByteString()));
+    }
+
+    /** Proposes {@code entry}, and with it forgets the call if it is active. */
+    private void abandonCall(long number, ShardEntry.Builder entry) {
+        CallState call = proposer.findCall(number);
+        if (call != null && Calls.isActive(call)) {
+            removeLock(call);
+            proposer.proposeEntry(
+                    entry.setAbandonedCallNumber(number), List.of(), List.of(CallReducer.abandonCall(call)));
+        } else {
+            proposer.proposeEntry(entry);
+        }
+    }
+
+    private void abortJoin(Lock lock) {
+        if (locks.findLock(lock.getTransaction()) == null) {
+            return;
+        }
+        proposer.proposeEntry(
+                ShardEntry.newBuilder().setUnlock(Unlock.newBuilder().setCallNumber(lock.getCallNumber())));
+        locks.removeLock(lock);
+    }
+
+    private void removeLock(CallState call) {
+        Lock lock = locks.findLock(call);
+        if (lock != null) {
+            locks.removeLock(lock);
+        }
+    }
+
+    private CallState getCall(long number) {
+        return Objects.requireNonNull(proposer.findCall(number));
+    }
+}
