@@ -52,7 +52,10 @@ async function checkScenario(submitRequest: (submission: Submission) => Promise<
     listTypes("Command", "CreateCallCommand"),
   );
   assert.deepEqual(new Set(submissions.flatMap(({ signal }) => signal?.type ?? [])), listTypes("Signal"));
-  for (const type of listTypes("CallEvent")) await stream.waitForMessage({ type });
+  for (const type of listTypes("CallEvent")) {
+    // No command causes this type; only a recovery from the loss of several disks does.
+    if (type !== "call.resynchronized") await stream.waitForMessage({ type });
+  }
   for (const { command } of submissions) if (command) await stream.waitForMessage({ request_id: command.request_id });
 }
 
@@ -248,6 +251,12 @@ test("the official CloudEvents SDK accepts every event, on both transports", asy
       );
     }
   }
+});
+
+test("a healthy cluster has nothing to recover", async () => {
+  const { plan_id, groups } = await http.sendRequest<api.RecoveryPlan>("getRecoveryPlan");
+  assert.deepEqual(groups, []);
+  await http.sendRequest("executeRecoveryPlan", { body: { plan_id } });
 });
 
 test("each operation requires the documented scopes", async () => {

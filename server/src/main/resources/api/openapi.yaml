@@ -311,6 +311,30 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/NodeResult'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/recovery:
+    get:
+      operationId: getRecoveryPlan
+      summary: List the groups that have lost a majority of their disks, and what a recovery may lose
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: The current plan. Reading it changes nothing.
+          content: {application/json: {schema: {$ref: '#/components/schemas/RecoveryPlan'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    post:
+      operationId: executeRecoveryPlan
+      summary: Accept a plan's loss and restart its groups
+      tags: [administration]
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RecoveryConfirmation'}}}
+      responses:
+        '200':
+          description: The plan that was started. It has no groups if none is lost. A plan that has changed is 409.
+          content: {application/json: {schema: {$ref: '#/components/schemas/RecoveryPlan'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/tokens:
     get:
       operationId: listTokens

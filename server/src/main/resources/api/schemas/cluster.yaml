@@ -78,3 +78,26 @@ RevocationResult:
   properties:
     token_id: {$ref: '#/components/schemas/Name'}
     result: {type: string, const: revoked}
+RecoveryConfirmation:
+  type: object
+  required: [plan_id]
+  properties:
+    plan_id: {type: string, pattern: '^[0-9a-f]{16}$'}
+LostGroup:
+  description: A shard, the feed or the controller. Its seed keeps the entries through `commit_index`.
+  type: object
+  required: [name, lost_node_ids, seed_node_id, commit_index]
+  properties:
+    name: {type: string}
+    lost_node_ids: {$ref: '#/components/schemas/Names'}
+    seed_node_id: {$ref: '#/components/schemas/Name'}
+    commit_index: {$ref: '#/components/schemas/Count'}
+RecoveryPlan:
+  allOf:
+    - $ref: '#/components/schemas/RecoveryConfirmation'
+    - type: object
+      required: [groups, consequences, warnings]
+      properties:
+        groups: {type: array, items: {$ref: '#/components/schemas/LostGroup'}}
+        consequences: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}}

@@ -5,7 +5,7 @@ EventFields:
   properties:
     offset: {$ref: '#/components/schemas/Offset'}
     call_id: {$ref: '#/components/schemas/Name'}
-    sequence: {$ref: '#/components/schemas/Sequence'}
+    sequence: {$ref: '#/components/schemas/Count'}
     epoch: {$ref: '#/components/schemas/Count'}
     owner: {type: string}
     time: {$ref: '#/components/schemas/Time'}
@@ -105,7 +105,7 @@ CallSplitEvent:
         data: {$ref: '#/components/schemas/CallSplitData'}
 HangupReason:
   type: string
-  enum: [hangup, peer_hangup, attended_transfer, blind_transfer, ring_timeout, max_duration, trunk_lost]
+  enum: [hangup, peer_hangup, attended_transfer, blind_transfer, ring_timeout, max_duration, trunk_lost, data_loss]
 CallEndedData:
   allOf:
     - $ref: '#/components/schemas/EventData'
@@ -375,6 +375,24 @@ RecordingStoppedEvent:
       properties:
         type: {type: string, const: recording.stopped}
         data: {$ref: '#/components/schemas/RecordingStoppedData'}
+CallResynchronizedData:
+  description: If the call is `live`, this also has the fields of `CallContext`, as they were after `last_sequence`.
+  type: object
+  required: [reason, live]
+  properties:
+    reason: {type: string, const: data_loss}
+    live: {type: boolean}
+    last_sequence: {$ref: '#/components/schemas/Sequence'}
+  additionalProperties: true
+CallResynchronizedEvent:
+  description: A recovery has lost events of the call. This is the only event with `sequence` 0, and may repeat.
+  allOf:
+    - $ref: '#/components/schemas/EventFields'
+    - type: object
+      required: [type, data]
+      properties:
+        type: {type: string, const: call.resynchronized}
+        data: {$ref: '#/components/schemas/CallResynchronizedData'}
 CallEvent:
   description: A saved change to a call. Ignore fields and types that you do not know.
   oneOf:
@@ -388,6 +406,7 @@ CallEvent:
     - $ref: '#/components/schemas/LegCreatedEvent'
     - $ref: '#/components/schemas/LegStateEvent'
     - $ref: '#/components/schemas/RoleChangedEvent'
+    - $ref: '#/components/schemas/CallResynchronizedEvent'
     - $ref: '#/components/schemas/LegHangupEvent'
     - $ref: '#/components/schemas/PlaybackStartedEvent'
     - $ref: '#/components/schemas/PlaybackFinishedEvent'

@@ -207,11 +207,15 @@ class JoinTest {
     @Test
     void resolvesCycleOfJoinsWithNoRefusal() {
         var calls = List.of(addressed, cluster.createCallIn(1), other);
+        // No lock commits before all three are proposed, so the cycle forms whatever the message delays are.
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).getDisk().setStalled(true));
         var responses = IntStream.range(0, 3)
                 .mapToObj(index -> cluster.sendCommand(
                         calls.get(index).getCallId(),
                         cluster.createJoin(Command.Type.BRIDGE, calls.get((index + 1) % 3))))
                 .toList();
+        cluster.runFor(TestCluster.SECOND / 20);
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).getDisk().setStalled(false));
 
         assertThat(responses)
                 .extracting(Response::awaitError)

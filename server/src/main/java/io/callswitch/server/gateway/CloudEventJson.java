@@ -31,7 +31,11 @@ final class CloudEventJson {
     private static void writeAttributes(JsonGenerator generator, long offset, Event event) {
         generator.writeStartObject();
         generator.writeStringProperty("specversion", "1.0");
-        generator.writeStringProperty("id", event.getCallId() + ":" + event.getSequence());
+        // Sequence 0 may repeat in a call, so the offset makes that id unique.
+        generator.writeStringProperty(
+                "id",
+                event.getCallId() + ":" + event.getSequence()
+                        + (event.getSequence() == 0 ? ":" + offset : ""));
         generator.writeStringProperty("source", "/callswitch");
         generator.writeStringProperty("type", "io.callswitch." + EnumNames.EVENT_TYPES.getName(event.getType()));
         generator.writeStringProperty("subject", event.getCallId());
