@@ -35,6 +35,7 @@ public final class EventStream {
     /** Every offset up to here is sent, acknowledged or filtered out. While LIVE, so is the fan-out's offset. */
     private long position;
 
+    private long consumerEpoch;
     private long lastSendMicros;
     private Scheduler.Timer heartbeatTimer = () -> {};
 
@@ -86,6 +87,7 @@ public final class EventStream {
             return;
         }
         this.matcher = matcher;
+        this.consumerEpoch = consumerEpoch;
         position = afterOffset;
         sink.sendReady(consumerEpoch, afterOffset);
         lastSendMicros = getScheduler().getMonotonicMicros();
@@ -214,8 +216,16 @@ public final class EventStream {
             if (sink.isWritable()) {
                 sink.sendHeartbeat(getScannedOffset());
             }
+            advanceCursorIfPaused();
         }
         scheduleHeartbeat();
+    }
+
+    /** A gateway may have failed between saving an acknowledgment and moving the cursor, and the consumer has no more to send. */
+    private void advanceCursorIfPaused() {
+        if (isAtAckLimit() && !matcher.matchesAll() && request.source() instanceof StreamRequest.Durable durable) {
+            loop.acknowledge(durable.key(), new Acknowledgment.ThroughOffset(consumerEpoch, acked.cursor()), _ -> {});
+        }
     }
 
     private final class StreamReader implements BacklogReader {
