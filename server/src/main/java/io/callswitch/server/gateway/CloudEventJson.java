@@ -33,9 +33,7 @@ final class CloudEventJson {
         generator.writeStringProperty("specversion", "1.0");
         // Sequence 0 may repeat in a call, so the offset makes that id unique.
         generator.writeStringProperty(
-                "id",
-                event.getCallId() + ":" + event.getSequence()
-                        + (event.getSequence() == 0 ? ":" + offset : ""));
+                "id", event.getCallId() + ":" + event.getSequence() + (event.getSequence() == 0 ? ":" + offset : ""));
         generator.writeStringProperty("source", "/callswitch");
         generator.writeStringProperty("type", "io.callswitch." + EnumNames.EVENT_TYPES.getName(event.getType()));
         generator.writeStringProperty("subject", event.getCallId());
