@@ -5,6 +5,7 @@ package io.callswitch.feed;
  *
  * @param retentionMicros the age at which an event expires, unless a subscription has not acknowledged it
  * @param maxStoredBytes the size of the segments above which the oldest expire regardless of age and cursors
+ * @param maxDiskPercent the same limit as a part of the disk's size; the lower of the two applies
  * @param segmentBytes the size at which a segment is sealed
  * @param blockBytes the size of the events that are compressed and read together
  * @param cacheBytes the size of the latest events that stay in memory, and the bound on those not yet written
@@ -17,6 +18,7 @@ package io.callswitch.feed;
 public record FeedSettings(
         long retentionMicros,
         long maxStoredBytes,
+        int maxDiskPercent,
         long segmentBytes,
         int blockBytes,
         int cacheBytes,
@@ -29,6 +31,7 @@ public record FeedSettings(
         return new FeedSettings(
                 24 * 3_600_000_000L,
                 64L << 30,
+                25,
                 64L << 20,
                 32 << 10,
                 16 << 20,
@@ -43,6 +46,7 @@ public record FeedSettings(
         return new FeedSettings(
                 retentionMicros,
                 maxStoredBytes,
+                maxDiskPercent,
                 segmentBytes,
                 blockBytes,
                 cacheBytes,
@@ -57,6 +61,7 @@ public record FeedSettings(
         return new FeedSettings(
                 retentionMicros,
                 maxStoredBytes,
+                maxDiskPercent,
                 segmentBytes,
                 blockBytes,
                 cacheBytes,

@@ -58,6 +58,25 @@ class RetentionTest {
     }
 
     @Test
+    void lowersTheSizeCapOnASmallDisk() {
+        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS);
+        cluster.nodes
+                .getNodeIds()
+                .forEach(nodeId -> cluster.getMachine(nodeId).getDisk().setTotalBytes(800_000));
+        new SubscriptionClient(cluster, "gateway-4").openConnection();
+        for (int round = 0; round < 200; round++) {
+            for (int count = 0; count < 100; count++) {
+                cluster.script.endCall(cluster.script.createCall(0));
+            }
+            cluster.simulation.runFor(200_000);
+        }
+
+        assertThat(cluster.getMetric("gateway-4", "feed_max_stored_bytes")).isEqualTo(200_000);
+        assertThat(cluster.getMetric("gateway-4", "feed_stored_bytes")).isBetween(150_000.0, 300_000.0);
+        assertThat(cluster.getFeed("gateway-4").getFloorOffset()).isPositive();
+    }
+
+    @Test
     void warnsOfADiskThatIsSmallerThanTheSizeCap() {
         var cluster = new FeedCluster(4, FeedCluster.SMALL_SETTINGS);
         cluster.publishRandomActions(3000);

@@ -30,4 +30,7 @@ public interface Disk {
     void syncDirectory(String path);
 
     long getFreeBytes();
+
+    /** Returns the size of the file system, which does not change when other programs fill it. */
+    long getTotalBytes();
 }

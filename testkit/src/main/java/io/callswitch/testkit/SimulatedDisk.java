@@ -20,6 +20,7 @@ public final class SimulatedDisk implements Disk {
     private final RandomGenerator random;
     private final Runnable stallListener;
     private DirectoryTree tree = new DirectoryTree();
+    private long totalBytes = DEFAULT_CAPACITY_BYTES;
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long operationsUntilPowerLoss = NO_POWER_LOSS;
     private long operationCount;
@@ -79,6 +80,17 @@ public final class SimulatedDisk implements Disk {
         return Math.max(0, capacityBytes - getUsedBytes());
     }
 
+    @Override
+    public long getTotalBytes() {
+        return totalBytes;
+    }
+
+    /** Makes the disk small, whereas {@link #setCapacityBytes} lets other programs use the rest of it. */
+    public void setTotalBytes(long totalBytes) {
+        this.totalBytes = totalBytes;
+        capacityBytes = totalBytes;
+    }
+
     public long getUsedBytes() {
         return tree.listFiles().values().stream()
                 .mapToLong(FileContent::getSize)
@@ -97,7 +109,7 @@ public final class SimulatedDisk implements Disk {
 
     /** Sets the capacity to the bytes in use, or back to the default. */
     public void setFull(boolean full) {
-        capacityBytes = full ? getUsedBytes() : DEFAULT_CAPACITY_BYTES;
+        capacityBytes = full ? getUsedBytes() : totalBytes;
     }
 
     public boolean isStalled() {

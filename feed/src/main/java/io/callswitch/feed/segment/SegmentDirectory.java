@@ -102,6 +102,10 @@ final class SegmentDirectory {
         disk.syncDirectory(QUARANTINE_PATH);
     }
 
+    long getTotalBytes() {
+        return disk.getTotalBytes();
+    }
+
     long getFreeBytes() {
         return disk.getFreeBytes();
     }

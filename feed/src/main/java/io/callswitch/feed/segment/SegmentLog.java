@@ -62,8 +62,10 @@ public final class SegmentLog {
         long sizeFloorOffset = getFirstOffset() - 1;
         long storedBytes = sealedBytes + getActive().getSize();
         long retainedBytes = storedBytes;
+        long maxBytes =
+                Math.min(settings.maxStoredBytes(), directory.getTotalBytes() / 100 * settings.maxDiskPercent());
         for (SealedSegment segment : sealedByFirstOffset.values()) {
-            if (retainedBytes <= settings.maxStoredBytes()) {
+            if (retainedBytes <= maxBytes) {
                 break;
             }
             retainedBytes -= segment.getSize();
@@ -74,6 +76,7 @@ public final class SegmentLog {
                 getActive().getSyncedOffset(),
                 getLastOffset() - getFirstOffset() + 1,
                 storedBytes,
+                maxBytes,
                 directory.getFreeBytes(),
                 sizeFloorOffset,
                 damageCount);
@@ -357,6 +360,7 @@ public final class SegmentLog {
             long syncedOffset,
             long eventCount,
             long storedBytes,
+            long maxStoredBytes,
             long freeBytes,
             long sizeFloorOffset,
             long damageCount) {}

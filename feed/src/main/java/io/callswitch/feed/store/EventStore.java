@@ -44,7 +44,7 @@ public final class EventStore {
     private final SegmentLog segments;
     private final CopySource copySource;
 
-    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0);
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0);
     private boolean opened;
     private long endOffset;
     private long floorOffset;
@@ -69,7 +69,7 @@ public final class EventStore {
         copySource = new CopySource(settings.blockBytes());
         var metrics = environment.metrics();
         metrics.registerGauge("feed_stored_bytes", "The size of the segments.", () -> status.storedBytes());
-        metrics.registerGauge("feed_max_stored_bytes", "The size cap on the segments.", settings::maxStoredBytes);
+        metrics.registerGauge("feed_max_stored_bytes", "The size cap on the segments.", () -> status.maxStoredBytes());
         metrics.registerGauge(
                 "feed_missing_events",
                 "Applied offsets after the first event that this replica has to copy.",
@@ -108,12 +108,12 @@ public final class EventStore {
     public double estimateCapacityRatio(long eventCount) {
         return status.eventCount() == 0
                 ? 0
-                : (double) eventCount / status.eventCount() * status.storedBytes() / settings.maxStoredBytes();
+                : (double) eventCount / status.eventCount() * status.storedBytes() / status.maxStoredBytes();
     }
 
     /** Returns whether the segments have used half of their disk space, which ends before the size cap. */
     public boolean isRunningOutOfSpace() {
-        return status.freeBytes() < Math.min(status.storedBytes(), settings.maxStoredBytes() - status.storedBytes());
+        return status.freeBytes() < Math.min(status.storedBytes(), status.maxStoredBytes() - status.storedBytes());
     }
 
     /** Adds the next applied events. */

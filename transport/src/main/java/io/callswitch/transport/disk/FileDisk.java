@@ -126,6 +126,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public long getTotalBytes() {
+        return callUnchecked("read the size of", root, fileStore::getTotalSpace);
+    }
+
+    @Override
     public void close() {
         runUnchecked("unlock", root, lockFile::close);
     }
