@@ -1,6 +1,7 @@
 package io.callswitch.launcher;
 
 import io.callswitch.phones.PhoneSimulator;
+import io.callswitch.phones.TrunkClient;
 import io.callswitch.phones.TrunkSettings;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.server.ProcessLifecycle;
@@ -17,16 +18,15 @@ public final class PhonesMain {
 
     /** Takes the configuration file, then any files that override it. */
     public static void main(String[] arguments) {
-        ProcessLifecycle.runMain(arguments, PhonesMain::runWithFiles);
+        ProcessLifecycle.runMain(arguments, PhonesMain::runPhones);
     }
 
     /** Runs the simulator until the process ends. */
-    public static void runPhones(Path configFile) {
-        runWithFiles(List.of(configFile));
-    }
-
-    private static void runWithFiles(List<Path> configFiles) {
+    public static void runPhones(List<Path> configFiles) {
         TrunkConfig config = ConfigFiles.readFiles(configFiles, Map.of(), TrunkConfig.class);
+        Path recordFile = config.recordFile();
+        TrunkClient.Listener observer =
+                recordFile == null ? new TrunkClient.Listener() {} : new PhoneRecordWriter(recordFile);
         Logging.startJsonLog(Trunks.toPeerId(config.trunk()), Level.INFO);
         var trunk = new TrunkRuntime(config);
         trunk.getScheduler()
@@ -34,7 +34,8 @@ public final class PhonesMain {
                         trunk.getScheduler(),
                         trunk.getNetwork(),
                         trunk.getSwitchNodeIds(),
-                        TrunkSettings.createDefault()));
+                        TrunkSettings.createDefault(),
+                        observer));
         ProcessLifecycle.runUntilTerminated(trunk::close);
     }
 }

@@ -4,6 +4,7 @@ import static io.callswitch.server.config.InvalidKeyException.checkPresent;
 
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,8 @@ record TrunkConfig(
         String clusterId,
         String trunkSecret,
         @Nullable TlsFiles tls,
-        Map<String, HostPort> switchNodes) {
+        Map<String, HostPort> switchNodes,
+        @Nullable Path recordFile) {
     TrunkConfig {
         checkPresent(trunk, "trunk");
         checkPresent(clusterId, "cluster_id");
@@ -26,6 +28,7 @@ record TrunkConfig(
         Map<String, HostPort> switchNodes = new LinkedHashMap<>();
         cluster.getNodesWithRole("switch")
                 .forEach(node -> switchNodes.put(node.id(), HostPort.valueOf(node.peerAddress())));
-        return new TrunkConfig(trunk, cluster.clusterId(), cluster.trunkSecret(), cluster.tls(), switchNodes);
+        return new TrunkConfig(
+                trunk, cluster.clusterId(), cluster.trunkSecret(), cluster.tls(), switchNodes, /* recordFile= */ null);
     }
 }

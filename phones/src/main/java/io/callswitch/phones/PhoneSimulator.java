@@ -6,13 +6,20 @@ import io.callswitch.runtime.Network;
 import io.callswitch.runtime.Scheduler;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Phones that ring and answer at once, except {@code busy} and {@code no-answer}, and that play every prompt to its end. */
+/**
+ * Phones that ring and answer at once, except {@code busy} and {@code no-answer}, and that play every prompt to its end.
+ * The number {@code talk-N} hangs up N milliseconds after it answers.
+ */
 public final class PhoneSimulator {
     public static final String BUSY_NUMBER = "busy";
     public static final String NO_ANSWER_NUMBER = "no-answer";
 
+    private static final Pattern TIMED_NUMBER = Pattern.compile("talk-([0-9]{1,9})");
+    private static final long MICROS_PER_MILLISECOND = 1000;
     private static final int CAUSE_USER_BUSY = 17;
     private static final long MEDIA_DURATION_MICROS = 1_000_000;
     private static final long SPEECH_MICROS_PER_CHARACTER = 60_000;
@@ -22,7 +29,7 @@ public final class PhoneSimulator {
 
     public PhoneSimulator(
             Scheduler scheduler, Network network, Collection<String> switchNodeIds, TrunkSettings settings) {
-        this(scheduler, network, switchNodeIds, settings, (_, _) -> {});
+        this(scheduler, network, switchNodeIds, settings, new TrunkClient.Listener() {});
     }
 
     /** {@code observer} sees each directive after the phone has reacted to it. */
@@ -81,6 +88,16 @@ public final class PhoneSimulator {
         trunk.sendSignal(leg, Signal.newBuilder().setType(Signal.Type.RINGING));
         if (!number.equals(NO_ANSWER_NUMBER)) {
             trunk.sendSignal(leg, Signal.newBuilder().setType(Signal.Type.ANSWER));
+        }
+        Matcher timedNumber = TIMED_NUMBER.matcher(number);
+        if (timedNumber.matches()) {
+            scheduler.schedule(Long.parseLong(timedNumber.group(1)) * MICROS_PER_MILLISECOND, () -> hangUpPhone(leg));
+        }
+    }
+
+    private void hangUpPhone(TrunkLeg leg) {
+        if (!leg.isReleased()) {
+            trunk.sendSignal(leg, Signal.newBuilder().setType(Signal.Type.HANGUP));
         }
     }
 

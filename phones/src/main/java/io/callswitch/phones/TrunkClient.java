@@ -247,7 +247,7 @@ public final class TrunkClient {
     /** The phones behind a trunk. */
     public interface Listener {
         /** Called once {@code leg} has a newer directive than {@code previous}. Versions may be skipped. */
-        void onDirective(TrunkLeg leg, @Nullable Directive previous);
+        default void onDirective(TrunkLeg leg, @Nullable Directive previous) {}
 
         /** Called once for each signal that the switch has saved, in the leg's order. */
         default void onSignalConfirmed(Signal signal) {}

@@ -70,6 +70,18 @@ class PhoneSimulatorTest {
     }
 
     @Test
+    void hangsUpTimedNumberAfterItsTalkTime() {
+        sendDirective(createDirective(1, Directive.State.RING).setTo("talk-1500"));
+        confirmSignals(2);
+        simulation.runFor(2_000_000);
+
+        PhoneRecord phoneRecord = trunk.getLeg(LEG_ID).createRecord();
+        assertThat(signals).extracting(Signal::getType).containsOnly(Signal.Type.HANGUP);
+        assertThat(phoneRecord.hungUpAtMicros() - phoneRecord.answeredAtMicros())
+                .isBetween(1_500_000L, 1_510_000L);
+    }
+
+    @Test
     void ignoresRingDirectiveAfterRelease() {
         sendDirective(createDirective(2, Directive.State.RELEASE));
         sendDirective(createDirective(1, Directive.State.RING));
