@@ -20,6 +20,7 @@
     <module>delivery</module>
     <module>node</module>
     <module>transport</module>
+    <module>console</module>
     <module>server</module>
     <module>client</module>
     <module>phones</module>

@@ -135,6 +135,7 @@ paths:
         - $ref: '#/components/parameters/queues'
         - $ref: '#/components/parameters/call_ids'
         - $ref: '#/components/parameters/interaction_ids'
+        - $ref: '#/components/parameters/search'
         - $ref: '#/components/parameters/snapshot_limit'
       responses:
         '200':
@@ -549,6 +550,11 @@ components:
       name: limit
       in: query
       schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}
+    search:
+      name: search
+      in: query
+      description: Text that an id, number, queue, agent or attribute value of the call contains, ignoring case.
+      schema: {type: string, maxLength: 256}
     snapshot_limit:
       name: limit
       in: query

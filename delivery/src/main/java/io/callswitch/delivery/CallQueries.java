@@ -1,6 +1,7 @@
 package io.callswitch.delivery;
 
 import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.JournalPage;
@@ -42,9 +43,11 @@ public final class CallQueries {
         journalQueue = new QueryQueue("journal", core.createWorker("journal-query"));
     }
 
-    public void readSnapshot(Filter filter, Consumer<Result<Snapshot>> callback) {
+    public void readSnapshot(Filter filter, CallSearch search, Consumer<Result<Snapshot>> callback) {
         core.execute(() -> snapshotQueue.<LiveCallsSnapshot, Snapshot>runQuery(
-                onRead -> feed.readLiveCalls(filter, onRead), snapshot -> filterCalls(snapshot, filter), callback));
+                onRead -> feed.readLiveCalls(filter, onRead),
+                snapshot -> filterCalls(snapshot, filter, search),
+                callback));
     }
 
     public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<Journal>> callback) {
@@ -54,12 +57,12 @@ public final class CallQueries {
                 callback));
     }
 
-    private static Snapshot filterCalls(LiveCallsSnapshot snapshot, Filter filter) {
+    private static Snapshot filterCalls(LiveCallsSnapshot snapshot, Filter filter, CallSearch search) {
         var matcher = new EventMatcher(filter, snapshot.descendants());
         return new Snapshot(
                 snapshot.offset(),
                 snapshot.calls().stream()
-                        .filter(call -> matcher.matchesCall(call.getCall()))
+                        .filter(call -> matcher.matchesCall(call.getCall()) && search.matchesCall(call.getCall()))
                         .toList());
     }
 

@@ -1,10 +1,12 @@
 package io.callswitch.delivery;
 
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A gateway's metrics. The delivery loops update them, and the core thread reads them. */
 final class DeliveryMetrics {
+    final LatencyHistogram latency = new LatencyHistogram();
     final LongAdder openStreams;
     final LongAdder liveStreams;
     final LongAdder blockedStreams;
@@ -22,6 +24,10 @@ final class DeliveryMetrics {
     final LongAdder expiredCursors;
 
     DeliveryMetrics(Metrics metrics) {
+        metrics.registerHistogram(
+                "delivery_latency_seconds",
+                "Time from an event's creation by its owner until a delivery loop has sent it to the live streams.",
+                latency);
         openStreams = createGauge(metrics, "streams", "Open event streams.");
         liveStreams = createGauge(metrics, "live_streams", "Streams that have no backlog.");
         blockedStreams = createGauge(metrics, "blocked_streams", "Streams that wait for their consumer.");

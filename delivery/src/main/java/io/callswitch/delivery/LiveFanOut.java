@@ -95,6 +95,7 @@ final class LiveFanOut {
             if (!groups.isEmpty()) {
                 sendPages(pages);
             }
+            pages.forEach(this::recordLatency);
             offset = pages.getLast().getLastOffset();
         }
         roundScheduled = !pendingPages.isEmpty();
@@ -102,6 +103,13 @@ final class LiveFanOut {
             // The next cycle, so that the sockets are flushed in between.
             context.scheduler().execute(roundTask::requestRun);
         }
+    }
+
+    /** The first event stands for its page, so that a gateway with no stream decodes no other. */
+    private void recordLatency(RenderedPage page) {
+        long latencyMicros = context.scheduler().getWallMicros()
+                - page.decodeEvent(0).getEvent().getTimeMicros();
+        context.metrics().latency.recordDuration(latencyMicros, page.getEventCount());
     }
 
     private void sendPages(List<RenderedPage> pages) {

@@ -3,6 +3,7 @@ package io.callswitch.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
@@ -30,7 +31,8 @@ class CallQueriesTest {
         Filter filter =
                 Filter.newBuilder().addCallIds("c1").addTypes("leg.hangup").build();
 
-        Result<CallQueries.Snapshot> snapshot = node.waitForResult(callback -> queries.readSnapshot(filter, callback));
+        Result<CallQueries.Snapshot> snapshot =
+                node.waitForResult(callback -> queries.readSnapshot(filter, CallSearch.ALL, callback));
 
         assertThat(snapshot).isEqualTo(Result.of(new CallQueries.Snapshot(1, List.of(successor))));
     }

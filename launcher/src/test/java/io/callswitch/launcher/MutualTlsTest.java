@@ -3,7 +3,7 @@ package io.callswitch.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.callswitch.server.monitoring.PrometheusMetrics;
+import io.callswitch.testkit.SimulatedMetrics;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MutualTlsTest {
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-    private final PrometheusMetrics metrics = new PrometheusMetrics("");
+    private final SimulatedMetrics metrics = new SimulatedMetrics();
 
     @AutoClose
     private final EventLoopScheduler scheduler = EventLoopScheduler.start("peers", 0, fatalErrors::add);
@@ -63,11 +63,6 @@ class MutualTlsTest {
     }
 
     private double getMetric(String name) {
-        return scheduler.callAndWait(metrics::collectReadings).stream()
-                .filter(reading -> reading.descriptor().name().equals(name))
-                .findAny()
-                .orElseThrow()
-                .valuesByLabels()
-                .get(List.of());
+        return scheduler.callAndWait(() -> metrics.getValue(name));
     }
 }

@@ -3,6 +3,7 @@ package io.callswitch.runtime;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.stream.LongStream;
 
 /** A node's Prometheus metrics. Collectors run on the node's scheduler at each scrape. */
 public interface Metrics {
@@ -15,6 +16,12 @@ public interface Metrics {
 
     default void registerGauge(String name, String help, DoubleSupplier value) {
         register(Type.GAUGE, name, help, List.of(), samples -> samples.add(value.getAsDouble()));
+    }
+
+    /** Registers a histogram, whose {@code name} ends in {@code _seconds}. By default, only its count is kept. */
+    default void registerHistogram(String name, String help, LatencyHistogram histogram) {
+        registerCounter(name + "_count", help, () ->
+                (double) LongStream.of(histogram.getCounts()).sum());
     }
 
     /** The Prometheus metric type. */

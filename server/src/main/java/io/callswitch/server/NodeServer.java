@@ -4,6 +4,7 @@ import io.callswitch.controller.Controller;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.node.Node;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.server.admin.ClusterRoutes;
 import io.callswitch.server.admin.RecoveryRoutes;
@@ -17,6 +18,7 @@ import io.callswitch.server.commands.CommandRoutes;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.server.documents.ApiDocumentRoutes;
+import io.callswitch.server.documents.ConsoleRoutes;
 import io.callswitch.server.gateway.GatewayRoutes;
 import io.callswitch.server.http.HttpServer;
 import io.callswitch.server.http.Router;
@@ -50,6 +52,7 @@ final class NodeServer {
     private final EventLoopScheduler core;
     private final List<EventLoopScheduler> deliverySchedulers = new ArrayList<>();
     private final PrometheusMetrics metrics = new PrometheusMetrics("callswitch_");
+    private final LatencyHistogram commandLatency = new LatencyHistogram();
     private final Node node;
 
     /** Recovers the data directory and opens both listeners. */
@@ -123,9 +126,10 @@ final class NodeServer {
     private Router createRouter(AccessControl access) {
         var router = new Router();
         Controller controller = node.getController();
-        new CommandRoutes(core, node.getCallRequests(), access.quotas()).register(router);
+        new CommandRoutes(core, node.getCallRequests(), access.quotas(), commandLatency).register(router);
         Gateway gateway = node.getGateway();
         if (gateway != null) {
+            new ConsoleRoutes().register(router);
             new GatewayRoutes(gateway).register(router);
         }
         new ClusterRoutes(core, controller.getAdmin(), config.cluster().id()).register(router);
@@ -138,6 +142,10 @@ final class NodeServer {
     }
 
     private void registerMetrics(HttpServer server) {
+        metrics.registerHistogram(
+                "command_latency_seconds",
+                "Time until the reply to a command that entered at this node.",
+                commandLatency);
         metrics.registerGauge(
                 "http_connections", "Open client connections, including streams.", server::getConnectionCount);
         metrics.register(Metrics.Type.COUNTER, "scheduler_cycles", "Event loop cycles.", List.of("thread"), samples -> {

@@ -8,10 +8,12 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.Signal;
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.shard.CallRequests;
 import io.callswitch.shard.CallView;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -20,13 +22,14 @@ import tools.jackson.databind.JsonNode;
  * The call operations in JSON, for both transports. Each method parses and authorizes on the calling thread, where it
  * may throw a {@link io.callswitch.protocol.ProblemException}, and replies on the core thread.
  */
-record CallApi(Scheduler core, CallRequests requests) {
+record CallApi(Scheduler core, CallRequests requests, LatencyHistogram commandLatency) {
     void createCall(
             Principal principal, JsonNode body, @Nullable String idempotencyKey, Consumer<Result<byte[]>> reply) {
         boolean incoming = "incoming".equals(body.path("type").stringValue(""));
         principal.requireScope(incoming ? Scope.TRUNK : Scope.COMMANDS);
         Command command = CommandJson.parseCreation(body, idempotencyKey);
-        core.execute(() -> requests.createCall(principal.application(), command, createRenderer(command, reply)));
+        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, reply);
+        core.execute(() -> requests.createCall(principal.application(), command, renderer));
     }
 
     void sendCommand(
@@ -37,8 +40,8 @@ record CallApi(Scheduler core, CallRequests requests) {
             Consumer<Result<byte[]>> reply) {
         principal.requireScope(Scope.COMMANDS);
         Command command = CommandJson.parseCommand(body, idempotencyKey);
-        core.execute(
-                () -> requests.sendCommand(principal.application(), callId, command, createRenderer(command, reply)));
+        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, reply);
+        core.execute(() -> requests.sendCommand(principal.application(), callId, command, renderer));
     }
 
     void sendSignal(Principal principal, String callId, JsonNode body, Consumer<Result<byte[]>> reply) {
@@ -53,8 +56,12 @@ record CallApi(Scheduler core, CallRequests requests) {
         core.execute(() -> requests.readCall(callId, result -> reply.accept(result.map(CallApi::renderCall))));
     }
 
-    private static Consumer<Result<CommandResult>> createRenderer(Command command, Consumer<Result<byte[]>> reply) {
-        return result -> reply.accept(result.map(value -> CommandJson.renderResult(command.getRequestId(), value)));
+    private Consumer<Result<CommandResult>> createTimedRenderer(Command command, Consumer<Result<byte[]>> reply) {
+        long startNanos = System.nanoTime();
+        return result -> {
+            commandLatency.recordDuration(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos), 1);
+            reply.accept(result.map(value -> CommandJson.renderResult(command.getRequestId(), value)));
+        };
     }
 
     private static byte[] renderCall(CallView view) {

@@ -2,6 +2,7 @@ package io.callswitch.server.commands;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.http.Exchange;
@@ -17,8 +18,9 @@ public final class CommandRoutes {
     private final CallApi api;
     private final ApplicationQuotas quotas;
 
-    public CommandRoutes(Scheduler core, CallRequests requests, ApplicationQuotas quotas) {
-        this.api = new CallApi(core, requests);
+    public CommandRoutes(
+            Scheduler core, CallRequests requests, ApplicationQuotas quotas, LatencyHistogram commandLatency) {
+        this.api = new CallApi(core, requests, commandLatency);
         this.quotas = quotas;
     }
 

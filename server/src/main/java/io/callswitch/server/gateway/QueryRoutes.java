@@ -4,6 +4,7 @@ import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.delivery.CallQueries;
 import io.callswitch.delivery.FeedEvent;
+import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.server.http.Exchange;
@@ -11,12 +12,14 @@ import io.callswitch.server.http.Json;
 import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
 /** Serves snapshots of the live calls, and the journal of one call. */
 record QueryRoutes(CallQueries queries) {
     private static final int MAX_JOURNAL_PAGE_SIZE = 1000;
+    private static final int MAX_SEARCH_LENGTH = 256;
 
     void register(Router router) {
         router.addRoute(HttpMethod.GET, "/v1/snapshot", Scope.EVENTS, this::getSnapshot);
@@ -28,7 +31,17 @@ record QueryRoutes(CallQueries queries) {
         long limit =
                 Inputs.parseQueryInteger(exchange, "limit", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
         queries.readSnapshot(
-                filter, Responders.createResponder(exchange, snapshot -> sendSnapshot(exchange, snapshot, limit)));
+                filter,
+                parseSearch(exchange),
+                Responders.createResponder(exchange, snapshot -> sendSnapshot(exchange, snapshot, limit)));
+    }
+
+    private static CallSearch parseSearch(Exchange exchange) {
+        String text = Objects.requireNonNullElse(exchange.getQueryParameter("search"), "");
+        if (text.length() > MAX_SEARCH_LENGTH) {
+            throw Inputs.createInvalidRequest("\"search\" must have at most " + MAX_SEARCH_LENGTH + " characters.");
+        }
+        return new CallSearch(text);
     }
 
     private void getJournal(Exchange exchange) {

@@ -5,6 +5,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.Principal;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,12 @@ public final class Exchange {
 
     public void respondContent(int status, CharSequence contentType, byte[] body) {
         connection.sendResponse(request, Responses.createResponse(status, contentType, body));
+    }
+
+    public void respondContent(int status, CharSequence contentType, byte[] body, Map<String, String> headers) {
+        FullHttpResponse response = Responses.createResponse(status, contentType, body);
+        headers.forEach(response.headers()::set);
+        connection.sendResponse(request, response);
     }
 
     public void respondProblem(Problem problem) {

@@ -1,11 +1,15 @@
 package io.callswitch.server.monitoring;
 
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -24,12 +28,14 @@ public final class PrometheusMetrics implements Metrics {
 
     private final String namePrefix;
     private final Map<Descriptor, Consumer<Samples>> collectors = new LinkedHashMap<>();
+    private final List<Reading> histogramReadings = new ArrayList<>();
 
-    /** What identifies and describes a metric. */
-    public record Descriptor(Type type, String name, String help, List<String> labelNames) {}
+    private record Descriptor(Type type, String name, String help, List<String> labelNames) {}
 
     /** One metric's values at one scrape. */
-    public record Reading(Descriptor descriptor, Map<List<String>, Double> valuesByLabels) {}
+    public interface Reading {
+        MetricSnapshot createSnapshot();
+    }
 
     public PrometheusMetrics(String namePrefix) {
         this.namePrefix = namePrefix;
@@ -41,13 +47,26 @@ public final class PrometheusMetrics implements Metrics {
         collectors.merge(new Descriptor(type, namePrefix + name, help, labelNames), collector, Consumer::andThen);
     }
 
+    @Override
+    public void registerHistogram(String name, String help, LatencyHistogram histogram) {
+        histogramReadings.add(() -> HistogramSnapshot.builder()
+                .name(namePrefix + name)
+                .help(help)
+                .dataPoint(HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(
+                                ClassicHistogramBuckets.of(histogram.getUpperBoundsSeconds(), histogram.getCounts()))
+                        .sum(histogram.getSumSeconds())
+                        .build())
+                .build());
+    }
+
     /** Runs the collectors. */
     public List<Reading> collectReadings() {
-        List<Reading> readings = new ArrayList<>();
+        List<Reading> readings = new ArrayList<>(histogramReadings);
         collectors.forEach((descriptor, collector) -> {
             Map<List<String>, Double> values = new LinkedHashMap<>();
             collector.accept((value, labelValues) -> values.merge(List.of(labelValues), value, Double::sum));
-            readings.add(new Reading(descriptor, values));
+            readings.add(() -> toSnapshot(descriptor, values));
         });
         return readings;
     }
@@ -55,7 +74,7 @@ public final class PrometheusMetrics implements Metrics {
     public static byte[] formatReadings(List<Reading> readings) {
         var output = new ByteArrayOutputStream();
         var snapshots = new MetricSnapshots(
-                readings.stream().map(PrometheusMetrics::toSnapshot).toList());
+                readings.stream().map(Reading::createSnapshot).toList());
         try {
             PrometheusTextFormatWriter.create().write(output, snapshots);
         } catch (IOException exception) {
@@ -64,23 +83,20 @@ public final class PrometheusMetrics implements Metrics {
         return output.toByteArray();
     }
 
-    private static MetricSnapshot toSnapshot(Reading reading) {
-        Descriptor descriptor = reading.descriptor();
+    private static MetricSnapshot toSnapshot(Descriptor descriptor, Map<List<String>, Double> valuesByLabels) {
         if (descriptor.type() == Type.COUNTER) {
             var counter = CounterSnapshot.builder().name(descriptor.name()).help(descriptor.help());
-            reading.valuesByLabels()
-                    .forEach((labels, value) -> counter.dataPoint(CounterDataPointSnapshot.builder()
-                            .labels(Labels.of(descriptor.labelNames(), labels))
-                            .value(value)
-                            .build()));
+            valuesByLabels.forEach((labels, value) -> counter.dataPoint(CounterDataPointSnapshot.builder()
+                    .labels(Labels.of(descriptor.labelNames(), labels))
+                    .value(value)
+                    .build()));
             return counter.build();
         }
         var gauge = GaugeSnapshot.builder().name(descriptor.name()).help(descriptor.help());
-        reading.valuesByLabels()
-                .forEach((labels, value) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
-                        .labels(Labels.of(descriptor.labelNames(), labels))
-                        .value(value)
-                        .build()));
+        valuesByLabels.forEach((labels, value) -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
+                .labels(Labels.of(descriptor.labelNames(), labels))
+                .value(value)
+                .build()));
         return gauge.build();
     }
 }

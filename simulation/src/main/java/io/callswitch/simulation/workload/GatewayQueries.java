@@ -5,6 +5,7 @@ import io.callswitch.delivery.CallQueries;
 import io.callswitch.delivery.CallQueries.Journal;
 import io.callswitch.delivery.CallQueries.Snapshot;
 import io.callswitch.delivery.FeedEvent;
+import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -35,7 +36,8 @@ final class GatewayQueries {
     void verifySnapshot() {
         long minOffset = history.getEndOffset();
         this.<Snapshot>sendQuery(
-                (queries, onResult) -> queries.readSnapshot(Filter.getDefaultInstance(), onResult), result -> {
+                (queries, onResult) -> queries.readSnapshot(Filter.getDefaultInstance(), CallSearch.ALL, onResult),
+                result -> {
                     if (!(result instanceof Result.Success<Snapshot>(Snapshot snapshot))) {
                         return;
                     }

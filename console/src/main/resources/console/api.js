@@ -1,0 +1,64 @@
+const TOKEN_KEY = "callswitch-token";
+const READ_TIMEOUT_MS = 10_000;
+
+/** A problem document that the gateway returned. */
+export class ApiError extends Error {
+  /** @param {import("@callswitch/sdk").Problem} problem */
+  constructor(problem) {
+    super(problem.detail);
+    this.status = problem.status;
+  }
+}
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+/**
+ * Keeps `token` until the tab closes.
+ * @param {string} token
+ */
+export function saveToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export function deleteToken() {
+  sessionStorage.removeItem(TOKEN_KEY);
+}
+
+/**
+ * @template T
+ * @param {"GET" | "POST"} method
+ * @param {string} path
+ * @param {Record<string, string>} [query]
+ * @returns {Promise<T>}
+ */
+export async function sendRequest(method, path, query = {}) {
+  const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
+    method,
+    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    signal: method === "GET" ? AbortSignal.timeout(READ_TIMEOUT_MS) : null,
+  });
+  if (!response.ok) throw new ApiError(await response.json());
+  return response.json();
+}
+
+export async function fetchMetricsText() {
+  const response = await fetch("/metrics", { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+  if (!response.ok) throw new ApiError(await response.json());
+  return response.text();
+}
+
+/**
+ * A rejection handler that returns undefined for an unknown or expired resource.
+ * @param {unknown} error
+ */
+export function ignoreNotFound(error) {
+  if (error instanceof ApiError && [404, 410].includes(error.status)) return undefined;
+  throw error;
+}
+
+/** @param {unknown} error */
+export function describeError(error) {
+  return error instanceof ApiError ? error.message : `The request to this gateway failed (${error}).`;
+}

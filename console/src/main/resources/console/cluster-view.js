@@ -1,0 +1,134 @@
+/** @import { ClusterNode, ClusterStatus } from "@callswitch/sdk" */
+import { fetchMetricsText, sendRequest } from "./api.js";
+import { createElement, updateChildren } from "./dom.js";
+import { formatCount } from "./format.js";
+import { estimateQuantileMs, parseMetrics } from "./metrics.js";
+import { NodeTable } from "./node-table.js";
+import { TimeChart } from "./time-chart.js";
+
+/** @typedef {{timeMs: number, metrics: import("./metrics.js").Metrics}} Scrape */
+
+/** A longer interval, as after a hidden tab, is plotted as a gap. */
+const MAX_SCRAPE_INTERVAL_MS = 15_000;
+
+/** @returns {import("./main.js").View} */
+export function createClusterView() {
+  const summary = createElement("div", { class: "stack" });
+  const rateChart = new TimeChart("Rates per second", "The cluster's events; this gateway's deliveries", [
+    "events",
+    "deliveries",
+  ]);
+  const deliveryChart = new TimeChart("Delivery latency (ms)", "From the owner to this gateway's live streams", [
+    "p50",
+    "p99",
+  ]);
+  const commandChart = new TimeChart("Command latency (ms)", "Commands that entered at this gateway", ["p50", "p99"]);
+  const charts = [rateChart, deliveryChart, commandChart];
+  const nodeTable = new NodeTable();
+  /** @type {Scrape | undefined} */
+  let lastScrape;
+
+  async function refreshStatus() {
+    /** @type {ClusterStatus} */
+    const status = await sendRequest("GET", "/v1/cluster");
+    const warnings = status.warnings.map((text) => createElement("p", { class: "notice warning" }, text));
+    updateChildren(summary, renderFigures(status), ...warnings);
+    nodeTable.showStatus(status);
+  }
+
+  async function refreshCharts() {
+    const current = { metrics: parseMetrics(await fetchMetricsText()), timeMs: performance.now() };
+    const previous = lastScrape;
+    lastScrape = current;
+    if (!previous || !areConsecutive(previous, current)) {
+      charts.forEach((chart) => chart.addPoint([]));
+      return;
+    }
+    rateChart.addPoint([
+      computeRate(previous, current, "callswitch_feed_end_offset"),
+      computeRate(previous, current, "callswitch_delivery_events_total"),
+    ]);
+    deliveryChart.addPoint(computePercentiles(previous, current, "callswitch_delivery_latency_seconds"));
+    commandChart.addPoint(computePercentiles(previous, current, "callswitch_command_latency_seconds"));
+  }
+
+  const chartRow = createElement("div", { class: "columns" }, ...charts.map((chart) => chart.element));
+  return {
+    element: createElement("div", { class: "stack" }, summary, chartRow, nodeTable.element),
+    async refreshContent() {
+      await refreshStatus();
+      await refreshCharts();
+    },
+  };
+}
+
+/**
+ * @param {Scrape} previous
+ * @param {Scrape} current
+ */
+function areConsecutive(previous, current) {
+  const restarted = computeRate(previous, current, "process_start_time_seconds") !== 0;
+  return !restarted && current.timeMs - previous.timeMs <= MAX_SCRAPE_INTERVAL_MS;
+}
+
+/**
+ * @param {Scrape} previous
+ * @param {Scrape} current
+ * @param {string} name
+ */
+function computeRate(previous, current, name) {
+  const increase = (current.metrics.get(name) ?? 0) - (previous.metrics.get(name) ?? 0);
+  return (1000 * increase) / (current.timeMs - previous.timeMs);
+}
+
+/**
+ * @param {Scrape} previous
+ * @param {Scrape} current
+ * @param {string} name
+ */
+function computePercentiles(previous, current, name) {
+  return [0.5, 0.99].map((quantile) => estimateQuantileMs(previous.metrics, current.metrics, name, quantile));
+}
+
+/** @param {ClusterStatus} status */
+function renderFigures({ nodes, shard_count, offline_shard_count, feed_offset, feed_leader }) {
+  const onlineCount = nodes.filter((node) => node.status === "online").length;
+  return createElement(
+    "div",
+    { class: "columns figures" },
+    renderFigure("Live calls", formatSum(nodes, "call_count")),
+    renderFigure("Consumers", formatSum(nodes, "consumer_count")),
+    renderFigure(
+      "Nodes online",
+      `${onlineCount} of ${nodes.length}`,
+      onlineCount < nodes.length ? "warning" : "healthy",
+    ),
+    renderFigure(
+      "Shards online",
+      `${shard_count - offline_shard_count} of ${shard_count}`,
+      offline_shard_count > 0 ? "critical" : "healthy",
+    ),
+    feed_leader ? renderFigure("Feed offset", formatCount(feed_offset)) : renderFigure("Feed", "no leader", "critical"),
+  );
+}
+
+/**
+ * @param {ClusterNode[]} nodes
+ * @param {"call_count" | "consumer_count"} field
+ */
+function formatSum(nodes, field) {
+  return formatCount(nodes.reduce((sum, node) => sum + node[field], 0));
+}
+
+/**
+ * @param {string} label
+ * @param {string} value
+ */
+function renderFigure(label, value, colorClass = "") {
+  return createElement(
+    "section",
+    { class: "panel", "aria-label": label },
+    createElement("span", { class: "muted" }, label),
+    createElement("strong", { class: colorClass }, value),
+  );
+}

@@ -1,0 +1,77 @@
+import { ApiError, deleteToken, describeError, hasToken } from "./api.js";
+import { createCallView } from "./call-view.js";
+import { createClusterView } from "./cluster-view.js";
+import { createSearchView } from "./search-view.js";
+import { renderSignIn } from "./sign-in.js";
+import { createSubscriptionsView } from "./subscriptions-view.js";
+
+/** @typedef {{element: HTMLElement, refreshContent: () => Promise<void>}} View */
+
+const REFRESH_INTERVAL_MS = 1000;
+
+/** One instance, so that the plots keep their history. */
+const clusterView = createClusterView();
+let viewController = new AbortController();
+
+addEventListener("hashchange", showCurrentView);
+getElement("#sign-out").addEventListener("click", signOut);
+showCurrentView();
+
+function showCurrentView() {
+  viewController.abort();
+  viewController = new AbortController();
+  showError("");
+  getElement("nav").hidden = !hasToken();
+  if (!hasToken()) {
+    getElement("main").replaceChildren(renderSignIn(showCurrentView));
+    return;
+  }
+  const [path, query] = (location.hash || "#/").split("?");
+  for (const link of getElement("nav").querySelectorAll("a")) link.ariaCurrent = String(link.hash === path);
+  const view = selectView(path, new URLSearchParams(query));
+  getElement("main").replaceChildren(view.element);
+  void refreshUntilAborted(view, viewController.signal);
+}
+
+/**
+ * @param {string | undefined} path
+ * @param {URLSearchParams} query
+ * @returns {View}
+ */
+function selectView(path, query) {
+  if (path === "#/subscriptions") return createSubscriptionsView();
+  if (path !== "#/calls") return clusterView;
+  const callId = query.get("id");
+  return callId ? createCallView(callId) : createSearchView(query.get("search") ?? "");
+}
+
+/**
+ * @param {View} view
+ * @param {AbortSignal} signal
+ */
+async function refreshUntilAborted(view, signal) {
+  while (!signal.aborted) {
+    if (!document.hidden) {
+      const error = await view.refreshContent().catch((/** @type {unknown} */ cause) => cause);
+      if (signal.aborted) return;
+      if (error instanceof ApiError && error.status === 401) signOut();
+      showError(error ? describeError(error) : "");
+    }
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  }
+}
+
+function signOut() {
+  deleteToken();
+  showCurrentView();
+}
+
+/** @param {string} message */
+function showError(message) {
+  getElement("#error").textContent = message;
+}
+
+/** @param {string} selector of an element in index.html */
+function getElement(selector) {
+  return /** @type {HTMLElement} */ (document.querySelector(selector));
+}

@@ -1,0 +1,138 @@
+/** @import { ClusterNode, ClusterStatus } from "@callswitch/sdk" */
+import { describeError, sendRequest } from "./api.js";
+import { renderPanel, renderStatus, renderTable } from "./components.js";
+import { createElement, updateChildren } from "./dom.js";
+import { formatCount } from "./format.js";
+
+/** The nodes, what each owns, and their drains. */
+export class NodeTable {
+  #table = createElement("div");
+  #outcome = createElement("p", { class: "notice", role: "status" });
+  /** @type {Map<string, ClusterNode>} Each node with an unanswered drain request, as it was before that request. */
+  #pendingDrains = new Map();
+  /** @type {ClusterStatus | undefined} */
+  #status;
+  element = renderPanel("Nodes", this.#table, this.#outcome);
+
+  constructor() {
+    this.#table.addEventListener("click", ({ target }) => {
+      const node = target instanceof HTMLButtonElement && this.#status?.nodes.find(({ id }) => id === target.value);
+      if (node)
+        void (target.name === "drain" ? this.#drainNode(node) : this.#changeNode(node, "undrain", "is undrained."));
+    });
+  }
+
+  showStatus(status = this.#status) {
+    this.#status = status;
+    if (status) updateChildren(this.#table, renderTable(this.#createColumns(status), status.nodes));
+  }
+
+  /**
+   * @param {ClusterStatus} status
+   * @returns {import("./components.js").Column<ClusterNode>[]}
+   */
+  #createColumns(status) {
+    const maxShardCount = Math.max(1, ...status.nodes.map((node) => node.owned_shard_count));
+    return [
+      { title: "Node", render: (node) => createElement("strong", { title: node.url }, node.id) },
+      { title: "Status", render: (node) => renderStatus(this.#getNodeStatus(node)) },
+      { title: "Roles", render: (node) => renderRoles(node, status) },
+      { title: "Failure domain", render: (node) => node.failure_domain ?? "" },
+      {
+        title: "Owned shards",
+        render: (node) => this.#renderDrainProgress(node) ?? renderOwnership(node, maxShardCount),
+      },
+      { title: "Replicas", render: (node) => formatCount(node.replica_count), alignRight: true },
+      { title: "Calls", render: (node) => formatCount(node.call_count), alignRight: true },
+      { title: "Consumers", render: (node) => formatCount(node.consumer_count), alignRight: true },
+      { title: "Maintenance", render: renderAction, alignRight: true },
+    ];
+  }
+
+  /**
+   * A node reports `drained` once it owns nothing, which can be before it is safe to stop.
+   * @param {ClusterNode} node
+   */
+  #getNodeStatus(node) {
+    return node.status === "drained" && this.#pendingDrains.has(node.id) ? "draining" : node.status;
+  }
+
+  /** @param {ClusterNode} node */
+  #renderDrainProgress(node) {
+    const initial = this.#pendingDrains.get(node.id);
+    if (!initial) return undefined;
+    const totalCount = initial.owned_shard_count + initial.consumer_count;
+    const remainingCount = node.owned_shard_count + node.consumer_count;
+    // The last step is the cluster's confirmation that every group keeps its majority without the node.
+    const bar = createElement("progress", {
+      value: totalCount - remainingCount,
+      max: totalCount + 1,
+      "aria-label": `Drain of ${node.id}`,
+    });
+    return createElement(
+      "span",
+      { class: "warning drain" },
+      bar,
+      remainingCount > 0 ? `${formatCount(remainingCount)} to move` : "waiting for replicas",
+    );
+  }
+
+  /** @param {ClusterNode} node */
+  async #drainNode(node) {
+    if (!confirm(`Move ${node.call_count} calls and ${node.consumer_count} consumers off ${node.id}?`)) return;
+    this.#pendingDrains.set(node.id, node);
+    this.showStatus();
+    await this.#changeNode(node, "drain", "is drained and safe to stop.");
+    this.#pendingDrains.delete(node.id);
+  }
+
+  /**
+   * @param {ClusterNode} node
+   * @param {"drain" | "undrain"} operation
+   * @param {string} successText
+   */
+  async #changeNode(node, operation, successText) {
+    this.#showOutcome("", "");
+    await sendRequest("POST", `/v1/nodes/${encodeURIComponent(node.id)}/${operation}`).then(
+      () => this.#showOutcome("healthy", `${node.id} ${successText}`),
+      (error) =>
+        this.#showOutcome("critical", `The ${operation} of ${node.id} did not finish: ${describeError(error)}`),
+    );
+  }
+
+  /**
+   * @param {string} colorClass
+   * @param {string} text
+   */
+  #showOutcome(colorClass, text) {
+    this.#outcome.className = `notice ${colorClass}`;
+    this.#outcome.textContent = text;
+  }
+}
+
+/**
+ * @param {ClusterNode} node
+ * @param {ClusterStatus} status
+ */
+function renderRoles(node, status) {
+  const badges = Object.entries({ "controller leader": status.controller_leader, "feed leader": status.feed_leader })
+    .filter(([, leaderId]) => leaderId === node.id)
+    .flatMap(([label]) => [" ", createElement("span", { class: "badge accent" }, label)]);
+  return createElement("span", {}, node.roles.join(", "), ...badges);
+}
+
+/**
+ * @param {ClusterNode} node
+ * @param {number} maxShardCount
+ */
+function renderOwnership(node, maxShardCount) {
+  if (!node.roles.includes("switch")) return "";
+  const bar = createElement("progress", { value: node.owned_shard_count, max: maxShardCount, "aria-hidden": "true" });
+  return createElement("span", {}, bar, formatCount(node.owned_shard_count));
+}
+
+/** @param {ClusterNode} node */
+function renderAction(node) {
+  const [name, label] = node.drained ? ["undrain", "Undrain"] : ["drain", "Drain"];
+  return createElement("button", { name, value: node.id, "aria-label": `${label} ${node.id}` }, label);
+}

@@ -1,0 +1,64 @@
+/** @import { Call, Snapshot } from "@callswitch/sdk" */
+import { sendRequest } from "./api.js";
+import { renderCallLink, renderPanel, renderTable, renderTruncated } from "./components.js";
+import { createElement, updateChildren } from "./dom.js";
+import { formatCount, formatFields } from "./format.js";
+import { fetchJournalPage } from "./lineage.js";
+
+const MAX_ROW_COUNT = 50;
+const DEBOUNCE_MS = 150;
+const CALL_ID_SYNTAX = /^c\d+-\w+$/;
+
+/** @type {import("./components.js").Column<Call>[]} */
+const COLUMNS = [
+  { title: "Call", render: (call) => renderCallLink(call.call_id) },
+  { title: "From", render: (call) => call.from ?? "" },
+  { title: "To", render: (call) => call.to ?? "" },
+  { title: "Queue", render: (call) => call.queue ?? "" },
+  { title: "Agents", render: (call) => call.agent_ids.join(", ") },
+  { title: "Legs", render: (call) => formatCount(call.legs.length), alignRight: true },
+  { title: "Attributes", render: (call) => renderTruncated(formatFields(call.attributes)) },
+];
+
+/**
+ * The gateway searches, so the page's work does not grow with the calls.
+ * @param {string} initialText
+ * @returns {import("./main.js").View}
+ */
+export function createSearchView(initialText) {
+  const input = createElement("input", {
+    type: "search",
+    value: initialText,
+    maxlength: 256,
+    "aria-label": "Search calls",
+    placeholder: "Call id, number, agent, queue or attribute value",
+  });
+  const results = createElement("div");
+  let debounceTimer = 0;
+
+  async function refreshContent() {
+    const search = input.value.trim();
+    /** @type {Snapshot} */
+    const { calls, call_count } = await sendRequest("GET", "/v1/snapshot", { search, limit: String(MAX_ROW_COUNT) });
+    const journal = CALL_ID_SYNTAX.test(search) && (await fetchJournalPage(search, 0, 1));
+    if (search !== input.value.trim()) return;
+    const caption = createElement(
+      "p",
+      { class: "muted" },
+      `Showing ${calls.length} of ${formatCount(call_count)}, oldest first.`,
+    );
+    if (journal) caption.append(" The call ", renderCallLink(search), " has a journal.");
+    updateChildren(results, caption, renderTable(COLUMNS, calls));
+  }
+
+  input.addEventListener("input", () => {
+    history.replaceState(null, "", `#/calls?${new URLSearchParams({ search: input.value })}`);
+    clearTimeout(debounceTimer);
+    // The next periodic refresh repeats a failed search and shows its error.
+    debounceTimer = window.setTimeout(() => refreshContent().catch(() => {}), DEBOUNCE_MS);
+  });
+  return {
+    element: createElement("div", { class: "stack" }, input, renderPanel("Live calls", results)),
+    refreshContent,
+  };
+}

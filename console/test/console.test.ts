@@ -1,0 +1,200 @@
+import assert from "node:assert/strict";
+import { join } from "node:path";
+import { after, afterEach, test } from "node:test";
+import { CallswitchClient, type NewToken } from "@callswitch/sdk";
+import { launchChromium, repeatUntilStopped, startCluster, waitUntil } from "@callswitch/testing";
+
+const MARKUP = '<img src="/x" onerror="document.title=1"><b>Ada</b>';
+
+const cluster = await startCluster({ gatewayCount: 1 });
+const consoleUrl = cluster.gatewayUrls[0]!;
+const client = new CallswitchClient({
+  urls: [consoleUrl],
+  token: cluster.token,
+  commandTransport: "websocket",
+  attemptTimeoutMs: 10_000,
+});
+const browser = await launchChromium();
+const page = await browser.newPage({ viewport: { width: 1360, height: 860 } });
+const pageErrors: string[] = [];
+page.on("pageerror", (error) => pageErrors.push(String(error.stack)));
+page.on("console", (message) => message.text().includes("Content Security Policy") && pageErrors.push(message.text()));
+page.on("dialog", (dialog) => dialog.accept());
+
+afterEach(async ({ name }) => {
+  const directory = process.env.CALLSWITCH_TEST_SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: join(directory, `${name.replaceAll(/\W+/g, "-")}.png`) });
+  assert.deepEqual(pageErrors.splice(0), []);
+});
+after(() => Promise.all([browser.close(), client.close(), cluster.stop()]));
+
+const getPanel = (name: string) => page.getByRole("region", { name, exact: true });
+const getRow = (text: string) => page.getByRole("row").filter({ has: page.getByText(text, { exact: true }) });
+const getButton = (name: string) => page.getByRole("button", { name, exact: true });
+const openView = (name: string) => page.getByRole("navigation").getByRole("link", { name }).click();
+
+async function signIn(token: string): Promise<void> {
+  await page.getByLabel("Token").fill(token);
+  await getButton("Sign in").click();
+}
+
+async function runConcurrently(count: number, action: (index: number) => Promise<unknown>): Promise<void> {
+  let nextIndex = 0;
+  const runWorker = async () => {
+    while (nextIndex < count) await action(nextIndex++);
+  };
+  await Promise.all(Array.from({ length: 200 }, runWorker));
+}
+
+test("serves only its own files, and forbids markup from strings", async () => {
+  for (const name of ["missing.js", "..%2Flogback.xml", "main.java"]) {
+    assert.equal((await fetch(`${consoleUrl}/console/${name}`)).status, 404, name);
+  }
+  const response = await page.goto(consoleUrl);
+  assert.match(response!.headers()["content-security-policy"]!, /^default-src 'none'; script-src 'self';/);
+  await assert.rejects(page.evaluate("document.body.innerHTML = '<b></b>'"), /TrustedHTML/);
+});
+
+test("reports a missing scope, and signs out when the token is revoked", async () => {
+  const { token, token_id } = await client.sendRequest<NewToken>("POST", "/v1/tokens", {
+    application: "viewer",
+    scopes: ["events"],
+  });
+  await signIn(token);
+  await getButton("Drain switch-1").click();
+  await page
+    .getByRole("status")
+    .getByText(/did not finish.*admin/)
+    .waitFor();
+
+  await client.sendRequest("DELETE", `/v1/tokens/${token_id}`);
+  await page.getByRole("alert").getByText(/token/).waitFor();
+  await signIn(cluster.token);
+  await getPanel("Nodes online").getByText("4 of 4").waitFor();
+});
+
+test("plots rates and latencies under traffic", async (context) => {
+  const { call_id } = await client.createCall({ type: "originate", to: "100" });
+  context.after(
+    repeatUntilStopped(() => client.sendCommand(call_id, { type: "set_attributes", attributes: { step: 1 } })),
+  );
+  for (const title of ["Rates per second", "Delivery latency (ms)", "Command latency (ms)"]) {
+    await getPanel(title).locator(".u-value").nth(1).filter({ hasText: /[1-9]/ }).waitFor();
+  }
+  await getPanel("Live calls").getByText("1", { exact: true }).waitFor();
+});
+
+test("lists subscriptions by lag", async () => {
+  await client.createSubscription("dashboard", { filter: { queues: [MARKUP] } });
+  const { lag_events } = await client.createSubscription("warehouse", { start: "earliest" });
+  assert.ok(lag_events > 0);
+  await openView("Subscriptions");
+  await getRow("dashboard").getByText("<b>Ada</b>").waitFor();
+  assert.deepEqual(await page.locator("tbody strong").allTextContents(), ["warehouse", "dashboard"]);
+
+  const consumer = client.consumeSubscription("warehouse", () => {});
+  await getRow("warehouse").getByText("0 s", { exact: true }).waitFor();
+  await consumer.stop();
+});
+
+test("finds a call, and shows its attributes as text, its lineage and its live timeline", async () => {
+  const caller = await client.createCall({
+    type: "originate",
+    to: "+15550177",
+    queue: "sales",
+    attributes: { [MARKUP]: MARKUP },
+  });
+  const agent = await client.createCall({ type: "originate", to: "2041", agent_id: "a17" });
+  const bridged = await client.sendCommand(caller.call_id, { type: "bridge", other_call_id: agent.call_id });
+  await openView("Calls");
+  await page.getByLabel("Search calls").fill("<B>ada");
+  await page.getByText("Showing 1 of 1,").waitFor();
+  await page.getByRole("link", { name: bridged.call_id }).click();
+  await getPanel("Attributes").waitFor();
+  assert.deepEqual(await getPanel("Attributes").locator("dt, dd").allTextContents(), [MARKUP, MARKUP]);
+  await getRow("call.joined").locator("summary").click();
+
+  const { successors = [] } = await client.sendCommand(bridged.call_id, {
+    type: "blind_transfer",
+    leg_id: caller.leg_id,
+    to: "2050",
+  });
+  await getRow("call.ended").waitFor();
+  assert.deepEqual(await getPanel("Joins and splits").locator("text:first-of-type").allTextContents(), [
+    caller.call_id,
+    agent.call_id,
+    bridged.call_id,
+    ...successors,
+  ]);
+  assert.equal(await getPanel("Joins and splits").locator("path").count(), 4);
+  assert.ok(await getRow("call.joined").locator("pre").isVisible());
+  assert.equal(await page.locator("main img, main b").count(), 0);
+
+  await openView("Calls");
+  await page.getByLabel("Search calls").fill(caller.call_id);
+  await page.getByText("has a journal").getByRole("link").click();
+  await getPanel("State").getByText("superseded").waitFor();
+});
+
+test("loads a long journal in steps", async () => {
+  const { call_id } = await client.createCall({ type: "originate", trunk: "manual", to: "100" });
+  await runConcurrently(2100, (step) => client.sendCommand(call_id, { type: "set_attributes", attributes: { step } }));
+  await waitUntil(
+    "the feed has every event",
+    async () => (await client.getJournal(call_id, { afterSequence: 2100 })).length,
+  );
+  await page.goto(`${consoleUrl}/#/calls?id=${call_id}`);
+  await page.getByText("Load more events").waitFor();
+  assert.equal(await page.locator("summary").count(), 2000);
+
+  await page.getByText("Load more events").click();
+  await waitUntil("every event is shown", async () => (await page.locator("summary").count()) === 2101);
+});
+
+test("searches 40,000 calls with a bounded response and page", async () => {
+  await openView("Calls");
+  await runConcurrently(40_000, (index) =>
+    client.createCall({
+      type: "originate",
+      trunk: "manual",
+      to: `+1444${index}`,
+      queue: "bulk",
+      attributes: { ticket: `T-${index}` },
+    }),
+  );
+  await page.getByLabel("Search calls").fill("bulk");
+  await page.getByText("Showing 50 of 40,000").waitFor();
+  const response = await page.waitForResponse(/snapshot\?search=bulk/);
+  assert.ok((await response.body()).length < 50_000);
+  assert.ok((await page.locator("*").count()) < 1000);
+
+  await page.getByLabel("Search calls").fill("t-39999");
+  await getRow("+144439999").waitFor();
+});
+
+test("drains and undrains a node", async () => {
+  await openView("Cluster");
+  await getButton("Drain switch-1").click();
+  await page.getByText("switch-1 is drained and safe to stop.").waitFor();
+  const getCallCount = async () => (await client.getCluster()).nodes.find(({ id }) => id === "switch-1")!.call_count;
+  assert.equal(await getCallCount(), 0);
+
+  await getButton("Undrain switch-1").click();
+  await waitUntil("switch-1 owns calls again", getCallCount);
+});
+
+test("shows a failed node, and the progress of a drain that it blocks", async () => {
+  await cluster.killNode("switch-3");
+  await getRow("switch-3").getByText("unreachable").waitFor();
+  await getButton("Drain switch-2").click();
+  await getButton("Undrain switch-2").waitFor();
+  assert.ok(await page.getByRole("progressbar", { name: "Drain of switch-2" }).isVisible());
+  assert.equal(await page.getByText("is drained and safe to stop").count(), 0);
+});
+
+test("reports an unreachable gateway, and recovers with it", async () => {
+  await cluster.killNode(consoleUrl);
+  await page.getByRole("alert").getByText("The request to this gateway failed").waitFor();
+  await cluster.restartNode(consoleUrl);
+  await page.getByRole("alert").waitFor({ state: "hidden" });
+});

@@ -1,0 +1,47 @@
+package io.callswitch.delivery.filter;
+
+import io.callswitch.protocol.proto.Attribute;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Leg;
+import java.util.Locale;
+
+/** Finds a text, ignoring case, within a call's ids, numbers, queue, agents and attribute values. */
+public final class CallSearch {
+    public static final CallSearch ALL = new CallSearch("");
+
+    private final String lowerCaseText;
+
+    public CallSearch(String text) {
+        lowerCaseText = text.toLowerCase(Locale.ROOT);
+    }
+
+    public boolean matchesCall(CallState call) {
+        if (matchesValue(call.getCallId())
+                || matchesValue(call.getInteractionId())
+                || matchesValue(call.getConferenceId())
+                || matchesValue(call.getFrom())
+                || matchesValue(call.getTo())
+                || matchesValue(call.getQueue())) {
+            return true;
+        }
+        for (Leg leg : call.getLegsList()) {
+            if (matchesValue(leg.getLegId())
+                    || matchesValue(leg.getAgentId())
+                    || matchesValue(leg.getFrom())
+                    || matchesValue(leg.getTo())) {
+                return true;
+            }
+        }
+        for (Attribute attribute : call.getAttributesList()) {
+            if (matchesValue(attribute.getValueJson())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean matchesValue(String value) {
+        return value.length() >= lowerCaseText.length()
+                && value.toLowerCase(Locale.ROOT).contains(lowerCaseText);
+    }
+}

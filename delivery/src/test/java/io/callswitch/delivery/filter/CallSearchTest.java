@@ -1,0 +1,31 @@
+package io.callswitch.delivery.filter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.protocol.proto.Attribute;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Leg;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CallSearchTest {
+    private static final CallState CALL = CallState.newBuilder()
+            .setCallId("c7-2")
+            .setInteractionId("i3-1")
+            .setFrom("+15550100")
+            .setQueue("Sales")
+            .addLegs(Leg.newBuilder().setLegId("c3-1-1").setTo("2041").setAgentId("a17"))
+            .addAttributes(Attribute.newBuilder().setKey("customer").setValueJson("\"Émile Borel\""))
+            .build();
+
+    @Test
+    void matchesSubstringOfAnyFieldIgnoringCase() {
+        assertThat(List.of("", "c7-2", "i3-1", "+1555", "sALES", "c3-1-1", "2041", "A17", "émile b"))
+                .allMatch(text -> new CallSearch(text).matchesCall(CALL));
+    }
+
+    @Test
+    void matchesNeitherAttributeKeysNorPatterns() {
+        assertThat(List.of("customer", "a1.", ".*", "a170")).noneMatch(text -> new CallSearch(text).matchesCall(CALL));
+    }
+}
