@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Call, Signal } from "@callswitch/sdk";
+import { waitUntil } from "@callswitch/testing";
+import { startFixture } from "../support/test-fixture.js";
+
+const { client, startExample } = await startFixture();
+const assistant = startExample("assistant");
+
+/** Starts a call on the manual trunk, and returns the caller's actions. */
+async function callAssistant() {
+  const { call_id, leg_id } = await client.createCall({
+    type: "incoming",
+    trunk: "manual",
+    to: "800",
+    queue: "assistant",
+  });
+  let signalCount = 0;
+  const sendSignal = (fields: Partial<Signal>) =>
+    client.sendSignal(call_id, { ...fields, leg_id, signal_sequence: ++signalCount } as Signal);
+  const waitForValue = <T>(description: string, select: (call: Call) => T) =>
+    waitUntil(description, async () => (await client.getSnapshot({ call_ids: [call_id] })).calls.map(select)[0]);
+  const waitForMenu = () => waitForValue("the menu plays", (call) => call.playbacks?.[0]?.playback_id);
+  return {
+    callId: call_id,
+    sendSignal,
+    waitForMenu,
+    waitForQueue: () => waitForValue("the caller is in a queue", (call) => call.queue_stay?.queue),
+    async hearMenu() {
+      await sendSignal({ type: "playback_finished", playback_id: await waitForMenu() });
+      await waitForValue("a gather starts", (call) => call.legs[0]?.gather);
+    },
+  };
+}
+
+test("transfers by a spoken keyword, after another caller has hung up", async () => {
+  await (await callAssistant()).sendSignal({ type: "hangup" });
+  const caller = await callAssistant();
+  await caller.hearMenu();
+  await caller.sendSignal({ type: "speech", text: "My router is broken" });
+  assert.equal(await caller.waitForQueue(), "support");
+});
+
+test("repeats the menu once, then transfers to the operator", async () => {
+  const caller = await callAssistant();
+  await caller.hearMenu();
+  await caller.sendSignal({ type: "dtmf", digit: "9" });
+  await caller.hearMenu();
+  await caller.sendSignal({ type: "dtmf", digit: "9" });
+  assert.equal(await caller.waitForQueue(), "operator");
+});
+
+test("transfers by a digit, and repeats no command when every event is redelivered", async () => {
+  const caller = await callAssistant();
+  await caller.waitForMenu();
+  await assistant.kill();
+  await client.seekSubscription("assistant", { offset: 0 });
+  await startExample("assistant").waitForOutput(new RegExp(`${caller.callId}: play`));
+
+  await caller.hearMenu();
+  await caller.sendSignal({ type: "dtmf", digit: "1" });
+
+  assert.equal(await caller.waitForQueue(), "sales");
+  const results = (await client.getJournal(caller.callId))
+    .filter((event) => event.request_id)
+    .map((event) => event.type);
+  assert.deepEqual(results, ["call.created", "leg.answered", "playback.started", "gather.started", "call.split"]);
+});

@@ -1,0 +1,103 @@
+/** @import { CallContext, CallEvent, Snapshot } from "@callswitch/sdk" */
+import { consumeWithTickets } from "@callswitch/sdk";
+
+/** @typedef {{callId: string, state: string} & Pick<CallContext, "caller" | "queue" | "attributes">} Card */
+
+/** @type {Map<string, Card>} By the id of the agent's leg, which joins and splits do not change. */
+const cards = new Map();
+
+addEventListener("error", (event) => showStatus(`Stopped: ${event.message}`));
+
+/** @type {{agentId: string, urls: string[], snapshot: Snapshot}} */
+const { agentId, urls, snapshot } = JSON.parse(await fetchText("GET", "/session"));
+for (const call of snapshot.calls) storeCall(call.call_id, call);
+showCards();
+await consumeWithTickets(handleEvent, {
+  urls,
+  afterOffset: snapshot.offset,
+  getTicketPath: () => fetchText("POST", "/ticket"),
+  onConnected: () => showStatus(`Connected as ${agentId}`),
+  onRetry: (error) => showStatus(`Reconnecting: ${error.message}`),
+}).done;
+
+/** @param {CallEvent} event */
+function handleEvent(event) {
+  const legId = event.leg_id ?? "";
+  const card = cards.get(legId);
+  switch (event.type) {
+    case "call.created":
+    case "call.joined":
+      storeCall(event.call_id, event.data);
+      break;
+    case "leg.created":
+      if (event.data.agent_id === agentId) cards.set(legId, { ...event.data, callId: event.call_id, state: "created" });
+      break;
+    case "leg.ringing":
+    case "leg.answered":
+    case "leg.held":
+    case "leg.unheld":
+      if (card) card.state = event.type === "leg.unheld" ? "answered" : event.type.replace("leg.", "");
+      break;
+    case "call.attributes_changed":
+      for (const other of cards.values()) {
+        if (other.callId === event.call_id) other.attributes = { ...other.attributes, ...event.data.attributes };
+      }
+      break;
+    case "leg.hangup":
+      cards.delete(legId);
+      break;
+  }
+  showCards();
+}
+
+/**
+ * @param {string} callId
+ * @param {CallContext} context
+ */
+function storeCall(callId, context) {
+  for (const { leg_id, agent_id, state } of context.legs) {
+    if (agent_id === agentId) cards.set(leg_id, { ...context, callId, state });
+  }
+}
+
+function showCards() {
+  document.querySelector("main")?.replaceChildren(...[...cards.values()].map(renderCard));
+}
+
+/** @param {Card} card */
+function renderCard({ caller = "Unknown caller", queue = "no queue", state, attributes }) {
+  const items = Object.entries(attributes)
+    .filter(([, value]) => value !== null)
+    .map(([key, value]) => createElement("li", `${key}: ${typeof value === "string" ? value : JSON.stringify(value)}`));
+  return createElement(
+    "article",
+    createElement("h2", caller),
+    createElement("p", `${queue}, ${state}`),
+    createElement("ul", ...items),
+  );
+}
+
+/**
+ * @param {string} tag
+ * @param {(Node | string)[]} children A string becomes text, never markup.
+ */
+function createElement(tag, ...children) {
+  const element = document.createElement(tag);
+  element.append(...children);
+  return element;
+}
+
+/** @param {string} text */
+function showStatus(text) {
+  document.querySelector("[role=status]")?.replaceChildren(text);
+}
+
+/**
+ * @param {string} method
+ * @param {string} path
+ */
+async function fetchText(method, path) {
+  const response = await fetch(path, { method });
+  if (!response.ok) throw new Error(`${method} ${path} returned ${response.status}: ${await response.text()}`);
+  return response.text();
+}

@@ -1,0 +1,41 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { launchChromium } from "@callswitch/testing";
+import { startFixture } from "../support/test-fixture.js";
+
+const { cluster, client, startExample } = await startFixture({ settings: { "http.cors_origins": ["*"] } });
+
+test("shows only the agent's calls, from their arrival until they are transferred away", async (context) => {
+  const browser = await launchChromium();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  const requests: string[] = [];
+  page.on("request", (request) => requests.push(JSON.stringify([request.url(), request.headers()])));
+  await page.goto(await startExample("screen-pop", ["a17", "0"]).waitForOutput(/http:\S+\d\//));
+  await page.getByText("Connected as a17").waitFor();
+
+  await client.createCall({ type: "originate", from: "+15550199", to: "2042", agent_id: "a18" });
+  const attributes = { customer: "<b>Ada</b>", note: "new" };
+  const { call_id, leg_id } = await client.createCall({
+    type: "incoming",
+    from: "+15550100",
+    to: "800",
+    queue: "sales",
+    attributes,
+  });
+  const transfer = await client.sendCommand(call_id, { type: "blind_transfer", leg_id, agent_id: "a17" });
+  const agentCallId = transfer.successors![0]!;
+  await page.getByText("sales, answered").waitFor();
+  assert.deepEqual(await page.locator("h2, li").allTextContents(), ["+15550100", "customer: <b>Ada</b>", "note: new"]);
+
+  await page.reload();
+  await page.getByText("Connected as a17").waitFor();
+  await client.sendCommand(agentCallId, { type: "set_attributes", attributes: { note: null, tier: 2 } });
+  await page.getByText("tier: 2").waitFor();
+  assert.deepEqual(await page.locator("h2, li").allTextContents(), ["+15550100", "customer: <b>Ada</b>", "tier: 2"]);
+
+  await client.sendCommand(agentCallId, { type: "blind_transfer", leg_id, agent_id: "a19" });
+  await page.locator("article").waitFor({ state: "detached" });
+  assert.ok(requests.some((request) => request.includes("/v1/events")));
+  assert.ok(!requests.join().includes(cluster.token));
+});
