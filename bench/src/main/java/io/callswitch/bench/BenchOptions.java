@@ -1,5 +1,6 @@
 package io.callswitch.bench;
 
+import io.callswitch.bench.traffic.Partition;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LaunchException;
 import java.nio.file.Path;
@@ -23,7 +24,8 @@ public record BenchOptions(
         long seed,
         int threadCount,
         boolean injectFaults,
-        @Nullable Path historyFile) {
+        @Nullable Path historyFile,
+        Partition partition) {
     public BenchOptions {
         if (!(scale > 0 && scale <= 100)) {
             throw new LaunchException("The scale must be above 0 and at most 100, but is " + scale + ".");
@@ -34,6 +36,19 @@ public record BenchOptions(
         if (threadCount < 1 || threadCount > 256) {
             throw new LaunchException("The thread count must be from 1 to 256, but is " + threadCount + ".");
         }
+    }
+
+    /** Describes a run in a single process. */
+    public BenchOptions(
+            String workload,
+            Target target,
+            double scale,
+            @Nullable Double durationSeconds,
+            long seed,
+            int threadCount,
+            boolean injectFaults,
+            @Nullable Path historyFile) {
+        this(workload, target, scale, durationSeconds, seed, threadCount, injectFaults, historyFile, Partition.WHOLE);
     }
 
     /** The cluster to load. */

@@ -27,6 +27,8 @@ import java.util.function.BooleanSupplier;
 final class BenchRun implements AutoCloseable {
     private static final double POLL_SECONDS = 0.1;
     private static final int PROGRESS_TIMEOUT_SECONDS = 30;
+    // Other clients of the cluster could keep events arriving forever.
+    private static final int MAX_WAIT_SECONDS = 600;
     private static final int SCRAPE_INTERVAL_SECONDS = 5;
     private static final int SECONDS_AFTER_LAST_FAULT = 3;
     private static final int COLD_START_SECONDS = 60;
@@ -52,7 +54,8 @@ final class BenchRun implements AutoCloseable {
                 workload,
                 options.scale(),
                 cluster.getClusterFile().getNodesWithRole("switch").size(),
-                Objects.requireNonNullElse(options.durationSeconds(), TrafficPlan.sumPhaseSeconds(workload)));
+                Objects.requireNonNullElse(options.durationSeconds(), TrafficPlan.sumPhaseSeconds(workload)),
+                options.partition());
         consumers = new ConsumerFleet(cluster, plan, clock, checker, options.threadCount());
         traffic = new Traffic(cluster, plan, clock, checker, options.threadCount(), options.seed());
         metrics = new ServerMetrics(cluster);
@@ -145,15 +148,17 @@ final class BenchRun implements AutoCloseable {
 
     /** Waits for as long as events keep arriving. Returns false, and records an error, if {@code condition} stays false. */
     private boolean waitUntil(String description, BooleanSupplier condition) {
+        long startMicros = clock.getMicros();
         long lastOffsetSum = -1;
         long deadlineMicros = 0;
         while (!condition.getAsBoolean()) {
             long offsetSum = consumers.sumProcessedOffsets();
-            if (offsetSum != lastOffsetSum) {
+            if (offsetSum != lastOffsetSum && clock.getMicros() - startMicros < RunClock.toMicros(MAX_WAIT_SECONDS)) {
                 lastOffsetSum = offsetSum;
                 deadlineMicros = clock.getMicros() + RunClock.toMicros(PROGRESS_TIMEOUT_SECONDS);
             } else if (clock.getMicros() > deadlineMicros) {
-                errors.add("No event arrived for " + PROGRESS_TIMEOUT_SECONDS + " s while waiting for " + description);
+                errors.add("Timeout after " + RunClock.toSecondIndex(clock.getMicros() - startMicros)
+                        + " s while waiting for " + description);
                 return false;
             }
             clock.sleepFor(POLL_SECONDS);

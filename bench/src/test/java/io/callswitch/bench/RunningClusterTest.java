@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import io.callswitch.bench.report.BenchResult;
 import io.callswitch.bench.report.HtmlReport;
+import io.callswitch.bench.report.TextReport;
+import io.callswitch.bench.traffic.Partition;
 import io.callswitch.checker.CheckerSettings;
 import io.callswitch.checker.HistoryFile;
 import io.callswitch.checker.Verdict;
@@ -34,6 +36,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -182,15 +186,38 @@ class RunningClusterTest {
     }
 
     @Test
+    void dividesAWorkloadAmongConcurrentPartitions() throws IOException {
+        String file = writeWorkload("{extends: demo, fill_seconds: 1, warm_up_seconds: 0, faults: []}");
+        List<BenchResult> results = Stream.of(new Partition(1, 2), new Partition(2, 2))
+                .map(partition -> new BenchOptions(file, getTarget(), 0.2, 2.0, 1, 1, true, null, partition))
+                .gather(Gatherers.mapConcurrent(2, options -> Bench.runWorkload(options, new BenchListener() {})))
+                .toList();
+
+        assertThat(results).allSatisfy(result -> {
+            assertThat(result.passed()).as(TextReport.formatResult(result)).isTrue();
+            assertThat(result.consumerCount()).isEqualTo(12);
+            assertThat(result.checked().phones()).isPositive();
+        });
+    }
+
+    @Test
     void refusesProcessFaultsOnARunningCluster() {
         assertThatThrownBy(() -> runWorkload("extends: node-failure", null)).hasMessageContaining("--no-faults");
     }
 
     private static BenchResult runWorkload(String text, Path historyFile) throws IOException {
-        Path file = Files.writeString(directory.resolve("<custom>.yaml"), text);
-        var target = new BenchOptions.RunningCluster(directory.resolve("cluster/cluster.json"));
+
         return Bench.runWorkload(
-                new BenchOptions(file.toString(), target, 0.02, 3.0, 1, 2, true, historyFile), new BenchListener() {});
+                new BenchOptions(writeWorkload(text), getTarget(), 0.02, 3.0, 1, 2, true, historyFile),
+                new BenchListener() {});
+    }
+
+    private static String writeWorkload(String text) throws IOException {
+        return Files.writeString(directory.resolve("<custom>.yaml"), text).toString();
+    }
+
+    private static BenchOptions.Target getTarget() {
+        return new BenchOptions.RunningCluster(directory.resolve("cluster/cluster.json"));
     }
 
     private static ClientBuilder configureTrustingClient() {

@@ -55,12 +55,14 @@ final class ConsumerBenchmark {
                             .append("\n\n");
                 } else {
                     // A final text frame with a 16-bit length.
-                    buffer.writeShort(0x817e).writeShort(json.length()).writeCharSequence(json, StandardCharsets.UTF_8);
+                    buffer.writeShort(0x817e)
+                            .writeShort(json.length())
+                            .writeCharSequence(json, StandardCharsets.US_ASCII);
                 }
             }
             if (transport == StreamTransport.SSE) {
                 buffer.writeCharSequence(
-                        Integer.toHexString(chunk.length()) + "\r\n" + chunk + "\r\n", StandardCharsets.UTF_8);
+                        Integer.toHexString(chunk.length()) + "\r\n" + chunk + "\r\n", StandardCharsets.US_ASCII);
             }
             writes.add(buffer);
         }

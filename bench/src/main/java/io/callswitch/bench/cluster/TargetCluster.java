@@ -10,6 +10,7 @@ import io.callswitch.server.ProcessLifecycle;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.Sockets;
 import java.net.URI;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +28,7 @@ public final class TargetCluster implements AutoCloseable {
 
     private final ClusterFile clusterFile;
     private final @Nullable LocalCluster localCluster;
-    private final String runId = "bench-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    private final String runId = "bench-" + Integer.toHexString(new SecureRandom().nextInt());
     private final List<URI> entryNodeUrls;
     private final EventLoopScheduler scheduler = startScheduler("control");
     private final CallswitchClient client;

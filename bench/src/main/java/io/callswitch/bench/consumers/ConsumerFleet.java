@@ -3,7 +3,6 @@ package io.callswitch.bench.consumers;
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.measurement.RunClock;
-import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.ConsumerGroup;
 import io.callswitch.checker.Checker;
@@ -14,6 +13,7 @@ import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
+import io.callswitch.launcher.LaunchException;
 import io.callswitch.transport.EventLoopScheduler;
 import java.net.URI;
 import java.time.Duration;
@@ -47,7 +47,11 @@ public final class ConsumerFleet implements AutoCloseable {
     private record ConsumerThread(
             EventLoopScheduler scheduler, CallswitchClient client, DeliveryStatistics statistics) {}
 
-    private record Specification(String name, String groupName, ConsumerGroup group, Filter filter, boolean live) {}
+    private record Specification(String name, String groupName, ConsumerGroup group, Filter filter, boolean live) {
+        boolean canSupplyHistory() {
+            return live && group.receivesAllEvents();
+        }
+    }
 
     public ConsumerFleet(TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int threadCount) {
         this.cluster = cluster;
@@ -80,8 +84,11 @@ public final class ConsumerFleet implements AutoCloseable {
                                 filter,
                                 plan.workload().isLiveGroup(groupName)))));
         // The first consumer is live and unfiltered, and starts at the lowest offset, where the history begins.
-        specifications.sort(Comparator.comparing(
-                specification -> !(specification.live() && specification.group().receivesAllEvents())));
+        specifications.sort(Comparator.comparing(specification -> !specification.canSupplyHistory()));
+        if (specifications.isEmpty() || !specifications.getFirst().canSupplyHistory()) {
+            throw new LaunchException("Partition " + plan.partition().number()
+                    + " has no unfiltered consumer. Use fewer partitions, or more unfiltered consumers.");
+        }
         long historyOffset = createCursor(specifications.getFirst()).join();
         runInBatches(
                 specifications.stream()
@@ -222,7 +229,7 @@ public final class ConsumerFleet implements AutoCloseable {
         var recorder = checker.addConsumer(specification.name(), eventFilter, afterOffset);
         consumers.add(new CheckedConsumer(
                 specification.name(), specification.groupName(), recorder, clock, builder, event -> {
-                    long stamp = Stamps.findStamp(event.getBytes());
+                    long stamp = clock.getStamps().findStamp(event.getBytes());
                     thread.statistics().recordDelivery(statistics, specification.live(), stamp, clock);
                     if (index == 0) {
                         observer.recordEvent(event, stamp);

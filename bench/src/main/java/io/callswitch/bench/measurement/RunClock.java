@@ -1,5 +1,6 @@
 package io.callswitch.bench.measurement;
 
+import java.security.SecureRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -9,6 +10,7 @@ public final class RunClock {
     public static final long MICROS_PER_SECOND = 1_000_000;
 
     private final long startNanos = System.nanoTime();
+    private final Stamps stamps = new Stamps((char) new SecureRandom().nextInt());
     private volatile long measurementStartMicros = Long.MAX_VALUE;
     private volatile long measurementEndMicros = Long.MAX_VALUE;
 
@@ -22,6 +24,10 @@ public final class RunClock {
 
     public long getMicros() {
         return (System.nanoTime() - startNanos) / 1_000;
+    }
+
+    public Stamps getStamps() {
+        return stamps;
     }
 
     public void startMeasurement() {

@@ -48,7 +48,10 @@ final class Generator {
                         workload.retries().duplicateFraction()),
                 new CheckedPhones(runtime, trunkName, context.checker()),
                 new ActionStatistics());
-        sessions = new Sessions(context.plan(), 1.0 / context.threadCount(), runner);
+        sessions = new Sessions(
+                context.plan(),
+                1.0 / context.threadCount() / context.plan().partition().count(),
+                runner);
     }
 
     void stopActions() {

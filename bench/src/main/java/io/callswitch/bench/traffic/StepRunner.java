@@ -1,7 +1,6 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.measurement.RunClock;
-import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.bench.workload.Step;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
@@ -116,7 +115,7 @@ record StepRunner(
             if (clock.isMeasured(scheduledMicros)) {
                 statistics.recordAction(clock.getMicros() - scheduledMicros, transfer);
             }
-            return variables.takeUnusedPayload() + Stamps.formatStamp(scheduledMicros, transfer);
+            return variables.takeUnusedPayload() + clock.getStamps().formatStamp(scheduledMicros, transfer);
         }
 
         private void finishStep() {

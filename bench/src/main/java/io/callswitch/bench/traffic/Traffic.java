@@ -17,7 +17,7 @@ public final class Traffic implements AutoCloseable {
     public Traffic(
             TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int threadCount, long seed) {
         var context = new Generator.Context(cluster, plan, clock, checker, threadCount);
-        var seeds = new SplittableRandom(seed);
+        var seeds = new SplittableRandom(seed + ((plan.partition().number() - 1L) << Integer.SIZE));
         for (int index = 0; index < threadCount; index++) {
             String trunkName = cluster.getRunId() + "-" + index;
             TrunkRuntime runtime = TrunkRuntime.start(cluster.getClusterFile(), trunkName);

@@ -13,7 +13,13 @@ import java.util.function.ToDoubleFunction;
  *
  * @param durationSeconds the time to which the phases together are stretched
  */
-public record TrafficPlan(Workload workload, double scale, int switchCount, double durationSeconds) {
+public record TrafficPlan(
+        Workload workload, double scale, int switchCount, double durationSeconds, Partition partition) {
+    /** Plans a run in a single process. */
+    public TrafficPlan(Workload workload, double scale, int switchCount, double durationSeconds) {
+        this(workload, scale, switchCount, durationSeconds, Partition.WHOLE);
+    }
+
     public static String formatQueue(int index) {
         return "queue-" + index;
     }

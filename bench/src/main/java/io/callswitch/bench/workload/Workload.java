@@ -70,8 +70,8 @@ public record Workload(
     /** The lognormal size of each action's application data. */
     public record Payload(int meanBytes, double sigma, int maxBytes) {
         public Payload {
-            checkRange(maxBytes, 16, 60_000, "max_bytes");
-            checkRange(meanBytes, 16, maxBytes, "mean_bytes");
+            checkRange(maxBytes, 32, 60_000, "max_bytes");
+            checkRange(meanBytes, 32, maxBytes, "mean_bytes");
             checkShape(sigma, "sigma");
         }
     }

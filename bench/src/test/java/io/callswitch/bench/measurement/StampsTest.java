@@ -6,21 +6,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class StampsTest {
+    private static final Stamps STAMPS = new Stamps(Character.MAX_VALUE);
+
     @Test
     void recoversScheduledTimeAndKindFromAnEvent() {
-        long stamp = findStamp("text" + Stamps.formatStamp(86_400_000_001L, true));
+        long stamp = findStamp("text" + STAMPS.formatStamp(86_400_000_001L, true));
 
         assertThat(Stamps.getScheduledMicros(stamp)).isEqualTo(86_400_000_001L);
         assertThat(Stamps.isTransfer(stamp)).isTrue();
-        assertThat(Stamps.isTransfer(findStamp(Stamps.formatStamp(1, false)))).isFalse();
+        assertThat(Stamps.isTransfer(findStamp(STAMPS.formatStamp(1, false)))).isFalse();
     }
 
     @Test
     void ignoresOtherApplicationsData() {
-        assertThat(findStamp("~not a stamp")).isEqualTo(Stamps.ABSENT);
+        assertThat(findStamp(new Stamps((char) 1).formatStamp(1, false))).isEqualTo(Stamps.ABSENT);
+        assertThat(findStamp("~not a hex stamp")).isEqualTo(Stamps.ABSENT);
     }
 
     private static long findStamp(String userData) {
-        return Stamps.findStamp(("{\"offset\":1,\"data\":{\"user_data\":\"" + userData + "\"}}").getBytes(UTF_8));
+        return STAMPS.findStamp(("{\"offset\":1,\"data\":{\"user_data\":\"" + userData + "\"}}").getBytes(UTF_8));
     }
 }

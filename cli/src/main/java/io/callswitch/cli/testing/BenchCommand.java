@@ -6,6 +6,7 @@ import io.callswitch.bench.BenchOptions;
 import io.callswitch.bench.report.BenchResult;
 import io.callswitch.bench.report.HtmlReport;
 import io.callswitch.bench.report.TextReport;
+import io.callswitch.bench.traffic.Partition;
 import io.callswitch.bench.workload.Workloads;
 import io.callswitch.cli.support.CommandException;
 import io.callswitch.launcher.ClusterDirectory;
@@ -92,6 +93,15 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Use the running cluster of this cluster.json, or of the directory that holds it.")
     private @Nullable Path clusterPath;
 
+    @Option(
+            names = "--partitions",
+            paramLabel = "N",
+            description = "Divide the traffic and the consumers among N bench processes on one --cluster.")
+    private int partitionCount = 1;
+
+    @Option(names = "--partition", paramLabel = "NUMBER", description = "Which of those processes this is, from 1.")
+    private int partitionNumber = 1;
+
     @Option(names = "--nodes", paramLabel = "N", description = "A new cluster's number of switch nodes.")
     private int switchCount = 3;
 
@@ -130,7 +140,15 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         var options = new BenchOptions(
-                workload, selectTarget(), scale, durationSeconds, seed, threadCount, !skipFaults, historyFile);
+                workload,
+                selectTarget(),
+                scale,
+                durationSeconds,
+                seed,
+                threadCount,
+                !skipFaults,
+                historyFile,
+                new Partition(partitionNumber, partitionCount));
         checkWritable(jsonFile);
         checkWritable(reportFile);
         checkWritable(historyFile);

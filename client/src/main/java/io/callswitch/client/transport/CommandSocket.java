@@ -10,18 +10,25 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Pipelines requests over one node's command WebSocket, which it opens on demand. Confined to one event loop. */
 final class CommandSocket implements MessageConnection.Listener {
+    private static final long HALF_OPEN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final EventLoop loop;
     private final Connector connector;
     private final Endpoint endpoint;
-    private final Map<Long, Attempt> attemptsById = new LinkedHashMap<>();
+    private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
     private @Nullable WebSocketConnection connection;
     private long lastId;
+    private boolean awaitingMessage;
+    private long silenceStartNanos;
+
+    @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
+    private record Pending(Attempt attempt, byte[] message) {}
 
     CommandSocket(EventLoop loop, Connector connector, Endpoint endpoint) {
         this.loop = loop;
@@ -30,16 +37,28 @@ final class CommandSocket implements MessageConnection.Listener {
     }
 
     /** Sends {@code envelope}, a JSON object to which this method adds the {@code id}. */
-    CompletableFuture<JsonNode> sendRequest(byte[] envelope) {
-        var attempt = new Attempt(++lastId, envelope);
-        attemptsById.put(attempt.id, attempt);
+    void sendRequest(Attempt attempt, byte[] envelope) {
+        Long id = ++lastId;
+        byte[] message = addId(id, envelope);
+        pendingById.put(id, new Pending(attempt, message));
+        attempt.setCleanup(() -> pendingById.remove(id));
+        if (!awaitingMessage) {
+            awaitingMessage = true;
+            silenceStartNanos = System.nanoTime();
+        }
         if (connection == null) {
             connection = new WebSocketConnection(connector, endpoint, "/v1/commands", this);
             connection.connect(loop);
         } else if (connection.isOpen()) {
-            connection.sendMessage(attempt.encodeMessage());
+            connection.sendMessage(message);
         }
-        return attempt;
+    }
+
+    /** Disconnects if the node has long answered nothing on this connection. */
+    void disconnectIfHalfOpen() {
+        if (awaitingMessage && System.nanoTime() - silenceStartNanos > HALF_OPEN_TIMEOUT_NANOS) {
+            disconnect();
+        }
     }
 
     /** Closes the connection and fails its attempts. The next request opens another. */
@@ -52,46 +71,30 @@ final class CommandSocket implements MessageConnection.Listener {
     @Override
     public void onOpen() {
         WebSocketConnection opened = Objects.requireNonNull(connection);
-        List.copyOf(attemptsById.values()).forEach(attempt -> opened.sendMessage(attempt.encodeMessage()));
+        List.copyOf(pendingById.values()).forEach(pending -> opened.sendMessage(pending.message()));
     }
 
     @Override
     public void onMessage(byte[] json) {
+        awaitingMessage = false;
         JsonNode reply = Json.MAPPER.readTree(json);
-        Attempt attempt = attemptsById.remove(reply.path("id").asLong(0));
-        if (attempt != null) {
-            Responses.completeAttempt(attempt, reply.path("status").asInt(), reply.path("body"));
+        Pending pending = pendingById.get(reply.path("id").asLong(0));
+        if (pending != null) {
+            pending.attempt().complete(reply.path("status").asInt(), reply.path("body"));
         }
     }
 
     @Override
     public void onFailure(CallswitchException failure) {
         connection = null;
-        List<Attempt> attempts = List.copyOf(attemptsById.values());
-        attemptsById.clear();
-        attempts.forEach(attempt -> attempt.completeExceptionally(failure));
+        awaitingMessage = false;
+        List.copyOf(pendingById.values()).forEach(pending -> pending.attempt().fail(failure));
     }
 
-    private final class Attempt extends CompletableFuture<JsonNode> {
-        private final long id;
-        private final byte[] envelope;
-
-        Attempt(long id, byte[] envelope) {
-            this.id = id;
-            this.envelope = envelope;
-        }
-
-        byte[] encodeMessage() {
-            byte[] prefix = ("{\"id\":" + id + ",").getBytes(US_ASCII);
-            byte[] message = Arrays.copyOf(prefix, prefix.length + envelope.length - 1);
-            System.arraycopy(envelope, 1, message, prefix.length, envelope.length - 1);
-            return message;
-        }
-
-        @Override
-        public boolean cancel(boolean mayInterruptIfRunning) {
-            attemptsById.remove(id);
-            return super.cancel(mayInterruptIfRunning);
-        }
+    private static byte[] addId(long id, byte[] envelope) {
+        byte[] prefix = ("{\"id\":" + id + ",").getBytes(US_ASCII);
+        byte[] message = Arrays.copyOf(prefix, prefix.length + envelope.length - 1);
+        System.arraycopy(envelope, 1, message, prefix.length, envelope.length - 1);
+        return message;
     }
 }

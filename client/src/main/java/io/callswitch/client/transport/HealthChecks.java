@@ -1,5 +1,6 @@
 package io.callswitch.client.transport;
 
+import io.callswitch.client.model.CallswitchException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
@@ -40,9 +41,27 @@ final class HealthChecks {
         if (closed) {
             return CompletableFuture.completedFuture(false);
         }
-        CompletableFuture<JsonNode> attempt = connections.sendRequest(endpoint, HttpMethod.GET, path, new byte[0]);
-        loop.schedule(() -> attempt.cancel(false), timeout.toNanos(), TimeUnit.NANOSECONDS);
-        return attempt.handle((response, failure) -> failure == null);
+        var succeeded = new CompletableFuture<Boolean>();
+        var attempt = new Attempt(endpoint) {
+            @Override
+            void onSuccess(JsonNode body) {
+                succeeded.complete(true);
+            }
+
+            @Override
+            void onFailure(CallswitchException failure) {
+                succeeded.complete(false);
+            }
+        };
+        connections.sendRequest(attempt, HttpMethod.GET, path, new byte[0]);
+        loop.schedule(
+                () -> {
+                    attempt.cancel();
+                    succeeded.complete(false);
+                },
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+        return succeeded;
     }
 
     void close() {

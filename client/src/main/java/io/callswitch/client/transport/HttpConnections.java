@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.Future;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -36,14 +35,14 @@ final class HttpConnections {
         this.channels = new DefaultChannelGroup(loop, /* stayClosed= */ true);
     }
 
-    /** Sends one request. Cancelling the result closes its connection. */
-    CompletableFuture<JsonNode> sendRequest(Endpoint endpoint, HttpMethod method, String path, byte[] body) {
-        var attempt = new CompletableFuture<JsonNode>();
+    /** Sends one request. Cancelling {@code attempt} closes its connection. */
+    void sendRequest(Attempt attempt, HttpMethod method, String path, byte[] body) {
+        Endpoint endpoint = attempt.endpoint;
         FixedChannelPool pool = pools.computeIfAbsent(endpoint, this::createPool);
         Future<Channel> acquisition = pool.acquire();
         acquisition.addListener(ignored -> {
             if (!acquisition.isSuccess()) {
-                attempt.completeExceptionally(Responses.createConnectionError(endpoint, false, acquisition.cause()));
+                attempt.fail(Responses.createConnectionError(endpoint, false, acquisition.cause()));
                 return;
             }
             Channel channel = acquisition.getNow();
@@ -52,7 +51,7 @@ final class HttpConnections {
                 return;
             }
             channel.pipeline().get(ResponseHandler.class).attempt = attempt;
-            attempt.whenComplete((response, failure) -> {
+            attempt.setCleanup(() -> {
                 if (attempt.isCancelled()) {
                     channel.close();
                 }
@@ -60,7 +59,6 @@ final class HttpConnections {
             });
             channel.writeAndFlush(connector.createRequest(endpoint, method, path, body), channel.voidPromise());
         });
-        return attempt;
     }
 
     void close() {
@@ -82,7 +80,7 @@ final class HttpConnections {
 
     private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {
         private final Endpoint endpoint;
-        private CompletableFuture<JsonNode> attempt = new CompletableFuture<>();
+        private @Nullable Attempt attempt;
 
         ResponseHandler(Endpoint endpoint) {
             this.endpoint = endpoint;
@@ -98,7 +96,9 @@ final class HttpConnections {
             if (!HttpUtil.isKeepAlive(response)) {
                 context.close();
             }
-            Responses.completeAttempt(attempt, response.status().code(), body);
+            if (attempt != null) {
+                attempt.complete(response.status().code(), body);
+            }
         }
 
         @Override
@@ -113,7 +113,9 @@ final class HttpConnections {
 
         private void failAttempt(ChannelHandlerContext context, @Nullable Throwable cause) {
             context.close();
-            attempt.completeExceptionally(Responses.createConnectionError(endpoint, true, cause));
+            if (attempt != null) {
+                attempt.fail(Responses.createConnectionError(endpoint, true, cause));
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -24,6 +24,7 @@ public final class Requests {
     private final Connector connector;
     private final HttpConnections connections;
     private final HealthChecks healthChecks;
+    private final RetryingRequest.Context context;
     private final Map<Endpoint, CommandSocket> commandSockets = new HashMap<>();
     private final Set<RetryingRequest> pendingRequests = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
@@ -33,7 +34,8 @@ public final class Requests {
         this.connector = connector;
         this.connections = new HttpConnections(loop, connector);
         this.healthChecks = new HealthChecks(
-                loop, connector, endpoint -> getCommandSocket(endpoint).disconnect());
+                loop, connector, endpoint -> getCommandSocket(endpoint).disconnectIfHalfOpen());
+        this.context = new RetryingRequest.Context(loop, healthChecks, new RetryBudget(loop), pendingRequests::remove);
     }
 
     public EventLoop getEventLoop() {
@@ -48,12 +50,13 @@ public final class Requests {
     public CompletableFuture<JsonNode> sendHttp(
             EndpointGroup group, RetryPolicy policy, HttpMethod method, String path, @Nullable Object body) {
         byte[] json = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
-        return submit(group, policy, endpoint -> connections.sendRequest(endpoint, method, path, json));
+        return submit(group, policy, attempt -> connections.sendRequest(attempt, method, path, json));
     }
 
     /** Sends {@code envelope} over a command WebSocket, and returns the body of the successful reply. */
     public CompletableFuture<JsonNode> sendPipelined(EndpointGroup group, RetryPolicy policy, byte[] envelope) {
-        return submit(group, policy, endpoint -> getCommandSocket(endpoint).sendRequest(envelope));
+        return submit(
+                group, policy, attempt -> getCommandSocket(attempt.endpoint).sendRequest(attempt, envelope));
     }
 
     /** Takes {@code endpoint} out of rotation unless it made progress after {@code startNanos}. */
@@ -77,9 +80,7 @@ public final class Requests {
         });
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The caller gets the result itself.
-    private CompletableFuture<JsonNode> submit(
-            EndpointGroup group, RetryPolicy policy, Function<Endpoint, CompletableFuture<JsonNode>> sender) {
+    private CompletableFuture<JsonNode> submit(EndpointGroup group, RetryPolicy policy, Consumer<Attempt> sender) {
         if (closed) {
             return CompletableFuture.failedFuture(createClosedError());
         }
@@ -90,14 +91,14 @@ public final class Requests {
                     "The client has " + MAX_PENDING_REQUESTS + " pending requests",
                     null));
         }
-        var request = new RetryingRequest(loop, healthChecks, group, policy, sender);
+        var request = new RetryingRequest(context, group, policy, sender);
         pendingRequests.add(request);
-        request.result.whenComplete((response, failure) -> pendingRequests.remove(request));
+
         runOnLoop(() -> {
             if (closed) {
                 request.fail(createClosedError());
             } else {
-                request.startAttempt(null);
+                request.startAttempt();
             }
         });
         return request.result;

@@ -10,7 +10,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import java.security.cert.CertificateException;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
@@ -42,13 +41,5 @@ public final class Responses {
                 "The connection to " + endpoint + (cause == null ? " closed" : " failed: " + cause.getMessage());
         return CallswitchException.createLocal(
                 "connection_failed", requestSent ? Outcome.UNKNOWN : Outcome.REFUSED, detail, cause);
-    }
-
-    static void completeAttempt(CompletableFuture<JsonNode> attempt, int status, JsonNode body) {
-        if (status / 100 == 2) {
-            attempt.complete(body);
-        } else {
-            attempt.completeExceptionally(CallswitchException.fromResponse(status, body));
-        }
     }
 }

@@ -3,12 +3,12 @@ package io.callswitch.client.transport;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.CallswitchException.Outcome;
 import io.netty.channel.EventLoop;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -21,27 +21,26 @@ final class RetryingRequest {
     private static final int MAX_HEDGE_DEFERRALS = 4;
 
     final CompletableFuture<JsonNode> result = new CompletableFuture<>();
-    private final EventLoop loop;
-    private final HealthChecks healthChecks;
+    private final Context context;
     private final EndpointGroup group;
     private final RetryPolicy policy;
-    private final Function<Endpoint, CompletableFuture<JsonNode>> sender;
+    private final Consumer<Attempt> sender;
     private final long deadlineNanos;
-    private final Map<Integer, CompletableFuture<JsonNode>> openAttempts = new HashMap<>(2);
+    private final List<Attempt> attempts = new ArrayList<>(1);
+    private final Runnable retry = this::startAttempt;
     private long hedgeDelayNanos;
     private int attemptCount;
     private boolean outcomeUnknown;
+    private @Nullable Endpoint lastEndpoint;
     private @Nullable CallswitchException lastFailure;
     private @Nullable Future<?> timer;
 
-    RetryingRequest(
-            EventLoop loop,
-            HealthChecks healthChecks,
-            EndpointGroup group,
-            RetryPolicy policy,
-            Function<Endpoint, CompletableFuture<JsonNode>> sender) {
-        this.loop = loop;
-        this.healthChecks = healthChecks;
+    /** What a client's requests share. {@code onFinished} gets each request just before its result completes. */
+    record Context(
+            EventLoop loop, HealthChecks healthChecks, RetryBudget budget, Consumer<RetryingRequest> onFinished) {}
+
+    RetryingRequest(Context context, EndpointGroup group, RetryPolicy policy, Consumer<Attempt> sender) {
+        this.context = context;
         this.group = group;
         this.policy = policy;
         this.sender = sender;
@@ -49,43 +48,20 @@ final class RetryingRequest {
         this.hedgeDelayNanos = policy.hedgeDelay().toNanos();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes of the attempt.
-    void startAttempt(@Nullable Endpoint failed) {
-        Endpoint endpoint = group.selectEndpoint(failed);
-        int attemptNumber = ++attemptCount;
-        long startNanos = System.nanoTime();
+    void startAttempt() {
+        Endpoint endpoint = group.selectEndpoint(lastEndpoint);
+        lastEndpoint = endpoint;
+        var attempt = new NumberedAttempt(endpoint, ++attemptCount);
+        attempts.add(attempt);
         setTimer(hedgeDelayNanos, () -> hedgeAttempt(endpoint, 0));
-        CompletableFuture<JsonNode> attempt = sender.apply(endpoint);
-        openAttempts.put(attemptNumber, attempt);
-        attempt.whenComplete((response, error) -> {
-            if (attempt.isCancelled()) {
-                return;
-            }
-            openAttempts.remove(attemptNumber);
-            if (!(error instanceof CallswitchException failure)) {
-                endpoint.recordProgress();
-                cancelPendingWork();
-                result.complete(response);
-            } else if (!failure.isRetryable() || (failure.getOutcome() == Outcome.UNKNOWN && !policy.idempotent())) {
-                endpoint.recordProgress();
-                fail(failure);
-            } else {
-                lastFailure = failure;
-                outcomeUnknown |= failure.getOutcome() == Outcome.UNKNOWN;
-                healthChecks.reportFailure(endpoint, startNanos);
-                if (attemptNumber == attemptCount) {
-                    long delayMillis = Backoff.getDelayMillis(attemptCount, MAX_BACKOFF_MILLIS);
-                    setTimer(TimeUnit.MILLISECONDS.toNanos(delayMillis), () -> startAttempt(endpoint));
-                }
-            }
-        });
+        sender.accept(attempt);
     }
 
     /** Ends the request. A failure of only the last attempt is unknown if an earlier one may have taken effect. */
     void fail(CallswitchException failure) {
         boolean coversAllAttempts = failure.getStatus() != 0 && failure.getOutcome() != Outcome.REFUSED;
-        boolean unknown = !coversAllAttempts && (outcomeUnknown || !openAttempts.isEmpty());
-        cancelPendingWork();
+        boolean unknown = !coversAllAttempts && (outcomeUnknown || !attempts.isEmpty());
+        finish();
         String detail = failure.getProblem().path("detail").asString("");
         result.completeExceptionally(
                 unknown
@@ -100,18 +76,24 @@ final class RetryingRequest {
             setTimer(hedgeDelayNanos, () -> hedgeAttempt(endpoint, deferralCount + 1));
             return;
         }
-        healthChecks.reportFailure(endpoint, silenceStartNanos);
+        context.healthChecks().reportFailure(endpoint, silenceStartNanos);
         hedgeDelayNanos *= 2;
-        startAttempt(endpoint);
+        submitRetry();
+    }
+
+    private void submitRetry() {
+        setTimer(Long.MAX_VALUE, this::handleTimeout);
+        context.budget().submitRetry(retry);
     }
 
     private void setTimer(long delayNanos, Runnable task) {
         cancelTimer();
         long remainingNanos = deadlineNanos - System.nanoTime();
-        timer = loop.schedule(
-                delayNanos < remainingNanos ? task : this::handleTimeout,
-                Math.min(delayNanos, remainingNanos),
-                TimeUnit.NANOSECONDS);
+        timer = context.loop()
+                .schedule(
+                        delayNanos < remainingNanos ? task : this::handleTimeout,
+                        Math.min(delayNanos, remainingNanos),
+                        TimeUnit.NANOSECONDS);
     }
 
     private void handleTimeout() {
@@ -123,14 +105,54 @@ final class RetryingRequest {
                         : CallswitchException.createLocal("timeout", Outcome.REFUSED, detail, null));
     }
 
-    private void cancelPendingWork() {
+    private void finish() {
         cancelTimer();
-        openAttempts.values().forEach(attempt -> attempt.cancel(false));
+        context.budget().cancelRetry(retry);
+        attempts.forEach(Attempt::cancel);
+        context.onFinished().accept(this);
     }
 
     private void cancelTimer() {
         if (timer != null) {
             timer.cancel(false);
+        }
+    }
+
+    private final class NumberedAttempt extends Attempt {
+        private final int number;
+        private final long startNanos = System.nanoTime();
+
+        NumberedAttempt(Endpoint endpoint, int number) {
+            super(endpoint);
+            this.number = number;
+        }
+
+        @Override
+        void onSuccess(JsonNode body) {
+            endpoint.recordProgress();
+            finish();
+            // A request with several open attempts has wasted work, which must not pay for more.
+            if (attempts.size() == 1) {
+                context.budget().recordSuccess();
+            }
+            result.complete(body);
+        }
+
+        @Override
+        void onFailure(CallswitchException failure) {
+            attempts.remove(this);
+            if (!failure.isRetryable() || (failure.getOutcome() == Outcome.UNKNOWN && !policy.idempotent())) {
+                endpoint.recordProgress();
+                RetryingRequest.this.fail(failure);
+                return;
+            }
+            lastFailure = failure;
+            outcomeUnknown |= failure.getOutcome() == Outcome.UNKNOWN;
+            context.healthChecks().reportFailure(endpoint, startNanos);
+            if (number == attemptCount) {
+                long delayMillis = Backoff.getDelayMillis(attemptCount, MAX_BACKOFF_MILLIS);
+                setTimer(TimeUnit.MILLISECONDS.toNanos(delayMillis), RetryingRequest.this::submitRetry);
+            }
         }
     }
 }

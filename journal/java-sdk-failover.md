@@ -1,0 +1,40 @@
+# Failover in the Java SDK
+
+## Problem
+
+A killed node closes its sockets, but a paused one stays silent, and an isolated one keeps accepting requests. The stall after
+either should be under a second, and detection must not add load to a cluster that is merely slow.
+
+## Commands
+
+Request ids make a second attempt safe, so the client hedges: the first attempt stays open, and the first final response wins.
+
+The first version hedged every request after 400 ms. On an overloaded machine the median confirmation took 470 ms, so it
+must have sent more than half of all commands twice, just when the cluster could least afford it. The client now asks whether the
+node has given any final response in the last 200 ms. If so, the hedge waits up to 2 s. If not, it goes at once and the node
+leaves the rotation until `/readyz` succeeds.
+
+## Streams
+
+| Option | Cost |
+| --- | --- |
+| Heartbeats every 200 ms on each stream | 35,000 socket writes a second for 7,000 mostly idle desktops |
+| **One probe of `/healthz` for each gateway on which all of a client's streams are silent** | None while any stream has traffic |
+
+With the feed's leader paused on a busy machine, its 100 consumers were on other gateways after 1.2 s.
+
+That probe made one reconnect storm worse. After a kill, 138 consumers were connecting to a second gateway, which was then
+too busy to answer in 400 ms, so all of them left for the third. Only established streams now react to the probe. A connecting
+stream has its own timeout, which grows each time it expires.
+
+## Causal order with parallel handlers
+
+Ordering by call id, with joins and splits as barriers, is wrong under a filter that omits them: a billing consumer of
+`leg.hangup` alone would not know that one call succeeds another. The key is the interaction id, which a successor inherits.
+The other source of an omitted join is still unordered against its successor; to order it, include `call.joined` in the filter.
+
+## Closing
+
+`FixedChannelPool.closeAsync` closes each idle channel from Netty's global executor and blocks on the result. If the event loop
+terminates first, that thread hangs forever, and with it every later shutdown in the JVM. It happened in both of the first two
+test runs against a real cluster. The client now closes its channels through a `ChannelGroup` on their own loop.

@@ -1,0 +1,43 @@
+# Generating checked, open-loop load
+
+## Problem
+
+A run must hold 40,000 calls at a stated event rate within seconds, time 375,000 deliveries a second from each action's
+scheduled time, and accept traffic that its authors never thought of.
+
+## How a consumer learns the scheduled time
+
+| Option | Cost for each delivery |
+| --- | --- |
+| Parse the event, and look its request id or signal number up in a shared table | A header parse and a lookup. With a consumer 90 s behind, the table holds 2 million entries. |
+| One consumer does that, and publishes the time by offset | The others would wait for it, or be measured late |
+| **End `user_data` with the time** | 16 bytes at a fixed distance from the event's end |
+
+The last option keeps nothing for each action. Unfinished actions are the number sent less the number of stamped events that one
+unfiltered consumer saw. A duplicate could hide a loss in that difference, but the checker reports both.
+
+## The step language
+
+Fixed step kinds, such as "consult and transfer", would have been shorter to write, and would have tied every workload to the
+flows that the generator knows. A step is instead any command or signal with variables. Only signals and call creation are
+special. The price is `extra_events`: the planner cannot know that a hangup causes three events. The result therefore counts
+rates from delivered events. Planned against delivered events/s: 750 and 737, 750 and 732, 500 and 511, 1,250 and 1,270.
+
+## Reaching 40,000 calls
+
+Conversation length follows from the call count and the arrival rate, so `steady` has conversations of almost 5 minutes, and
+would need several of them to level off. The fill starts them all and gives each the remainder of a length-biased lognormal
+duration, which is the steady state. With a target of 1,200 calls, the means over two 100 s runs were 1,194 and 1,178.
+
+## Transfers between owners
+
+An application cannot choose a call's owner. Choosing request ids that hash to another node's shard would use the server's
+internals. So the generator starts N/(N-1) times the rate on N nodes, and counts from the events' `owner` how many crossed.
+On 3 nodes that is 750 transfers a second for 500, which makes the small cluster's run harder, not easier.
+
+## Wrong guesses
+
+- The progress line first showed the latency of the actions scheduled in the last second. That can never exceed one second,
+  and read 0 during a stall. It now shows the second's deliveries; the result's timeline still goes by scheduled time.
+- An activity needs an idle conversation. In a 37 s outage with 600 calls, 10,287 found none. Queueing them would blame the
+  cluster whenever a small workload's calls are merely busy, so they are reported as `skipped_activities`.
