@@ -31,6 +31,15 @@ tunings:
   s-p1-l5-fetch: {extends: s-p1-l5, consumer.fetch.min.bytes: 131072, consumer.fetch.max.wait.ms: 10}
   s-p1-l0-inflight: {extends: s-p1-l0, producer.max.in.flight.requests.per.connection: 1}
   s-p3-l1-inflight: {extends: s-p3-l1, producer.max.in.flight.requests.per.connection: 1}
+  s-p1-l10-inflight: {extends: s-p1-l10, producer.max.in.flight.requests.per.connection: 1}
+  s-p1-l0-producers: {extends: s-p1-l0-inflight, producers: 3}
+  s-p1-l0-inflight-zgc: {extends: s-p1-l0-inflight, jvm_options: -Xms2g -Xmx2g -XX:+UseZGC -XX:+AlwaysPreTouch}
+  s-p1-l0-preallocate: {extends: s-p1-l0-inflight, topic.preallocate: true, topic.segment.bytes: 2147483647, topic.index.interval.bytes: 4194304}
+  u-p1-l0-inflight: {extends: u-p1-l0, producer.max.in.flight.requests.per.connection: 1}
+  u-p1-l2-inflight: {extends: u-p1-l2, producer.max.in.flight.requests.per.connection: 1}
+  u-p1-l5-inflight: {extends: u-p1-l5, producer.max.in.flight.requests.per.connection: 1}
+  s-rate-lz4: {extends: kafka-synced-high-rate, producer.compression.type: lz4}
+  s-rate-p1: {extends: kafka-synced-high-rate, partitions: 1}
   n-p3-r3: {extends: nats, consumer_memory_storage: true, environment.GOGC: 400}
   n-p1-r3: {extends: n-p3-r3, streams: 1}
   n-p3-r1: {extends: n-p3-r3, consumer_replicas: 1}

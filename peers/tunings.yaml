@@ -4,6 +4,7 @@ tunings:
   kafka:
     system: kafka
     partitions: 3
+    producers: 1
     poll_pause_ms: 0
     jvm_options: -Xms1g -Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHeapOccupancyPercent=35
     server.offsets.topic.num.partitions: 3
@@ -24,26 +25,36 @@ tunings:
 
   kafka-unsynced:
     extends: kafka
+    producer.linger.ms: 5
 
   kafka-unsynced-low-cpu:
-    extends: kafka-unsynced
-    producer.linger.ms: 20
+    extends: kafka
+    partitions: 1
+    producer.linger.ms: 10
+
+  kafka-unsynced-high-rate:
+    extends: kafka
+    producer.linger.ms: 10
+    producer.max.in.flight.requests.per.connection: 1
+    producer.batch.size: 8000000
+    producer.max.request.size: 8388608
+    topic.max.message.bytes: 8388608
 
   kafka-synced:
     extends: kafka
     topic.flush.messages: 1
+    partitions: 1
+    producer.linger.ms: 0
+    # A broker handles one request of a connection at a time, so further ones would only queue as smaller batches.
+    producer.max.in.flight.requests.per.connection: 1
 
   kafka-synced-low-cpu:
     extends: kafka-synced
     producer.linger.ms: 20
 
   kafka-synced-high-rate:
-    extends: kafka-synced
-    producer.linger.ms: 20
-
-  kafka-unsynced-high-rate:
-    extends: kafka-unsynced
-    producer.linger.ms: 20
+    extends: kafka-unsynced-high-rate
+    topic.flush.messages: 1
 
   kafka-synced-failover:
     extends: kafka-synced
@@ -73,6 +84,14 @@ tunings:
 
   nats-unsynced:
     extends: nats
+    consumer_memory_storage: true
+    environment.GOGC: 400
+
+  # The upper bound of NATS, with a weaker guarantee: cursors are neither acknowledged nor replicated.
+  nats-unacknowledged:
+    extends: nats-unsynced
+    consumer_replicas: 1
+    ack_policy: none
 
   nats-unsynced-failover:
     extends: nats

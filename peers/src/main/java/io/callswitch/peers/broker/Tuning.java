@@ -23,6 +23,14 @@ public record Tuning(String name, Map<String, String> settings) {
         }
     }
 
+    public int getPositiveInteger(String key) {
+        int value = getInteger(key);
+        if (value < 1) {
+            throw new LaunchException(name + ": " + key + " must be positive, but is " + value + ".");
+        }
+        return value;
+    }
+
     /** Returns a mutable copy of the settings whose keys start with {@code section} and a dot, without that prefix. */
     public Map<String, String> getSection(String section) {
         Map<String, String> values = new TreeMap<>();

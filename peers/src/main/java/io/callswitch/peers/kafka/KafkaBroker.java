@@ -15,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -28,7 +29,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.IntegerSerializer;
 
-/** One Kafka topic with one producer, and a thread for each consumer. */
+/** One Kafka topic with producers that divide the keys, and a thread for each consumer. */
 public final class KafkaBroker implements Broker {
     private static final String TOPIC = "calls";
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
@@ -37,14 +38,14 @@ public final class KafkaBroker implements Broker {
     private final Tuning tuning;
     private final Servers servers;
     private final List<TopicPartition> partitions;
-    private final KafkaProducer<Integer, byte[]> producer;
+    private final List<KafkaProducer<Integer, byte[]>> producers;
     private final ExecutorService consumerThreads = Executors.newCachedThreadPool();
 
     /** Starts the servers and creates the topic. */
     public KafkaBroker(Tuning tuning, Servers servers) {
         this.tuning = tuning;
         this.servers = servers;
-        partitions = IntStream.range(0, tuning.getInteger("partitions"))
+        partitions = IntStream.range(0, tuning.getPositiveInteger("partitions"))
                 .mapToObj(index -> new TopicPartition(TOPIC, index))
                 .toList();
         KafkaServers.startServers(tuning, servers);
@@ -52,8 +53,7 @@ public final class KafkaBroker implements Broker {
                 "register all brokers",
                 () -> sendAdminRequest(admin -> admin.describeCluster().nodes()).size() == Servers.COUNT);
         createTopic();
-        producer =
-                new KafkaProducer<>(createClientConfig("producer"), new IntegerSerializer(), new ByteArraySerializer());
+        producers = Stream.generate(() -> new KafkaProducer<>(createClientConfig("producer"), new IntegerSerializer(), new ByteArraySerializer())).limit(tuning.getPositiveInteger("producers")).toList();
     }
 
     @Override
@@ -82,7 +82,7 @@ public final class KafkaBroker implements Broker {
     @Override
     public void publishEvent(int id, int key, byte[] event) {
         // An event whose send fails is counted as undelivered.
-        var _ = producer.send(new ProducerRecord<>(TOPIC, key, event));
+        var _ = producers.get(key % producers.size()).send(new ProducerRecord<>(TOPIC, key, event));
     }
 
     @Override
@@ -100,7 +100,7 @@ public final class KafkaBroker implements Broker {
 
     @Override
     public void close() {
-        producer.close(Duration.ZERO);
+        producers.forEach(producer -> producer.close(Duration.ZERO));
         consumerThreads.close();
     }
 

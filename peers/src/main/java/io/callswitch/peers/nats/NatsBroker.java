@@ -46,10 +46,10 @@ public final class NatsBroker implements Broker {
         this.tuning = tuning;
         this.servers = servers;
         this.expectsFault = expectsFault;
-        publishTimeoutMs = tuning.getInteger("publish_timeout_ms");
-        sender = new OrderedSender(tuning.getInteger("max_pending_publishes"));
+        publishTimeoutMs = tuning.getPositiveInteger("publish_timeout_ms");
+        sender = new OrderedSender(tuning.getPositiveInteger("max_pending_publishes"));
         NatsServers.startServers(tuning, servers);
-        for (int index = 0; index < tuning.getInteger("streams"); index++) {
+        for (int index = 0; index < tuning.getPositiveInteger("streams"); index++) {
             streams.add(createStream(index));
         }
     }
@@ -61,7 +61,7 @@ public final class NatsBroker implements Broker {
             throw new LaunchException(tuning.name() + ": ack_policy must be none, all or explicit.");
         }
         Connection connection = connectClient(index);
-        int replicaCount = tuning.getInteger("consumer_replicas");
+        int replicaCount = tuning.getPositiveInteger("consumer_replicas");
         var config = ConsumerConfiguration.builder()
                 .durable("application-" + index)
                 .numReplicas(replicaCount)
