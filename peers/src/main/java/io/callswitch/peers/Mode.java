@@ -17,9 +17,15 @@ enum Mode {
                         "kafka-synced-low-cpu",
                         "kafka-unsynced",
                         "kafka-unsynced-low-cpu",
-                        "nats-unsynced", "nats-unacknowledged");
+                        "nats-unsynced",
+                        "nats-unacknowledged");
             case RATE ->
-                List.of(CallswitchSystem.NAME, "kafka-synced-high-rate", "kafka-unsynced-high-rate", "nats-unsynced", "nats-unacknowledged");
+                List.of(
+                        CallswitchSystem.NAME,
+                        "kafka-synced-high-rate",
+                        "kafka-unsynced-high-rate",
+                        "nats-unsynced",
+                        "nats-unacknowledged");
             case FAILOVER ->
                 List.of(CallswitchSystem.NAME, "kafka-synced", "kafka-synced-failover", "nats-unsynced-failover");
         };

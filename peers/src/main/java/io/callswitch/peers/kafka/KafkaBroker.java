@@ -53,7 +53,10 @@ public final class KafkaBroker implements Broker {
                 "register all brokers",
                 () -> sendAdminRequest(admin -> admin.describeCluster().nodes()).size() == Servers.COUNT);
         createTopic();
-        producers = Stream.generate(() -> new KafkaProducer<>(createClientConfig("producer"), new IntegerSerializer(), new ByteArraySerializer())).limit(tuning.getPositiveInteger("producers")).toList();
+        producers = Stream.generate(() -> new KafkaProducer<>(
+                        createClientConfig("producer"), new IntegerSerializer(), new ByteArraySerializer()))
+                .limit(tuning.getPositiveInteger("producers"))
+                .toList();
     }
 
     @Override
