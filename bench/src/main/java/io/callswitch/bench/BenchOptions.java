@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workload a built-in name or a file
  * @param durationSeconds the length of the measurement, or null for the workload's; faults may extend it
- * @param threadCount the number of generator threads, and also of consumer threads
+ * @param threadCount the number of consumer threads, and the limit on generator threads
  * @param injectFaults false to leave the workload's faults out
  * @param historyFile where to record everything that the checker sees
  */

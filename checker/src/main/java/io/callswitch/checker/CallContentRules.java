@@ -1,15 +1,14 @@
 package io.callswitch.checker;
 
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Checks that each leg and activity of a call opens once and closes once, before the call ends. */
 final class CallContentRules {
     private final Findings findings;
-    private final List<Consumer<LegLedger>> legUpdates;
+    private final List<LegUpdate> legUpdates;
 
     /** {@code legUpdates} receives what an event means for the {@link LegLedger}, which a later stage owns. */
-    CallContentRules(Findings findings, List<Consumer<LegLedger>> legUpdates) {
+    CallContentRules(Findings findings, List<LegUpdate> legUpdates) {
         this.findings = findings;
         this.legUpdates = legUpdates;
     }
@@ -39,7 +38,7 @@ final class CallContentRules {
         if (event.type().equals("leg.hangup")) {
             call.legIds.remove(legId);
         }
-        legUpdates.add(legs -> legs.applyEvent(event));
+        legUpdates.add(new LegUpdate(legId, (legs, commandNumber) -> legs.applyEvent(event, commandNumber)));
     }
 
     private void addLegs(CallModel call, Event event) {
@@ -50,10 +49,11 @@ final class CallContentRules {
         }
         if (!event.legId().isEmpty() && !event.type().equals("call.joined")) {
             call.legIds.add(event.legId());
-            legUpdates.add(legs -> legs.createLeg(event));
+            legUpdates.add(new LegUpdate(event.legId(), (legs, _) -> legs.createLeg(event)));
         }
         if (!call.complete) {
-            call.legIds.forEach(legId -> legUpdates.add(legs -> legs.permitUnknownPlaybacks(legId)));
+            call.legIds.forEach(
+                    legId -> legUpdates.add(new LegUpdate(legId, (legs, _) -> legs.permitUnknownPlaybacks(legId))));
         }
         call.activities.forEach((activity, legId) -> addListeners(call, activity, legId));
     }
@@ -97,7 +97,7 @@ final class CallContentRules {
         }
         for (String legId : call.legIds) {
             if (activityLegId.isEmpty() || activityLegId.equals(legId)) {
-                legUpdates.add(legs -> legs.addAudiblePlayback(legId, activity.id()));
+                legUpdates.add(new LegUpdate(legId, (legs, _) -> legs.addAudiblePlayback(legId, activity.id())));
             }
         }
     }

@@ -25,7 +25,7 @@ public final class Checker {
     private final Stages stages;
     private final Pipeline pipeline;
     private final CommandLedger commands;
-    private final LegLedger legs;
+    private final List<LegLedger> legPartitions;
     private final List<ConsumerRecorder> consumers = new ArrayList<>();
     private final List<StreamVerifier> streams = new ArrayList<>();
     private volatile long submittedOffset = NOT_STARTED;
@@ -52,7 +52,7 @@ public final class Checker {
         stages = new Stages(settings, findings, history, window);
         pipeline = new Pipeline(stages, executor, batchSize);
         commands = stages.getCommands();
-        legs = stages.getLegs();
+        legPartitions = stages.getLegPartitions();
     }
 
     /** Adds a consumer that must get every event after {@code afterOffset} that {@code filter} matches. */
@@ -71,12 +71,12 @@ public final class Checker {
     /** Records an attempt of a command, before it is sent. {@code requestId} is unique in the whole history. */
     public void recordCommand(String requestId, String type) {
         var command = new Observation.Command(requestId, type);
-        submitInput(new Input.Client(command, () -> commands.addAttempt(requestId, type)));
+        pipeline.submitInput(new Input.Client(command, List.of()));
     }
 
     /** Records the HTTP status and JSON body of an attempt. An attempt with no response needs no call. */
     public void recordResponse(String requestId, int status, byte[] body) {
-        submitInput(new Input.Response(new Observation.Response(requestId, status, new String(body, UTF_8))));
+        pipeline.submitInput(new Input.Response(new Observation.Response(requestId, status, new String(body, UTF_8))));
     }
 
     /**
@@ -88,18 +88,20 @@ public final class Checker {
     public void recordSignal(String legId, long signalSequence, String type, long occurredAtMicros) {
         SignalTracker.checkType(type);
         var signal = new Observation.Signal(legId, signalSequence, type, occurredAtMicros);
-        submitInput(new Input.Client(signal, () -> legs.addSignal(signal)));
+        submitLegInput(signal, new LegUpdate(legId, (legs, _) -> legs.addSignal(signal)));
     }
 
     /** Records that a leg's signals through {@code signalSequence} are confirmed. */
     public void recordSignalConfirmation(String legId, long signalSequence) {
         var confirmation = new Observation.SignalConfirmation(legId, signalSequence);
-        submitInput(new Input.Client(confirmation, () -> legs.confirmSignals(legId, signalSequence)));
+        submitLegInput(
+                confirmation,
+                new LegUpdate(legId, (legs, commandCount) -> legs.confirmSignals(legId, signalSequence, commandCount)));
     }
 
     /** Records a phone once the switch has released it or confirmed its hangup. */
     public void recordPhone(PhoneRecord phone) {
-        submitInput(new Input.Client(new Observation.Phone(phone), () -> legs.addPhone(phone)));
+        submitLegInput(new Observation.Phone(phone), new LegUpdate(phone.legId(), (legs, _) -> legs.addPhone(phone)));
     }
 
     /** Returns the offset through which unfiltered consumers have received the events. */
@@ -108,22 +110,20 @@ public final class Checker {
     }
 
     /** Returns the first violations of each rule so far. Like the queries below, it waits for the executor. */
-    public synchronized List<Violation> getViolations() {
-        pipeline.flush();
-        return findings.getExamples();
+    public List<Violation> getViolations() {
+        return pipeline.queryAfterFlush(findings::getExamples);
     }
 
     /** Returns whether every confirmed command and signal, and every recorded phone, has its event. It scans them all. */
-    public synchronized boolean hasAllConfirmedEvents() {
-        pipeline.flush();
-        return !commands.hasMissingResults() && !legs.hasMissingEvents();
+    public boolean hasAllConfirmedEvents() {
+        return pipeline.queryAfterFlush(
+                () -> !commands.hasMissingResults() && legPartitions.stream().noneMatch(LegLedger::hasMissingEvents));
     }
 
     /** Returns whether every consumer has received its events through {@code offset}. */
     public synchronized boolean hasDeliveredThrough(long offset) {
-        pipeline.flush();
-        return offset <= getHeadOffset()
-                && streams.stream().allMatch(stream -> stream.findUndeliveredOffset(offset) == 0);
+        return pipeline.queryAfterFlush(() -> offset <= getHeadOffset()
+                && streams.stream().allMatch(stream -> stream.findUndeliveredOffset(offset) == 0));
     }
 
     /** Ends a quiescent history, in which every consumer must have caught up with every other. */
@@ -141,7 +141,7 @@ public final class Checker {
             consumer.flushDeliveries();
             deliveryCount += consumer.getDeliveryCount();
         }
-        return createVerdict(requiredOffset, deliveryCount);
+        return finishOnce(requiredOffset, deliveryCount);
     }
 
     synchronized StreamVerifier openStream(
@@ -175,20 +175,23 @@ public final class Checker {
         }
     }
 
-    private synchronized void submitInput(Input input) {
-        pipeline.submitInput(input);
+    private void submitLegInput(Observation observation, LegUpdate update) {
+        pipeline.submitInput(new Input.Client(observation, List.of(update)));
     }
 
     private synchronized List<ConsumerRecorder> copyConsumers() {
         return List.copyOf(consumers);
     }
 
-    private synchronized Verdict createVerdict(long requiredOffset, long deliveryCount) {
+    private synchronized Verdict finishOnce(long requiredOffset, long deliveryCount) {
         if (finished) {
             throw new IllegalStateException("finish() was already called");
         }
         finished = true;
-        pipeline.flush();
+        return pipeline.queryAfterFlush(() -> createVerdict(requiredOffset, deliveryCount));
+    }
+
+    private Verdict createVerdict(long requiredOffset, long deliveryCount) {
         history.finish(new Observation.End(requiredOffset));
         if (requiredOffset > getHeadOffset()) {
             findings.report(
@@ -196,7 +199,7 @@ public final class Checker {
                     "no unfiltered consumer got offset " + (getHeadOffset() + 1) + " of " + requiredOffset);
         }
         commands.finish();
-        legs.finish();
+        legPartitions.forEach(LegLedger::finish);
         streams.forEach(stream -> stream.finish(requiredOffset));
         return new Verdict(
                 findings.getCountsByPromise(),
@@ -204,8 +207,8 @@ public final class Checker {
                 getHeadOffset() - window.getStartOffset(),
                 deliveryCount,
                 commands.getCommandCount(),
-                legs.getSignalCount(),
-                legs.getPhoneCount(),
+                legPartitions.stream().mapToLong(LegLedger::getSignalCount).sum(),
+                legPartitions.stream().mapToLong(LegLedger::getPhoneCount).sum(),
                 findings.getUnverifiedCount());
     }
 }

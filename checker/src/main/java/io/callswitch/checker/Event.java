@@ -42,7 +42,7 @@ record Event(
 
     /** Returns the time that billing uses. */
     long getEffectiveMicros() {
-        return toMicros(data.occurredAt == null ? Instant.parse(time) : data.occurredAt);
+        return toMicros(data.occurredAt == null ? Timestamps.parseInstant(time) : data.occurredAt);
     }
 
     @Override

@@ -1,15 +1,26 @@
 package io.callswitch.checker;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One item in the {@link Pipeline}, with the results that each stage leaves for the later ones. */
-sealed interface Input {
-    /** A command's attempt, a signal, a confirmation or a phone record. */
-    record Client(Observation observation, Runnable ledgerUpdate) implements Input {}
+abstract sealed class Input {
+    List<LegUpdate> legUpdates = List.of();
 
-    final class Response implements Input {
+    /** For an event, the number of its command or 0. For a client's input, the number of commands so far. */
+    long commandNumber;
+
+    /** A command's attempt, a signal, a confirmation or a phone record. */
+    static final class Client extends Input {
+        final Observation observation;
+
+        Client(Observation observation, List<LegUpdate> legUpdates) {
+            this.observation = observation;
+            this.legUpdates = legUpdates;
+        }
+    }
+
+    static final class Response extends Input {
         final Observation.Response observation;
         CommandLedger.@Nullable Response parsed;
 
@@ -18,10 +29,9 @@ sealed interface Input {
         }
     }
 
-    final class FeedEvent implements Input {
+    static final class FeedEvent extends Input {
         final byte[] json;
         final int contentHash;
-        List<Consumer<LegLedger>> legUpdates = List.of();
 
         /** Null if the JSON is malformed. */
         @Nullable

@@ -10,7 +10,7 @@ final class LegLedger {
 
     private final Findings findings;
     private final EventWindow window;
-    private final CommandLedger commands;
+
     private final int phoneWindow;
     private final Map<String, LegModel> liveLegs = new LinkedHashMap<>();
     private final SequencedMap<String, LegModel> legsAwaitingPhone = new LinkedHashMap<>();
@@ -19,10 +19,10 @@ final class LegLedger {
     private long signalCount;
     private long phoneCount;
 
-    LegLedger(Findings findings, CheckerSettings settings, EventWindow window, CommandLedger commands) {
+    LegLedger(Findings findings, CheckerSettings settings, EventWindow window) {
         this.findings = findings;
         this.window = window;
-        this.commands = commands;
+
         phoneWindow = settings.phoneWindow();
         endedLegs = new FinishedIds(settings.finishedIdWindow());
     }
@@ -60,7 +60,8 @@ final class LegLedger {
         getLeg(legId).permitUnknownPlaybacks();
     }
 
-    void applyEvent(Event event) {
+    /** {@code commandNumber} is that of the command whose result {@code event} is, or 0. */
+    void applyEvent(Event event, long commandNumber) {
         if (hasEnded(event.legId())) {
             findings.report(Rule.LEG_NOT_IN_CALL, event + " names leg " + event.legId() + ", which has hung up");
             return;
@@ -68,7 +69,7 @@ final class LegLedger {
         LegModel leg = getLeg(event.legId());
         leg.applyEvent(event);
         if (event.type().equals("leg.hangup")) {
-            leg.getSignals().checkConfirmedBefore(commands.getCommandNumber(event.requestId()));
+            leg.getSignals().checkConfirmedBefore(commandNumber);
             endLeg(event.legId(), leg);
         }
     }
@@ -80,10 +81,10 @@ final class LegLedger {
         }
     }
 
-    void confirmSignals(String legId, long signalSequence) {
+    void confirmSignals(String legId, long signalSequence, long commandCount) {
         LegModel leg = liveLegs.get(legId);
         if (leg != null) {
-            leg.getSignals().confirmThrough(signalSequence, commands.getCommandCount());
+            leg.getSignals().confirmThrough(signalSequence, commandCount);
         }
     }
 

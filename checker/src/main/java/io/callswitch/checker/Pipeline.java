@@ -3,13 +3,18 @@ package io.callswitch.checker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Passes batches of inputs through the {@link Stages}. Batches are parsed in parallel. Every other stage takes them in
- * order, while the other stages work on other batches. One thread at a time may call it.
+ * order, while the other stages work on other batches. Thread-safe: only the thread that completes a batch takes the lock.
  */
 final class Pipeline {
     private static final int MAX_BATCHES_IN_FLIGHT = 128;
@@ -18,43 +23,56 @@ final class Pipeline {
     private final Executor executor;
     private final int batchSize;
     private final OrderedStage callStage;
-    private final OrderedStage ledgerStage;
+    private final OrderedStage commandStage;
+    private final List<OrderedStage> legStages;
     private final OrderedStage filterStage;
     private final OrderedStage historyStage;
     private final ArrayDeque<CompletableFuture<Void>> batchesInFlight = new ArrayDeque<>();
-    private List<Input> openBatch = new ArrayList<>();
+    private final Queue<Input> waitingInputs = new ConcurrentLinkedQueue<>();
+    private final AtomicLong inputCount = new AtomicLong();
 
     Pipeline(Stages stages, Executor executor, int batchSize) {
         this.stages = stages;
         this.executor = executor;
         this.batchSize = batchSize;
         callStage = new OrderedStage(stages::checkCalls);
-        ledgerStage = new OrderedStage(stages::checkLedgers);
+        commandStage = new OrderedStage(stages::checkCommands);
+        legStages = IntStream.range(0, LegUpdate.PARTITION_COUNT)
+                .mapToObj(partition -> new OrderedStage(input -> stages.checkLegs(partition, input)))
+                .toList();
         filterStage = new OrderedStage(stages::matchFilters);
         historyStage = new OrderedStage(stages::writeHistory);
     }
 
     /** Blocks while too many batches are in flight. */
     void submitInput(Input input) {
-        openBatch.add(input);
-        if (openBatch.size() == batchSize) {
+        waitingInputs.add(input);
+        if (inputCount.incrementAndGet() % batchSize == 0) {
             startBatch(MAX_BATCHES_IN_FLIGHT);
         }
     }
 
-    /** Returns once every input so far has passed every stage. */
-    void flush() {
+    /** Runs {@code query} once every input so far has passed every stage, and before any later one starts. */
+    synchronized <T> T queryAfterFlush(Supplier<T> query) {
         startBatch(0);
+        return query.get();
     }
 
-    private void startBatch(int maxRemainingCount) {
-        List<Input> batch = openBatch;
+    private synchronized void startBatch(int maxRemainingCount) {
+        List<Input> batch = new ArrayList<>(batchSize);
+        for (Input input = waitingInputs.poll(); input != null; input = waitingInputs.poll()) {
+            batch.add(input);
+        }
         if (!batch.isEmpty()) {
-            openBatch = new ArrayList<>(batchSize);
+
             var parsed = CompletableFuture.runAsync(() -> batch.forEach(stages::parseInput), executor);
             var callsChecked = callStage.addBatch(batch, parsed);
+            var legUpdatesReady = CompletableFuture.allOf(callsChecked, commandStage.addBatch(batch, parsed));
+            var legsChecked = legStages.stream()
+                    .map(stage -> stage.addBatch(batch, legUpdatesReady))
+                    .toArray(CompletableFuture<?>[]::new);
             batchesInFlight.add(CompletableFuture.allOf(
-                    ledgerStage.addBatch(batch, callsChecked),
+                    CompletableFuture.allOf(legsChecked),
                     filterStage.addBatch(batch, callsChecked),
                     historyStage.addBatch(batch, parsed)));
         }

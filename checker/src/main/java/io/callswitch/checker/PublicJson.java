@@ -2,14 +2,19 @@ package io.callswitch.checker;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.MissingNode;
 
 /** Parses the API's events and responses. */
@@ -17,6 +22,12 @@ final class PublicJson {
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .addModule(new SimpleModule().addDeserializer(Instant.class, new ValueDeserializer<>() {
+                @Override
+                public Instant deserialize(JsonParser parser, DeserializationContext context) {
+                    return Timestamps.parseInstant(parser.getString());
+                }
+            }))
             .build();
     private static final ObjectReader EVENT_READER = MAPPER.readerFor(Event.class);
     private static final byte[] OFFSET_PREFIX = "{\"offset\":".getBytes(US_ASCII);

@@ -7,6 +7,7 @@ import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 
 /** The steps that check one input. No two stages share mutable state, except for thread-safe {@link Findings}. */
@@ -16,9 +17,9 @@ final class Stages {
     private final EventWindow window;
     private final CallLedger calls;
     private final CommandLedger commands;
-    private final LegLedger legs;
+    private final List<LegLedger> legPartitions;
     private final FilterIndex filters = new FilterIndex();
-    private final List<Consumer<LegLedger>> legUpdates = new ArrayList<>();
+    private final List<LegUpdate> legUpdates = new ArrayList<>();
 
     Stages(CheckerSettings settings, Findings findings, HistorySink history, EventWindow window) {
         this.findings = findings;
@@ -26,15 +27,17 @@ final class Stages {
         this.window = window;
         calls = new CallLedger(findings, settings, window, new CallContentRules(findings, legUpdates));
         commands = new CommandLedger(findings, settings);
-        legs = new LegLedger(findings, settings, window, commands);
+        legPartitions = Stream.generate(() -> new LegLedger(findings, settings, window))
+                .limit(LegUpdate.PARTITION_COUNT)
+                .toList();
     }
 
     CommandLedger getCommands() {
         return commands;
     }
 
-    LegLedger getLegs() {
-        return legs;
+    List<LegLedger> getLegPartitions() {
+        return legPartitions;
     }
 
     void parseInput(Input input) {
@@ -58,18 +61,37 @@ final class Stages {
         }
     }
 
-    void checkLedgers(Input input) {
+    void checkCommands(Input input) {
         switch (input) {
-            case Input.Client client -> client.ledgerUpdate().run();
+            case Input.Client client -> {
+                if (client.observation instanceof Observation.Command command) {
+                    commands.addAttempt(command.requestId(), command.type());
+                }
+                client.commandNumber = commands.getCommandCount();
+            }
             case Input.Response response ->
                 commands.addResponse(response.observation.requestId(), requireNonNull(response.parsed));
             case Input.FeedEvent event ->
                 checkEvent(event, parsed -> {
-                    event.legUpdates.forEach(update -> update.accept(legs));
                     if (!parsed.requestId().isEmpty()) {
+                        event.commandNumber = commands.getCommandNumber(parsed.requestId());
                         commands.addResultEvent(parsed);
                     }
                 });
+        }
+    }
+
+    void checkLegs(int partition, Input input) {
+        for (LegUpdate update : input.legUpdates) {
+            if (update.partition() != partition) {
+                continue;
+            }
+            LegLedger legs = legPartitions.get(partition);
+            if (input instanceof Input.FeedEvent event) {
+                checkEvent(event, _ -> update.action().accept(legs, input.commandNumber));
+            } else {
+                update.action().accept(legs, input.commandNumber);
+            }
         }
     }
 
@@ -96,7 +118,7 @@ final class Stages {
         if (history.isEnabled()) {
             history.write(
                     switch (input) {
-                        case Input.Client client -> client.observation();
+                        case Input.Client client -> client.observation;
                         case Input.Response response -> response.observation;
                         case Input.FeedEvent event -> new Observation.EventContent(new String(event.json, UTF_8));
                     });

@@ -3,14 +3,18 @@ package io.callswitch.bench.consumers;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.client.model.Event;
+import io.callswitch.protocol.CallIds;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Counts what actually happened, from one unfiltered consumer's events. Confined to that consumer's thread. */
 final class FeedObserver {
+    private static final String CALL_TYPE_FIELD = "\"type\":\"call.";
+
     private final RunClock clock;
-    private final Map<String, String> ownersByLiveCallId = new HashMap<>();
-    private final Map<String, String> internedOwners = new HashMap<>();
+    private final Map<Integer, String> ownersByShard = new HashMap<>();
+    private int liveCallCount;
     private long eventCount;
     private long eventBytes;
     private long actionCount;
@@ -33,25 +37,15 @@ final class FeedObserver {
                 finishedMeasuredTransferCount += transfer ? 1 : 0;
             }
         }
-        switch (event.getType()) {
-            case CALL_ENDED, CALL_SPLIT -> ownersByLiveCallId.remove(event.getCallId());
-            case CALL_JOINED -> {
-                for (Event.RelatedCall source : event.getSources()) {
-                    String sourceOwner = ownersByLiveCallId.remove(source.callId());
-                    if (transfer && sourceOwner != null && !sourceOwner.equals(event.getOwner())) {
-                        crossNodeTransferCount++;
-                        transfer = false;
-                    }
-                }
-                recordOwner(event);
-            }
-            default -> recordOwner(event);
+        // This one thread sees every event, so it parses only those that can be about a whole call.
+        if (new String(event.getBytes(), StandardCharsets.ISO_8859_1).contains(CALL_TYPE_FIELD)) {
+            recordCallEvent(event, transfer);
         }
     }
 
     FeedCounts getCounts() {
         return new FeedCounts(
-                ownersByLiveCallId.size(),
+                liveCallCount,
                 eventCount,
                 eventBytes,
                 actionCount,
@@ -60,7 +54,22 @@ final class FeedObserver {
                 finishedMeasuredTransferCount);
     }
 
-    private void recordOwner(Event event) {
-        ownersByLiveCallId.put(event.getCallId(), internedOwners.computeIfAbsent(event.getOwner(), owner -> owner));
+    private void recordCallEvent(Event event, boolean transfer) {
+        String owner = event.getOwner();
+        ownersByShard.put(CallIds.parseShard(event.getCallId()), owner);
+        liveCallCount += switch (event.getType()) {
+            case CALL_CREATED -> 1;
+            // A join replaces two calls by one.
+            case CALL_ENDED, CALL_SPLIT, CALL_JOINED -> -1;
+            default -> 0;
+        };
+        if (transfer) {
+            String otherCallId = event.getData().at("/sources/1/call_id").asString();
+            crossNodeTransferCount += ownersByShard
+                            .getOrDefault(CallIds.parseShard(otherCallId), owner)
+                            .equals(owner)
+                    ? 0
+                    : 1;
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.workload.Activity;
 import io.callswitch.bench.workload.Flow;
 import io.callswitch.bench.workload.Phase;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -21,6 +22,8 @@ final class Sessions {
     private final double[] conversationSecondsByPhase;
     private final double maxActivityWeight;
     private final List<Session> idleSessions = new ArrayList<>();
+    // The weights of idleSessions, so that a rejected sample costs no cache miss.
+    private final DoubleArrayList idleWeights = new DoubleArrayList();
     private int unfilledCount;
     private long warmUpStartMicros;
 
@@ -119,10 +122,11 @@ final class Sessions {
             return;
         }
         // Rejection sampling selects a session in proportion to its weight.
-        Session session;
+        int index;
         do {
-            session = idleSessions.get(values.random.nextInt(idleSessions.size()));
-        } while (values.random.nextDouble(maxActivityWeight) >= session.activityWeight);
+            index = values.random.nextInt(idleSessions.size());
+        } while (values.random.nextDouble(maxActivityWeight) >= idleWeights.getDouble(index));
+        Session session = idleSessions.get(index);
         session.leaveIdleSessions();
         runner.runSteps(activity.steps(), session.variables, micros, session::continueConversation);
     }
@@ -146,6 +150,7 @@ final class Sessions {
             } else if (succeeded) {
                 idleIndex = idleSessions.size();
                 idleSessions.add(this);
+                idleWeights.add(activityWeight);
             }
         }
 
@@ -161,8 +166,10 @@ final class Sessions {
 
         void leaveIdleSessions() {
             Session last = idleSessions.removeLast();
+            idleWeights.popDouble();
             if (idleIndex < idleSessions.size()) {
                 idleSessions.set(idleIndex, last);
+                idleWeights.set(idleIndex, last.activityWeight);
                 last.idleIndex = idleIndex;
             }
             idleIndex = NOT_IDLE;

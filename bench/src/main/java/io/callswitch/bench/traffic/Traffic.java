@@ -12,10 +12,15 @@ import java.util.function.ToIntFunction;
 
 /** All generator threads of a run. */
 public final class Traffic implements AutoCloseable {
+    private static final int EVENTS_PER_SECOND_PER_THREAD = 15_000;
+
     private final List<Generator> generators = new ArrayList<>();
 
     public Traffic(
-            TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int threadCount, long seed) {
+            TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int maxThreadCount, long seed) {
+        // Each thread writes to every node in every cycle, so an extra thread multiplies system calls on both sides.
+        int threadCount =
+                Math.clamp((long) Math.ceil(plan.getPeakEventRate() / EVENTS_PER_SECOND_PER_THREAD), 1, maxThreadCount);
         var context = new Generator.Context(cluster, plan, clock, checker, threadCount);
         var seeds = new SplittableRandom(seed + ((plan.partition().number() - 1L) << Integer.SIZE));
         for (int index = 0; index < threadCount; index++) {

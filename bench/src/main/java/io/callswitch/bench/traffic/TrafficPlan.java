@@ -65,12 +65,25 @@ public record TrafficPlan(
 
     /** Returns an activity's starts per second, such that all activities and flows add up to the phase's event rate. */
     double getActivityRate(Phase phase, Activity activity) {
-        double eventRate =
-                phase.eventsPerSecond() * scale - sumOverSessions(phase, flow -> Step.countEvents(flow.getAllSteps()));
+        double eventRate = phase.eventsPerSecond() * scale - getFlowEventRate(phase);
         double weightedEventCount = workload.activities().values().stream()
                 .mapToDouble(other -> other.weight() * Step.countEvents(other.steps()))
                 .sum();
         return eventRate <= 0 || weightedEventCount == 0 ? 0 : eventRate * activity.weight() / weightedEventCount;
+    }
+
+    /** Returns this partition's highest event rate in any phase or burst. */
+    double getPeakEventRate() {
+        return workload.phases().stream()
+                        .mapToDouble(phase -> Math.max(phase.eventsPerSecond() * scale, getFlowEventRate(phase))
+                                * phase.getMaxRateFactor())
+                        .max()
+                        .orElseThrow()
+                / partition.count();
+    }
+
+    private double getFlowEventRate(Phase phase) {
+        return sumOverSessions(phase, flow -> Step.countEvents(flow.getAllSteps()));
     }
 
     double getConversationRate(Phase phase) {

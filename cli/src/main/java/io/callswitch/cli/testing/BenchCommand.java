@@ -66,7 +66,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "The number of generator threads, and of consumer threads.")
+            description = "The number of consumer threads, and the limit on generator threads.")
     private int threadCount = BenchOptions.getDefaultThreadCount();
 
     @Option(names = "--no-faults", description = "Leave out the workload's faults.")
