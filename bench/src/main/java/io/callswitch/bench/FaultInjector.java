@@ -13,7 +13,10 @@ import io.callswitch.launcher.LocalCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Injects and repairs a workload's faults, one at a time, on the calling thread. */
@@ -113,6 +116,9 @@ final class FaultInjector {
             case TERMINATE -> disruptNodes(fault, nodeIds, LocalCluster::terminateNode, LocalCluster::restartNode);
             case KILL -> disruptNodes(fault, nodeIds, LocalCluster::killNode, LocalCluster::restartNode);
             case WIPE -> disruptNodes(fault, nodeIds, LocalCluster::wipeNode, LocalCluster::restartNode);
+            case ROLL_BACK -> disruptNodes(fault, nodeIds, LocalCluster::backUpNode, LocalCluster::restartFromBackup);
+            case FAIL_WRITES -> disruptNodes(fault, nodeIds, LocalCluster::failWrites, LocalCluster::restartNode);
+            case REMOVE -> removeNode(fault, target, status);
             case PAUSE -> disruptNodes(fault, nodeIds, LocalCluster::pauseNode, LocalCluster::resumeNode);
             case ISOLATE -> disruptNodes(fault, nodeIds, LocalCluster::isolateNode, LocalCluster::healNode);
             case PAUSE_CONSUMERS -> pauseConsumers(fault, consumers.listGroup(target));
@@ -133,6 +139,27 @@ final class FaultInjector {
             }
             administration.undrainNode(nodeId).join();
         }));
+    }
+
+    private Timing removeNode(Fault fault, String nodeId, JsonNode status) {
+        JsonNode member = status.path("nodes")
+                .valueStream()
+                .filter(node -> node.path("id").asString().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+        Map<String, JsonNode> description = Stream.of("roles", "peer_address", "url", "failure_domain")
+                .collect(Collectors.toMap(field -> field, member::path));
+        return disruptNodes(
+                fault,
+                List.of(nodeId),
+                (local, _) -> {
+                    administration.removeNode(nodeId).join();
+                    local.wipeNode(nodeId);
+                },
+                (local, _) -> {
+                    administration.addNode(nodeId, description).join();
+                    local.restartNode(nodeId);
+                });
     }
 
     private Timing disruptNodes(

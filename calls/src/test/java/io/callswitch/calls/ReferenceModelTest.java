@@ -35,7 +35,11 @@ class ReferenceModelTest {
             }
         }
         assertThat(acceptedCommandTypes).containsExactlyInAnyOrderElementsOf(EnumNames.COMMAND_TYPES.getNames());
-        assertThat(emittedEventTypes).containsExactlyInAnyOrderElementsOf(EnumNames.EVENT_TYPES.getNames());
+        // Only a recovery causes call.resynchronized.
+        assertThat(emittedEventTypes)
+                .containsExactlyInAnyOrderElementsOf(EnumNames.EVENT_TYPES.getNames().stream()
+                        .filter(name -> !name.equals("call.resynchronized"))
+                        .toList());
     }
 
     private void runSeed(int seed) {

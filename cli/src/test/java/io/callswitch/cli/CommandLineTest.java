@@ -6,8 +6,6 @@ import static org.awaitility.Awaitility.await;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.testkit.PortRange;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Uses the commands on a cluster that {@code up} runs. */
 class CommandLineTest {
@@ -162,21 +159,13 @@ class CommandLineTest {
     }
 
     private static JsonNode runJsonCommand(String... arguments) {
-        var result = runCommand(
-                Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new));
-        assertThat(result.status()).as(result.errors()).isZero();
-        return JsonMapper.shared().readTree(result.output());
+        return runCommand(
+                        Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new))
+                .parseJson();
     }
 
     private static CommandResult runCommand(String... arguments) {
-        var output = new StringWriter();
-        var errors = new StringWriter();
-        int status = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(errors))
-                .execute(Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + clusterFile))
-                        .toArray(String[]::new));
-        return new CommandResult(status, output.toString(), errors.toString());
+        return CommandResult.runCommand(clusterFile, arguments);
     }
 
     private static void startCommand(String... arguments) throws IOException {
@@ -192,6 +181,4 @@ class CommandLineTest {
                 .redirectOutput(workingDirectory.resolve(arguments[0] + ".log").toFile())
                 .start());
     }
-
-    private record CommandResult(int status, String output, String errors) {}
 }

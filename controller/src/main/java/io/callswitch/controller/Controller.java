@@ -29,6 +29,7 @@ public final class Controller implements ClusterView {
     private final ChangeSubmitter submitter;
     private final ReportCollector collector;
     private final PeerAvailability peers;
+    private final SlowDiskDetector disk;
     private final GroupReconciler reconciler;
     private final MemberMonitor monitor;
     private final ClusterAdmin admin;
@@ -58,6 +59,7 @@ public final class Controller implements ClusterView {
                 settings,
                 queryId -> ControllerMessage.newBuilder().setReportQueryId(queryId));
         recovery = new ClusterRecovery(environment, replication, replica, settings);
+        disk = new SlowDiskDetector(storage);
         peers = new PeerAvailability(environment, replication, settings);
         reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings);
@@ -233,6 +235,7 @@ public final class Controller implements ClusterView {
 
     private void runTick() {
         long nowMicros = environment.scheduler().getMonotonicMicros();
+        disk.onTick(nowMicros);
         updateAvailability(nowMicros);
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);
@@ -244,11 +247,12 @@ public final class Controller implements ClusterView {
         Availability previous = availability;
         availability = Availability.newBuilder()
                 .setDraining(stopping || (!nodes.isEmpty() && Topologies.isDrained(topology, environment.nodeId())))
+                .setSlowDisk(disk.isSlow(nowMicros))
                 .setOnline(SwitchMajority.isMajorityReachable(topology, replication::isReachable))
                 .setReady(!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas())
                 .build();
         if (!availability.equals(previous)) {
-            replication.setAvoidLeadership(isDraining());
+            replication.setAvoidLeadership(isDraining() || availability.getSlowDisk());
             changeListeners.forEach(Runnable::run);
         }
         peers.announceAvailability(availability, nowMicros);

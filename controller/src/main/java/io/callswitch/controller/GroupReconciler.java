@@ -57,6 +57,8 @@ final class GroupReconciler {
             if (!PeerAvailability.canServe(availability, log.getGroupId())) {
                 // The log takes the first target that has not recently failed, and ignores the others.
                 findSuccessors(log, goal).forEach(log::transferLeadership);
+            } else if (availability.getSlowDisk()) {
+                findSuccessors(log, goal).stream().filter(peers::isPeerStable).forEach(log::transferLeadership);
             } else if (transferCount < MAX_BALANCING_TRANSFERS_PER_TICK
                     && transferLeadership(log, findPreferredLeader(log, goal))) {
                 transferCount++;

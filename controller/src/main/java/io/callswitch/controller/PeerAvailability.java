@@ -78,6 +78,7 @@ final class PeerAvailability {
         Observation observation = observations.get(nodeId);
         return observation != null
                 && observation.availability.getReady()
+                && !observation.availability.getSlowDisk()
                 && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
     }
 

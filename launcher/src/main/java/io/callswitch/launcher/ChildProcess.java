@@ -43,7 +43,16 @@ public final class ChildProcess {
     }
 
     public void setPaused(boolean paused) {
-        String command = "kill -" + (paused ? "STOP " : "CONT ") + process.pid();
+        runShellCommand("kill -" + (paused ? "STOP " : "CONT ") + process.pid());
+        this.paused = paused;
+    }
+
+    /** Makes every later write to a file fail, as on a full disk. */
+    void failWrites() {
+        runShellCommand("prlimit --fsize=0 --pid " + process.pid());
+    }
+
+    private void runShellCommand(String command) {
         requireAlive();
         if (startProcess(new ProcessBuilder("sh", "-c", command))
                         .onExit()
@@ -52,7 +61,6 @@ public final class ChildProcess {
                 != 0) {
             throw createFailure("did not accept \"" + command + "\"");
         }
-        this.paused = paused;
     }
 
     /** Sends SIGKILL and waits for the exit. */

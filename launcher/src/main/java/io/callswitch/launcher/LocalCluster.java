@@ -6,6 +6,7 @@ import io.callswitch.transport.HostPort;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -120,8 +121,34 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills the node if it is running, and deletes its stored data. */
     public void wipeNode(String nodeId) {
         killNode(nodeId);
-        Path dataDirectory = Path.of(getClusterFile().getNode(nodeId).dataDir());
-        FileOperations.deleteRecursively(dataDirectory);
+        FileOperations.deleteRecursively(getDataDirectory(nodeId));
+    }
+
+    /** Copies the stored data of a running node, which is paused meanwhile, as for a disk snapshot. */
+    public void backUpNode(String nodeId) {
+        Path source = getDataDirectory(nodeId);
+        pauseNode(nodeId);
+        FileOperations.runUnchecked("copy", source, () -> {
+            try (Stream<Path> paths = Files.walk(source)) {
+                for (Path path : paths.toList()) {
+                    Files.copy(path, getBackupDirectory(nodeId).resolve(source.relativize(path)));
+                }
+            }
+        });
+        resumeNode(nodeId);
+    }
+
+    /** Kills the node, and starts it with the data that {@link #backUpNode} copied. */
+    public void restartFromBackup(String nodeId) {
+        wipeNode(nodeId);
+        Path backup = getBackupDirectory(nodeId);
+        FileOperations.runUnchecked("restore", backup, () -> Files.move(backup, getDataDirectory(nodeId)));
+        restartNode(nodeId);
+    }
+
+    /** Makes every write of the node's process fail, as on a full disk. It needs Linux's {@code prlimit}. */
+    public void failWrites(String nodeId) {
+        getChild(nodeId).failWrites();
     }
 
     /** Cuts the node off from all nodes and trunks. Its HTTP port stays reachable. */
@@ -216,6 +243,14 @@ public final class LocalCluster implements AutoCloseable {
 
     private List<Path> getConfigFiles(String nodeId) {
         return List.of(directory.getConfigFile(nodeId), directory.getOverridesFile(nodeId));
+    }
+
+    private Path getDataDirectory(String nodeId) {
+        return Path.of(getClusterFile().getNode(nodeId).dataDir());
+    }
+
+    private Path getBackupDirectory(String nodeId) {
+        return Path.of(getDataDirectory(nodeId) + ".backup");
     }
 
     private ChildProcess getChild(String nodeId) {

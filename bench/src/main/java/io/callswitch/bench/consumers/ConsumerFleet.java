@@ -27,9 +27,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All consumers of a run, spread over a few threads. */
 public final class ConsumerFleet implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConsumerFleet.class);
     private static final int CONCURRENT_REQUEST_COUNT = 100;
 
     private final TargetCluster cluster;
@@ -189,8 +192,19 @@ public final class ConsumerFleet implements AutoCloseable {
 
     private void deleteSubscriptions() {
         if (!cluster.isLocal()) {
-            runInBatches(List.copyOf(startOffsetsBySubscription.keySet()), subscriptions::deleteSubscription);
+            runInBatches(List.copyOf(startOffsetsBySubscription.keySet()), this::deleteSubscription);
         }
+    }
+
+    /** The client does not retry a deletion that a stale connection lost, and a failure must not discard the run's result. */
+    private CompletableFuture<?> deleteSubscription(String name) {
+        return subscriptions
+                .deleteSubscription(name)
+                .exceptionallyCompose(_ -> subscriptions.deleteSubscription(name))
+                .exceptionally(failure -> {
+                    LOGGER.warn("Cannot delete the subscription {}: {}", name, failure.getMessage());
+                    return null;
+                });
     }
 
     /** Returns the feed's present offset, at which it creates the consumer's subscription if it has one. */

@@ -39,6 +39,9 @@ public record Fault(Type type, String target, double afterSeconds, double second
         TERMINATE,
         KILL,
         WIPE,
+        ROLL_BACK,
+        FAIL_WRITES,
+        REMOVE,
         PAUSE,
         ISOLATE,
         PAUSE_CONSUMERS;

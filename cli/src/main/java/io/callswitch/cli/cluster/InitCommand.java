@@ -59,7 +59,7 @@ public final class InitCommand implements Runnable {
         ClusterInitializer.initialize(plan, options.directory);
         PrintWriter out = spec.commandLine().getOut();
         var directory = new ClusterDirectory(options.directory);
-        out.println("Move each node's directory from " + directory.root() + " to its host, and start the node there:");
+        out.println("Copy each node's directory from " + directory.root() + " to its host, and start the node there:");
         for (NodePlan node : plan.nodes()) {
             out.printf(
                     "  %s: callswitch node --config %s%n",
