@@ -162,4 +162,37 @@ class SubscriptionStreamTest {
         node.acknowledge(new OfCalls(second.consumerEpoch, Map.of("support", 1L)));
         assertThat(second.offsets).containsExactly(1L, limit + 2L, limit + 3L);
     }
+
+    @Test
+    void closesAPausedStreamWhoseGapHasExpired() {
+        int limit = DeliverySettings.createSmall().pauseAckedOffsets();
+        node.createSubscription(ALL);
+        RecordingSink sink = node.connectConsumer();
+        node.publishEvents("support", 1);
+        node.publishEvents("sales", limit);
+        node.feed.floorOffset = 1;
+
+        node.acknowledge(new OfCalls(sink.consumerEpoch, Map.of("sales", (long) limit)));
+
+        assertThat(sink.hasEnded()).isTrue();
+    }
+
+    @Test
+    void resumesAPausedStreamAfterAnotherGatewayFailedToAdvanceTheCursor() {
+        long lastOffset = DeliverySettings.createSmall().pauseAckedOffsets() + 1L;
+        node.createSubscription(SALES);
+        node.publishEvents("support", 1);
+        node.publishEvents("sales", (int) lastOffset);
+        var acknowledge = Operation.Acknowledge.newBuilder()
+                .setConsumerEpoch(node.connectConsumer().consumerEpoch)
+                .setMaxAckedOffsets(Integer.MAX_VALUE)
+                .addAllOffsets(listOffsets(2, lastOffset));
+        node.runOnCore(
+                () -> node.feed.applyOperation(KEY, Operation.newBuilder().setAcknowledge(acknowledge)));
+
+        RecordingSink sink = node.connectConsumer();
+        node.simulation.runFor(2 * StreamRequest.DEFAULT_HEARTBEAT_MICROS);
+
+        assertThat(sink.offsets).containsExactly(lastOffset + 1);
+    }
 }
