@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.FilterIndex;
+import io.callswitch.protocol.proto.Event;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ final class StreamGroups {
 
     private static final class Group {
         final EventMatcher matcher;
+        final boolean decidedByIndex;
         final List<EventStream> streams = new ArrayList<>(1);
         Runnable removeFromIndex = () -> {};
         List<FeedEvent> matches = new ArrayList<>();
@@ -33,6 +35,7 @@ final class StreamGroups {
 
         Group(EventMatcher matcher) {
             this.matcher = matcher;
+            decidedByIndex = matcher.isDecidedByIndex();
         }
     }
 
@@ -87,18 +90,22 @@ final class StreamGroups {
             return;
         }
         group.lastVisitedOffset = event.getOffset();
-        if (group.matcher.followEvent(event.getEvent())) {
-            extendedGroups.add(group);
-        }
-        if (group.matcher.followsLineage() && group.matcher.hasClosedCalls()) {
-            groupsWithClosedCalls.add(group);
-        }
-        if (group.matcher.matchesEvent(event.getEvent())) {
+        if (group.decidedByIndex || applyMatcher(group, event.getEvent())) {
             if (group.matches.isEmpty()) {
                 matchedGroups.add(group);
             }
             group.matches.add(event);
         }
+    }
+
+    private boolean applyMatcher(Group group, Event event) {
+        if (group.matcher.followEvent(event)) {
+            extendedGroups.add(group);
+        }
+        if (group.matcher.hasClosedCalls()) {
+            groupsWithClosedCalls.add(group);
+        }
+        return group.matcher.matchesEvent(event);
     }
 
     /** Deferred by a round, because a stream that misses a round matches its events again. */

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Matches one filter against the feed. If the filter follows lineage, {@link #followEvent} must see each event before
@@ -30,7 +31,7 @@ public final class EventMatcher {
     private final Set<String> interactionDescendants;
     private final Set<String> closedCallIds = new HashSet<>();
     private final IndexedField indexedField;
-    private long signature;
+    private Signatures signatures;
 
     /** {@code descendants} are the calls that {@code filter} follows at the offset where matching starts. */
     public EventMatcher(Filter filter, Descendants descendants) {
@@ -47,7 +48,7 @@ public final class EventMatcher {
         callDescendants.addAll(filter.getCallIdsList());
         interactionDescendants = new HashSet<>(descendants.ofInteractionIds());
         indexedField = IndexedField.selectField(filter);
-        signature = indexedField.computeSignature(this);
+        signatures = indexedField.collectValues(this);
     }
 
     /** Creates a matcher for the start of the feed, or for any offset if {@code filter} does not follow lineage. */
@@ -67,13 +68,23 @@ public final class EventMatcher {
         return followsLineage;
     }
 
+    /** Returns whether every candidate that a {@link FilterIndex} finds is a match. */
+    public boolean isDecidedByIndex() {
+        return empty
+                || (!followsLineage
+                        && Stream.of(types, agentIds, queues)
+                                        .filter(values -> !values.isEmpty())
+                                        .count()
+                                == 1);
+    }
+
     public IndexedField getIndexedField() {
         return indexedField;
     }
 
     /** Returns false only if an event with this signature of the indexed field need be neither followed nor matched. */
     public boolean isCandidate(long eventSignature) {
-        return IndexedField.mayShareValue(signature, eventSignature);
+        return empty || signatures.mayShareValue(eventSignature);
     }
 
     /** Follows a join or split into its targets. Returns whether that added a call. */
@@ -96,7 +107,7 @@ public final class EventMatcher {
             markClosed(source.getCallId());
         }
         if (added) {
-            signature |= indexedField.computeSignature(event);
+            event.getTargetsList().forEach(target -> signatures.addValue(target.getCallId()));
         }
         return added;
     }
@@ -128,7 +139,7 @@ public final class EventMatcher {
         callDescendants.removeAll(closedCallIds);
         interactionDescendants.removeAll(closedCallIds);
         closedCallIds.clear();
-        signature = indexedField.computeSignature(this);
+        signatures = indexedField.collectValues(this);
     }
 
     Set<EventType> getTypes() {

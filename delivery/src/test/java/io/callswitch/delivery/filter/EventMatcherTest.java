@@ -7,6 +7,7 @@ import static io.callswitch.delivery.TestEvents.createSplit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
 import java.util.ArrayList;
@@ -55,6 +56,23 @@ class EventMatcherTest {
         matcher.forgetClosedCalls();
 
         assertThat(matcher.getFollowedCallIds()).containsExactly("c1000");
+    }
+
+    @Test
+    void signaturesRuleOutOtherAgentsForAFilterOfManyAgents() {
+        var filter = Filter.newBuilder();
+        IntStream.range(0, 70).forEach(agent -> filter.addAgentIds("a" + agent));
+        var matcher = new EventMatcher(filter.build());
+
+        long candidateCount = IntStream.range(0, 7000)
+                .mapToObj(agent -> createEvent(createCall("c1", "", "a" + agent), 2, EventType.LEG_HELD))
+                .filter(event -> matcher.isCandidate(IndexedField.AGENT.computeSignature(event)))
+                .count();
+
+        assertThat(candidateCount).isBetween(70L, 100L);
+        Event conference = createEvent(createCall("c1", "", "a1", "b2", "b3", "b4", "b5", "b6"), 2, EventType.LEG_HELD);
+        assertThat(matcher.isCandidate(IndexedField.AGENT.computeSignature(conference)))
+                .isTrue();
     }
 
     @Test
