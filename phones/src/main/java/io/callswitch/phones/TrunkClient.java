@@ -6,6 +6,7 @@ import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.runtime.Network;
+import io.callswitch.runtime.ResendBudget;
 import io.callswitch.runtime.Scheduler;
 import java.util.BitSet;
 import java.util.Collection;
@@ -14,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,11 @@ public final class TrunkClient {
     /** In the order of their next probes. */
     private final SequencedMap<String, TrunkLeg> legs = new LinkedHashMap<>();
 
-    private final Set<TrunkLeg> unconfirmedLegs = new LinkedHashSet<>();
+    private final ResendBudget resendBudget = new ResendBudget();
+
+    /** In ascending order of {@code lastSendMicros}. */
+    private final SequencedSet<TrunkLeg> unconfirmedLegs = new LinkedHashSet<>();
+
     private final SequencedSet<String> finishedLegIds = new LinkedHashSet<>();
 
     public TrunkClient(
@@ -222,12 +226,14 @@ public final class TrunkClient {
     /** Every second resend goes through another node, in case only the link to the owner is cut. */
     private void resendOverdueSignals() {
         long nowMicros = scheduler.getMonotonicMicros();
-        for (TrunkLeg leg : unconfirmedLegs) {
-            if (nowMicros - leg.lastSendMicros >= settings.resendIntervalMicros()) {
-                leg.lastSendMicros = nowMicros;
-                sendUnconfirmedSignals(
-                        leg, leg.resendCount++ % 2 == 0 ? links.selectOwner(leg.getShard()) : links.selectRandomNode());
-            }
+        while (!unconfirmedLegs.isEmpty()
+                && nowMicros - unconfirmedLegs.getFirst().lastSendMicros >= settings.resendIntervalMicros()
+                && resendBudget.tryAcquire(nowMicros)) {
+            TrunkLeg leg = unconfirmedLegs.getFirst();
+            unconfirmedLegs.addLast(leg);
+            leg.lastSendMicros = nowMicros;
+            sendUnconfirmedSignals(
+                    leg, leg.resendCount++ % 2 == 0 ? links.selectOwner(leg.getShard()) : links.selectRandomNode());
         }
     }
 

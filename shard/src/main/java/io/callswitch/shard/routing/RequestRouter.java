@@ -8,6 +8,7 @@ import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Network;
+import io.callswitch.runtime.ResendBudget;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.Failure;
@@ -32,6 +33,7 @@ public final class RequestRouter {
     private final ClusterView cluster;
     private final RequestChannel channel;
     private final ShardSettings settings;
+    private final ResendBudget resendBudget = new ResendBudget();
     private final Int2ObjectMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
     /** Random, so that a late reply to an earlier process of this node matches no request of this one. */
     private final long firstRequestNumber;
@@ -301,7 +303,9 @@ public final class RequestRouter {
                         Reply.newBuilder()
                                 .setFailure(createTimeoutFailure(pending))
                                 .build());
-            } else if (pending.nodeId != null && nowMicros >= pending.resendAtMicros) {
+            } else if (pending.nodeId != null
+                    && nowMicros >= pending.resendAtMicros
+                    && resendBudget.tryAcquire(nowMicros)) {
                 resendCount++;
                 if (pending.nodeId.equals(route.ownerId) && pending.nodeId.equals(ownerId)) {
                     sendAttempt(pending, pending.nodeId);
