@@ -5,6 +5,7 @@ import static io.callswitch.shard.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.Calls;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
@@ -207,10 +208,12 @@ class JoinTest {
     @Test
     void resolvesCycleOfJoinsWithNoRefusal() {
         var calls = List.of(addressed, cluster.createCallIn(1), other);
-        // No lock commits before all three are proposed, so the cycle forms whatever the message delays are.
+        // Each join starts at its owner before any lock is requested, and no lock commits before all three are
+        // proposed, so the cycle forms whatever the message delays are.
         TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).getDisk().setStalled(true));
         var responses = IntStream.range(0, 3)
                 .mapToObj(index -> cluster.sendCommand(
+                        cluster.getOwnerId(CallIds.parseShard(calls.get(index).getCallId())),
                         calls.get(index).getCallId(),
                         cluster.createJoin(Command.Type.BRIDGE, calls.get((index + 1) % 3))))
                 .toList();

@@ -100,7 +100,7 @@ final class JoinParticipant {
         List<CallState> calls = successorId.isEmpty()
                 ? List.of()
                 : List.of(CallReducer.supersedeByJoin(source, successorId, proposer.getClockMicros()));
-        var unlock = Unlock.newBuilder().setCallNumber(lock.getCallNumber()).setSuccessorId(successorId);
+        var unlock = Unlock.newBuilder().setCallNumber(lock.getCallNumber());
         proposer.proposeEntry(ShardEntry.newBuilder().setUnlock(unlock), List.of(), calls);
         locks.removeLock(lock);
     }

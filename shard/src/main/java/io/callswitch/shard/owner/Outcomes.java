@@ -81,13 +81,13 @@ final class Outcomes {
         CallRecord applied = state.getCalls().findCall(conference == null ? callNumber : conference.callNumber());
         // While a conference's join or split is in flight, the original may be in flight on any of its calls.
         if (applied == null
-                || (applied.number() == callNumber
+                || (applied.getNumber() == callNumber
                         ? proposedKeys.contains(hashScopedKey(callNumber, key))
                         : proposer.hasProposal(entry -> entry.getOutcome().getKey() == key))) {
             deferTask(task);
             return true;
         }
-        Outcome outcome = (conference == null ? applied.outcomes() : conference.outcomes()).findOutcome(key);
+        Outcome outcome = (conference == null ? applied.getOutcomes() : conference.outcomes()).findOutcome(key);
         if (outcome == null) {
             outcome = state.getInheritedOutcomes()
                     .findSuccess(applied, key, request.getFingerprint(), addressesConference);
@@ -102,8 +102,9 @@ final class Outcomes {
 
     void proposeCreation(RequestTask task, Transition transition) {
         long callNumber = CallIds.parseCallNumber(transition.result().getCallId());
-        SavedOutcome.Builder outcome =
-                createOutcome(task.getRequest(), callNumber).setCreated(true);
+        SavedOutcome.Builder outcome = createOutcome(task.getRequest(), callNumber)
+                .setCreationIdTimeMicros(RequestIds.parseTimeMicros(
+                        task.getRequest().getCommand().getRequestId()));
         proposeOutcome(
                 task,
                 ShardEntry.newBuilder().setOutcome(outcome),
@@ -188,7 +189,8 @@ final class Outcomes {
     }
 
     private static long hashScopedKey(SavedOutcome outcome) {
-        return hashScopedKey(outcome.hasCreated() ? CREATION_SCOPE : outcome.getCallNumber(), outcome.getKey());
+        return hashScopedKey(
+                outcome.hasCreationIdTimeMicros() ? CREATION_SCOPE : outcome.getCallNumber(), outcome.getKey());
     }
 
     private static long hashScopedKey(long scope, long key) {

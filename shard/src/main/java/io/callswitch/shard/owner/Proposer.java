@@ -15,14 +15,10 @@ import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Failures;
-import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.EntryEffect;
 import io.callswitch.shard.state.Messages;
+import io.callswitch.shard.state.ProposedCalls;
 import io.callswitch.shard.state.ShardState;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,8 +39,7 @@ final class Proposer implements CallContext {
     private final ShardState state;
     private final long epoch;
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
-    private final Long2ObjectMap<CallState> proposedCalls = new Long2ObjectOpenHashMap<>();
-    private final Long2LongMap proposedConferences = new Long2LongOpenHashMap();
+    private final ProposedCalls proposedCalls;
     private final long startMonotonicMicros;
     private final long startClockMicros;
     private long lastCallNumber;
@@ -58,6 +53,7 @@ final class Proposer implements CallContext {
         this.log = log;
         this.state = state;
         this.epoch = epoch;
+        this.proposedCalls = new ProposedCalls(state);
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.clockMicros = state.getClockMicros();
         this.startMonotonicMicros = node.getMonotonicMicros();
@@ -120,21 +116,13 @@ final class Proposer implements CallContext {
 
     @Nullable
     CallState findCall(long number) {
-        CallState proposed = proposedCalls.get(number);
-        if (proposed != null) {
-            return proposed;
-        }
-        CallRecord applied = state.getCalls().findCall(number);
-        return applied == null ? null : applied.getState();
+        return proposedCalls.findCall(number);
     }
 
     /** Returns the call with the id {@code targetId} of this shard, or the newest call of that conference. */
     @Nullable
     CallState resolveCall(String targetId) {
-        long proposedNumber =
-                CallIds.isConferenceId(targetId) ? proposedConferences.get(CallIds.parseCallNumber(targetId)) : 0;
-        CallState call =
-                findCall(proposedNumber != 0 ? proposedNumber : state.getCalls().resolveCallNumber(targetId));
+        CallState call = findCall(proposedCalls.resolveCallNumber(targetId));
         return isKnown(call) ? call : null;
     }
 
@@ -216,17 +204,10 @@ final class Proposer implements CallContext {
             builder.setCleanup(cleanup);
             cleanup = null;
         }
-        for (int index = 0; index < calls.size(); index++) {
-            CallState call = calls.get(index);
-            long number = CallIds.parseCallNumber(call.getCallId());
-            proposedCalls.put(number, call);
-            if (!call.getConferenceId().isEmpty()) {
-                proposedConferences.mergeLong(CallIds.parseCallNumber(call.getConferenceId()), number, Math::max);
-            }
-        }
+        var effect = new EntryEffect(events, calls);
+        proposedCalls.addEntry(builder, effect);
         ShardEntry entry = builder.build();
-        proposals.add(new Proposal(
-                log.propose(entry.toByteString()), new EntryEffect(entry, events, calls), new ArrayList<>(1)));
+        proposals.add(new Proposal(log.propose(entry.toByteString()), entry, effect, new ArrayList<>(1)));
         node.incrementCounter(Name.ENTRIES);
     }
 
@@ -246,8 +227,7 @@ final class Proposer implements CallContext {
 
     /** Returns whether an entry in flight satisfies {@code condition}. */
     boolean hasProposal(Predicate<ShardEntry> condition) {
-        return proposals.stream()
-                .anyMatch(proposal -> condition.test(proposal.effect().entry()));
+        return proposals.stream().anyMatch(proposal -> condition.test(proposal.entry()));
     }
 
     /** Removes the oldest entry in flight, which has committed at {@code index}. */
@@ -257,14 +237,7 @@ final class Proposer implements CallContext {
             throw new IllegalStateException("The owner of shard " + state.getShard() + " in epoch " + epoch
                     + " did not propose entry " + index);
         }
-        for (CallState call : proposal.effect().calls()) {
-            long number = CallIds.parseCallNumber(call.getCallId());
-            // Each entry changes the state, so only a call's last entry in flight matches.
-            proposedCalls.remove(number, call);
-            if (!call.getConferenceId().isEmpty()) {
-                proposedConferences.remove(CallIds.parseCallNumber(call.getConferenceId()), number);
-            }
-        }
+        proposedCalls.removeEntry(proposal.entry());
         return proposal;
     }
 
@@ -274,5 +247,5 @@ final class Proposer implements CallContext {
         }
     }
 
-    record Proposal(long index, EntryEffect effect, List<Consumer<Boolean>> callbacks) {}
+    record Proposal(long index, ShardEntry entry, EntryEffect effect, List<Consumer<Boolean>> callbacks) {}
 }

@@ -69,7 +69,7 @@ public final class ShardOwner {
         legProbeAtMicros =
                 node.getMonotonicMicros() + node.scheduler().getRandom().nextLong(getLegProbeIntervalMicros());
 
-        state.getCalls().getActiveCalls().forEach(call -> timers.updateDeadline(call.getState()));
+        state.getCalls().getActiveCalls().forEach(call -> timers.updateDeadline(call.decodeState()));
         trunkLegs.reconcileLegs(_ -> true);
         participant.sendInquiries(0);
         publisher.requestProgress();
@@ -168,9 +168,9 @@ public final class ShardOwner {
         long index = Generations.toPublicationIndex(getEpoch(), logIndex);
         Proposer.Proposal proposal = proposer.removeProposal(logIndex);
         EntryEffect effect = proposal.effect();
-        ShardEntry entry = effect.entry();
+        ShardEntry entry = proposal.entry();
         long previousEventIndex = state.getBacklog().getLastEventIndex();
-        state.applyEntry(index, effect);
+        state.applyEntry(index, entry);
         if (entry.getEventsCount() > 0) {
             publisher.publishEntry(previousEventIndex, index, entry);
         }

@@ -56,7 +56,7 @@ final class ShardReconciler {
         Pass(long id, int earlierCleanCount) {
             this.id = id;
             this.earlierCleanCount = earlierCleanCount;
-            state.getCalls().getActiveCalls().forEach(call -> activeNumbers.add(call.number()));
+            state.getCalls().getActiveCalls().forEach(call -> activeNumbers.add(call.getNumber()));
         }
     }
 
@@ -169,7 +169,9 @@ final class ShardReconciler {
         removeLock(published);
         Transition transition = CallEngine.endAfterDataLoss(published, proposer);
         proposer.proposeEntry(
-                ShardEntry.newBuilder().setAdoptedCall(published), transition.events(), transition.calls());
+                ShardEntry.newBuilder().setAdoptedCallNumber(CallIds.parseCallNumber(published.getCallId())),
+                transition.events(),
+                transition.calls());
     }
 
     /** Closes a call with no hangup, because lost events may have ended or moved its legs. */

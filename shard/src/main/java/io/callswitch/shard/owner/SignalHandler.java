@@ -3,7 +3,6 @@ package io.callswitch.shard.owner;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.SignalResult;
 import io.callswitch.calls.Transition;
-import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
@@ -12,7 +11,6 @@ import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.ShardEntry;
-import io.callswitch.shard.proto.SkippedSignal;
 import io.callswitch.shard.routing.Failures;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -109,14 +107,8 @@ final class SignalHandler {
                 return callId;
             }
             case SignalResult.Applied(Transition transition) ->
-                proposeSignal(task, ShardEntry.newBuilder(), transition.events(), transition.calls());
-            case SignalResult.Skipped(CallState next) -> {
-                var skipped = SkippedSignal.newBuilder()
-                        .setCallNumber(CallIds.parseCallNumber(call.getCallId()))
-                        .setLegId(signal.getLegId())
-                        .setSignalSequence(signal.getSignalSequence());
-                proposeSignal(task, ShardEntry.newBuilder().setSkippedSignal(skipped), List.of(), List.of(next));
-            }
+                proposeSignal(task, transition.events(), transition.calls());
+            case SignalResult.Skipped(CallState next) -> proposeSignal(task, List.of(), List.of(next));
             case SignalResult.Duplicate() -> {
                 node.incrementCounter(Name.REPEATED_SIGNALS);
                 confirmSignal(task);
@@ -139,7 +131,7 @@ final class SignalHandler {
         return null;
     }
 
-    private void proposeSignal(RequestTask task, ShardEntry.Builder entry, List<Event> events, List<CallState> calls) {
+    private void proposeSignal(RequestTask task, List<Event> events, List<CallState> calls) {
         Signal signal = task.getRequest().getSignal();
         // A hangup passes the quota, and so do the signals that must precede it.
         Failure refusal = isHangup(task) ? null : quotas.checkSignal();
@@ -147,7 +139,7 @@ final class SignalHandler {
             holdSignal(task, refusal);
             return;
         }
-        proposer.proposeEntry(entry, events, calls);
+        proposer.proposeEntry(ShardEntry.newBuilder(), events, calls);
         confirmSignal(task);
         resumeSignals(signal.getLegId(), signal.getSignalSequence() + 1);
     }

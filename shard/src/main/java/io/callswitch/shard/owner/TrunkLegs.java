@@ -45,7 +45,7 @@ public final class TrunkLegs {
                 sendDirective(trunk, directive);
             }
         };
-        state.getCalls().getActiveCalls().forEach(call -> Directives.collectAll(call.getState(), filteredSink));
+        state.getCalls().getActiveCalls().forEach(call -> Directives.collectAll(call.decodeState(), filteredSink));
         state.getReleasesByLegId()
                 .values()
                 .forEach(release -> filteredSink.addDirective(release.getTrunk(), release.getDirective()));
@@ -81,9 +81,9 @@ public final class TrunkLegs {
         Predicate<Leg> isLost = leg -> leg.getTrunk().equals(trunk);
         boolean complete = true;
         for (CallRecord call : state.getCalls().getActiveCalls()) {
-            if (call.getState().getLegsList().stream().anyMatch(isLost)) {
+            if (call.decodeState().getLegsList().stream().anyMatch(isLost)) {
                 complete = false;
-                endLegs(call.number(), isLost);
+                endLegs(call.getNumber(), isLost);
             }
         }
         return complete;

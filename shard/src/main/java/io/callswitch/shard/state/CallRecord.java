@@ -2,81 +2,138 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.callswitch.calls.Calls;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.StoredCall;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
 
 /**
- * One call with its request ids. It is immutable, so a snapshot copies only references.
- *
- * @param outcomes the outcomes of the commands that addressed this call
- * @param importedOutcomes the successes of a source in another shard, and of commands that addressed this call's conference
- * @param firstParent the number of a source call in this shard, or 0
- * @param secondParent the number of a join's second source in this shard, or 0
+ * One call with its request ids. The state stays encoded and is patched in place, so an event leaves no long-lived
+ * object. A closed call is replaced instead of changed, so a snapshot can share it.
  */
-public record CallRecord(
-        long number,
-        Content content,
-        OutcomeLog outcomes,
-        OutcomeLog importedOutcomes,
-        long firstParent,
-        long secondParent) {
-    static CallRecord restoreRecord(StoredCall stored) {
-        Content content = stored.getClosedAtMicros() == 0
-                ? new Active(Messages.parseMessage(CallState.parser(), stored.getState()))
-                // A slice would keep the whole snapshot in memory.
-                : new Closed(
-                        UnsafeByteOperations.unsafeWrap(stored.getState().toByteArray()), stored.getClosedAtMicros());
-        return new CallRecord(
-                stored.getNumber(),
-                content,
-                OutcomeLog.decodeLog(stored.getOutcomes()),
-                OutcomeLog.decodeLog(stored.getImportedOutcomes()),
-                stored.getFirstParent(),
-                stored.getSecondParent());
+public final class CallRecord {
+    private static final int SPARE_BYTES = 64;
+
+    private final long number;
+    private final long firstParent;
+    private final long secondParent;
+    private byte[] stateBytes = ByteArrays.EMPTY_ARRAY;
+    private int stateSize;
+    private long closedAtMicros;
+    private OutcomeLog outcomes = OutcomeLog.EMPTY;
+    private OutcomeLog importedOutcomes;
+
+    /** Creates an active call whose state is empty until its first change. */
+    CallRecord(long number, long firstParent, long secondParent, OutcomeLog importedOutcomes) {
+        this.number = number;
+        this.firstParent = firstParent;
+        this.secondParent = secondParent;
+        this.importedOutcomes = importedOutcomes;
     }
 
-    public CallState getState() {
-        return switch (content) {
-            case Active active -> active.state();
-            case Closed closed -> Messages.parseMessage(CallState.parser(), closed.encodedState());
-        };
+    static CallRecord restoreRecord(StoredCall stored) {
+        var call = new CallRecord(
+                stored.getNumber(),
+                stored.getFirstParent(),
+                stored.getSecondParent(),
+                OutcomeLog.decodeLog(stored.getImportedOutcomes()));
+        call.stateBytes = stored.getState().toByteArray();
+        call.stateSize = call.stateBytes.length;
+        call.closedAtMicros = stored.getClosedAtMicros();
+        call.outcomes = OutcomeLog.decodeLog(stored.getOutcomes());
+        return call;
+    }
+
+    public long getNumber() {
+        return number;
+    }
+
+    public CallState decodeState() {
+        return Messages.parseMessage(CallState.parser(), wrapState());
+    }
+
+    /** Returns the outcomes of the commands that addressed this call. */
+    public OutcomeLog getOutcomes() {
+        return outcomes;
+    }
+
+    /** Returns the successes of a source in another shard, and of commands that addressed this call's conference. */
+    OutcomeLog getImportedOutcomes() {
+        return importedOutcomes;
+    }
+
+    /** Returns the number of a source call in this shard, or 0. */
+    long getFirstParent() {
+        return firstParent;
+    }
+
+    /** Returns the number of a join's second source in this shard, or 0. */
+    long getSecondParent() {
+        return secondParent;
     }
 
     /** Returns the replicated clock when the call ended or was superseded, or 0. */
     long getClosedAtMicros() {
-        return content instanceof Closed closed ? closed.closedAtMicros() : 0;
+        return closedAtMicros;
+    }
+
+    boolean isActive() {
+        return closedAtMicros == 0;
     }
 
     int getOutcomeBytes() {
         return outcomes.getSizeBytes() + importedOutcomes.getSizeBytes();
     }
 
-    CallRecord withState(CallState state, long clockMicros) {
-        if (Calls.isActive(state)) {
-            return new CallRecord(number, new Active(state), outcomes, importedOutcomes, firstParent, secondParent);
+    void addOutcome(Outcome outcome) {
+        outcomes = outcomes.appendOutcome(outcome);
+    }
+
+    void addImportedOutcome(Outcome outcome) {
+        importedOutcomes = importedOutcomes.appendOutcome(outcome);
+    }
+
+    ByteString createPatch(byte[] nextState) {
+        return StatePatch.createPatch(stateBytes, stateSize, nextState);
+    }
+
+    void patchState(CallChange change) {
+        StatePatch.applyPatch(change.getPatch(), this::resizeRange);
+        if (stateSize != change.getStateSize()) {
+            throw new IllegalStateException("The patched state of call number " + number + " has " + stateSize
+                    + " bytes, expected " + change.getStateSize());
         }
-        return new CallRecord(
-                number,
-                new Closed(state.toByteString(), clockMicros),
-                outcomes.trimCapacity(),
-                importedOutcomes.trimCapacity(),
-                firstParent,
-                secondParent);
     }
 
-    CallRecord withOutcomes(OutcomeLog newOutcomes, OutcomeLog newImportedOutcomes) {
-        return new CallRecord(number, content, newOutcomes, newImportedOutcomes, firstParent, secondParent);
+    void closeCall(long clockMicros) {
+        closedAtMicros = clockMicros;
+        stateBytes = Arrays.copyOf(stateBytes, stateSize);
+        outcomes = outcomes.trimCapacity();
+        importedOutcomes = importedOutcomes.trimCapacity();
     }
 
+    /** Returns an active call with the same outcomes and an empty state. */
+    CallRecord copyWithoutState() {
+        var copy = new CallRecord(number, firstParent, secondParent, importedOutcomes);
+        copy.outcomes = outcomes;
+        return copy;
+    }
+
+    CallRecord copyRecord() {
+        CallRecord copy = copyWithoutState();
+        copy.stateBytes = Arrays.copyOf(stateBytes, stateSize);
+        copy.stateSize = stateSize;
+        copy.closedAtMicros = closedAtMicros;
+        return copy;
+    }
+
+    /** The result shares the state, so this record must not change afterwards. */
     StoredCall toStoredCall() {
         return StoredCall.newBuilder()
                 .setNumber(number)
-                .setState(
-                        content instanceof Closed closed
-                                ? closed.encodedState()
-                                : getState().toByteString())
-                .setClosedAtMicros(getClosedAtMicros())
+                .setState(wrapState())
+                .setClosedAtMicros(closedAtMicros)
                 .setOutcomes(outcomes.encodeLog())
                 .setImportedOutcomes(importedOutcomes.encodeLog())
                 .setFirstParent(firstParent)
@@ -84,11 +141,20 @@ public record CallRecord(
                 .build();
     }
 
-    /** A call's state. */
-    public sealed interface Content {}
+    private ByteString wrapState() {
+        return UnsafeByteOperations.unsafeWrap(stateBytes, 0, stateSize);
+    }
 
-    record Active(CallState state) implements Content {}
-
-    /** Closed calls outnumber active ones and are rarely read, so they stay encoded. */
-    record Closed(ByteString encodedState, long closedAtMicros) implements Content {}
+    private byte[] resizeRange(int offset, int oldLength, int newLength) {
+        if (newLength != oldLength) {
+            int newSize = stateSize - oldLength + newLength;
+            if (newSize > stateBytes.length) {
+                stateBytes = Arrays.copyOf(stateBytes, newSize + SPARE_BYTES);
+            }
+            int tailOffset = offset + oldLength;
+            System.arraycopy(stateBytes, tailOffset, stateBytes, offset + newLength, stateSize - tailOffset);
+            stateSize = newSize;
+        }
+        return stateBytes;
+    }
 }

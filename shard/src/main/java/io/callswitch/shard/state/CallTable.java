@@ -1,6 +1,5 @@
 package io.callswitch.shard.state;
 
-import io.callswitch.calls.Calls;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.shard.proto.ShardSnapshot;
@@ -71,50 +70,38 @@ public final class CallTable {
     }
 
     void addCall(CallRecord call) {
-        if (call.number() <= lastCallNumber) {
-            throw new IllegalStateException("New call number " + call.number() + " is not above " + lastCallNumber);
+        if (call.getNumber() <= lastCallNumber) {
+            throw new IllegalStateException("New call number " + call.getNumber() + " is not above " + lastCallNumber);
         }
-        lastCallNumber = call.number();
-        activeCalls.put(call.number(), call);
+        lastCallNumber = call.getNumber();
+        activeCalls.put(call.getNumber(), call);
         outcomeBytes += call.getOutcomeBytes();
-        String conferenceId = call.getState().getConferenceId();
-        if (!conferenceId.isEmpty()) {
-            long conferenceNumber = CallIds.parseCallNumber(conferenceId);
-            Conference previous = conferences.get(conferenceNumber);
-            conferences.put(
-                    conferenceNumber,
-                    new Conference(
-                            conferenceNumber,
-                            call.number(),
-                            previous == null ? OutcomeLog.EMPTY : previous.outcomes()));
-        }
     }
 
-    /** Makes a call active with {@code state}, whether it is active, closed or not stored. */
-    CallRecord adoptCall(CallState state) {
-        long number = CallIds.parseCallNumber(state.getCallId());
-        CallRecord stored = findCall(number);
-        CallRecord call = stored == null
-                ? new CallRecord(number, new CallRecord.Active(state), OutcomeLog.EMPTY, OutcomeLog.EMPTY, 0, 0)
-                : stored.withState(state, 0);
-        closedCalls.remove(number);
-        putCall(call);
+    /** Makes the call {@code callNumber} the newest of its conference. */
+    void moveConference(long conferenceNumber, long callNumber) {
+        Conference previous = conferences.get(conferenceNumber);
+        conferences.put(
+                conferenceNumber,
+                new Conference(
+                        conferenceNumber, callNumber, previous == null ? OutcomeLog.EMPTY : previous.outcomes()));
+    }
 
-        return call;
+    /** Makes a call active with an empty state, whether it is active, closed or not stored. */
+    void adoptCall(long number) {
+        CallRecord stored = findCall(number);
+        closedCalls.remove(number);
+        putCall(stored == null ? new CallRecord(number, 0, 0, OutcomeLog.EMPTY) : stored.copyWithoutState());
     }
 
     void skipCallNumbers(long lastSkippedNumber) {
         lastCallNumber = Math.max(lastCallNumber, lastSkippedNumber);
     }
 
-    CallRecord updateCall(CallState state, long clockMicros) {
-        long number = CallIds.parseCallNumber(state.getCallId());
-        CallRecord call = getCall(number).withState(state, clockMicros);
-        if (!Calls.isActive(state)) {
-            activeCalls.remove(number);
-        }
+    void closeCall(CallRecord call, long clockMicros) {
+        call.closeCall(clockMicros);
+        activeCalls.remove(call.getNumber());
         putCall(call);
-        return call;
     }
 
     /** Stores an outcome, unless its call expired between the command's validation and this entry. */
@@ -123,21 +110,23 @@ public final class CallTable {
         if (call == null) {
             return;
         }
-        CallRecord updated = call;
+        if (!call.isActive()) {
+            call = call.copyRecord();
+            putCall(call);
+        }
+        int previousBytes = call.getOutcomeBytes();
         if (conferenceNumber == 0) {
-            updated = call.withOutcomes(call.outcomes().appendOutcome(outcome), call.importedOutcomes());
+            call.addOutcome(outcome);
         } else {
             Conference conference = conferences.get(conferenceNumber);
             OutcomeLog outcomes = conference.outcomes().appendOutcome(outcome);
             outcomeBytes += outcomes.getSizeBytes() - conference.outcomes().getSizeBytes();
             conferences.put(conferenceNumber, new Conference(conferenceNumber, conference.callNumber(), outcomes));
             if (!outcome.rejected()) {
-                updated = call.withOutcomes(
-                        call.outcomes(), call.importedOutcomes().appendOutcome(outcome));
+                call.addImportedOutcome(outcome);
             }
         }
-        outcomeBytes += updated.getOutcomeBytes() - call.getOutcomeBytes();
-        putCall(updated);
+        outcomeBytes += call.getOutcomeBytes() - previousBytes;
     }
 
     /** Returns when the oldest closed call was closed, or {@link Long#MAX_VALUE}. */
@@ -150,10 +139,10 @@ public final class CallTable {
     /** Removes the oldest closed call, and its conference if that ended with it. */
     CallState removeOldestClosedCall() {
         CallRecord call = closedCalls.removeFirst();
-        CallState state = call.getState();
+        CallState state = call.decodeState();
         outcomeBytes -= call.getOutcomeBytes();
         Conference conference = conferences.get(CallIds.parseCallNumber(state.getConferenceId()));
-        if (conference != null && conference.callNumber() == call.number()) {
+        if (conference != null && conference.callNumber() == call.getNumber()) {
             conferences.remove(conference.number());
             outcomeBytes -= conference.outcomes().getSizeBytes();
         }
@@ -161,7 +150,8 @@ public final class CallTable {
     }
 
     Consumer<ShardSnapshot.Builder> captureSnapshot() {
-        var calls = new ArrayList<>(activeCalls.values());
+        var calls = new ArrayList<CallRecord>(activeCalls.size() + closedCalls.size());
+        activeCalls.values().forEach(call -> calls.add(call.copyRecord()));
         calls.addAll(closedCalls.values());
         List<Conference> capturedConferences = List.copyOf(conferences.values());
         long capturedCallNumber = lastCallNumber;
@@ -194,7 +184,7 @@ public final class CallTable {
     }
 
     private void putCall(CallRecord call) {
-        (call.content() instanceof CallRecord.Active ? activeCalls : closedCalls).put(call.number(), call);
+        (call.isActive() ? activeCalls : closedCalls).put(call.getNumber(), call);
     }
 
     /**

@@ -47,9 +47,9 @@ public final class InheritedOutcomes {
     public @Nullable Outcome findSuccess(CallRecord call, long key, int fingerprint, boolean addressesConference) {
         Outcome outcome = addressesConference
                 ? findInCall(call, key, fingerprint)
-                : call.importedOutcomes().findSuccess(key, fingerprint, getMinTimeSeconds());
+                : call.getImportedOutcomes().findSuccess(key, fingerprint, getMinTimeSeconds());
         if (outcome != null
-                || call.firstParent() == 0
+                || call.getFirstParent() == 0
                 || (filter != null && !filter.contains(hashCommand(key, fingerprint)))) {
             return outcome;
         }
@@ -97,7 +97,7 @@ public final class InheritedOutcomes {
     void addAncestor(CallRecord call) {
         IntSet hashes = filter;
         if (hashes != null) {
-            for (OutcomeLog log : List.of(call.outcomes(), call.importedOutcomes())) {
+            for (OutcomeLog log : List.of(call.getOutcomes(), call.getImportedOutcomes())) {
                 log.forEachSuccess(
                         getMinTimeSeconds(), outcome -> hashes.add(hashCommand(outcome.key(), outcome.fingerprint())));
             }
@@ -105,18 +105,18 @@ public final class InheritedOutcomes {
     }
 
     private @Nullable Outcome findInCall(CallRecord call, long key, int fingerprint) {
-        Outcome outcome = call.outcomes().findSuccess(key, fingerprint, getMinTimeSeconds());
+        Outcome outcome = call.getOutcomes().findSuccess(key, fingerprint, getMinTimeSeconds());
         return outcome != null
-                ? outcome.withCallId(CallIds.formatCallId(shard, call.number()))
-                : call.importedOutcomes().findSuccess(key, fingerprint, getMinTimeSeconds());
+                ? outcome.withCallId(CallIds.formatCallId(shard, call.getNumber()))
+                : call.getImportedOutcomes().findSuccess(key, fingerprint, getMinTimeSeconds());
     }
 
     private void forEachSuccess(CallRecord call, Consumer<Outcome> consumer) {
         for (CallRecord member : collectLineage(call)) {
-            String callId = CallIds.formatCallId(shard, member.number());
-            member.outcomes()
+            String callId = CallIds.formatCallId(shard, member.getNumber());
+            member.getOutcomes()
                     .forEachSuccess(getMinTimeSeconds(), outcome -> consumer.accept(outcome.withCallId(callId)));
-            member.importedOutcomes().forEachSuccess(getMinTimeSeconds(), consumer);
+            member.getImportedOutcomes().forEachSuccess(getMinTimeSeconds(), consumer);
         }
     }
 
@@ -126,7 +126,7 @@ public final class InheritedOutcomes {
         var visited = new LongOpenHashSet(4);
         for (int index = 0; index < lineage.size(); index++) {
             CallRecord member = lineage.get(index);
-            for (long number : new long[] {member.firstParent(), member.secondParent()}) {
+            for (long number : new long[] {member.getFirstParent(), member.getSecondParent()}) {
                 CallRecord parent = number != 0 && visited.add(number) ? calls.findCall(number) : null;
                 if (parent != null) {
                     lineage.add(parent);

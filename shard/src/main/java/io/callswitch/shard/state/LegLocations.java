@@ -52,9 +52,10 @@ public final class LegLocations {
         return legs;
     }
 
-    /** Records the inherited legs of a new call of this shard. */
+    /** Records the inherited legs of a new call of this shard, including those that its first entry hung up. */
     void addArrivals(CallState call) {
         long callKey = toCallKey(call.getCallId());
+        call.getEndedInheritedLegIdsList().forEach(legId -> callKeysByLegKey.put(toLegKey(legId), callKey));
         for (Leg leg : call.getLegsList()) {
             if (toCallKey(leg.getLegId()) != callKey) {
                 callKeysByLegKey.put(toLegKey(leg.getLegId()), callKey);

@@ -8,7 +8,7 @@ import io.callswitch.shard.proto.ShardEntry;
 /** Decodes the messages that a shard stored. */
 public final class Messages {
     /** The version of entries and snapshots. */
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
 
     private Messages() {}
 

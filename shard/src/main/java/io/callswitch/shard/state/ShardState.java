@@ -1,16 +1,11 @@
 package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.calls.Calls;
-import io.callswitch.calls.Directives;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.Directive;
-import io.callswitch.protocol.proto.Event;
-import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.Decision;
 import io.callswitch.shard.proto.GenerationStart;
 import io.callswitch.shard.proto.Lock;
@@ -67,8 +62,7 @@ public final class ShardState {
         state.creations.restoreSnapshot(snapshot);
         snapshot.getLocksList().forEach(lock -> state.locks.put(lock.getCallNumber(), lock));
         snapshot.getDecisionsList().forEach(decision -> state.decisions.put(decision.getTransaction(), decision));
-        snapshot.getReleasesList()
-                .forEach(release -> state.releases.put(release.getDirective().getLegId(), release));
+        snapshot.getReleasesList().forEach(state::addRelease);
         state.oldestRecordMicros = Long.MIN_VALUE;
         state.advanceClock(snapshot.getClockMicros());
         return state;
@@ -152,25 +146,19 @@ public final class ShardState {
                 || creations.getNextExpiryMicros() <= newClockMicros;
     }
 
-    public void applyEntry(long index, EntryEffect effect) {
-        ShardEntry entry = effect.entry();
+    public void applyEntry(long index, ShardEntry entry) {
         advanceClock(entry.getClockMicros());
         applyJoinChange(entry);
         applyRepair(entry);
         // The outcome comes first, so that a call that this entry supersedes passes it on.
         if (entry.hasOutcome()) {
-            addOutcome(entry.getOutcome(), effect);
+            addOutcome(entry.getOutcome());
         }
-        for (int eventIndex = 0; eventIndex < effect.events().size(); eventIndex++) {
-            Event event = effect.events().get(eventIndex);
-            if (event.getSequence() == 1) {
-                addCall(event.getCall(), effect);
-            } else if (event.getType() == EventType.LEG_HANGUP) {
-                Directives.collectChanges(effect.getCall(event), event, this::addRelease);
-            }
+        for (int changeIndex = 0; changeIndex < entry.getChangesCount(); changeIndex++) {
+            applyCallChange(entry.getChanges(changeIndex), entry);
         }
-        for (int callIndex = 0; callIndex < effect.calls().size(); callIndex++) {
-            updateCall(effect.calls().get(callIndex));
+        for (int releaseIndex = 0; releaseIndex < entry.getReleasesCount(); releaseIndex++) {
+            addRelease(entry.getReleases(releaseIndex));
         }
         if (entry.hasCleanup()) {
             entry.getCleanup().getFinishedTransactionsList().forEach(decisions::remove);
@@ -195,8 +183,9 @@ public final class ShardState {
     }
 
     private void applyRepair(ShardEntry entry) {
-        if (entry.hasAdoptedCall()) {
-            locks.remove(calls.adoptCall(entry.getAdoptedCall()).number());
+        if (entry.hasAdoptedCallNumber()) {
+            calls.adoptCall(entry.getAdoptedCallNumber());
+            locks.remove(entry.getAdoptedCallNumber());
         } else if (entry.hasAbandonedCallNumber()) {
             locks.remove(entry.getAbandonedCallNumber());
         } else if (entry.getStartedGeneration() > getGeneration()) {
@@ -212,13 +201,11 @@ public final class ShardState {
         }
     }
 
-    private void addOutcome(SavedOutcome saved, EntryEffect effect) {
-        if (saved.hasCreated()) {
-            long idTimeMicros =
-                    RequestIds.parseTimeMicros(effect.events().getFirst().getRequestId());
+    private void addOutcome(SavedOutcome saved) {
+        if (saved.hasCreationIdTimeMicros()) {
             creations.addCreation(
                     saved.getKey(),
-                    idTimeMicros,
+                    saved.getCreationIdTimeMicros(),
                     new CreationTable.Creation(saved.getFingerprint(), saved.getCallNumber()));
             return;
         }
@@ -228,52 +215,52 @@ public final class ShardState {
         calls.addOutcome(saved.getCallNumber(), saved.getConferenceNumber(), outcome);
     }
 
-    /** Adds a call. If a join or split created it, that event is the entry's first. */
-    private void addCall(CallState call, EntryEffect effect) {
-        long[] parents = new long[2];
-        int parentCount = 0;
-        for (RelatedCall source : effect.events().getFirst().getSourcesList()) {
-            if (isLocal(source.getCallId())) {
-                parents[parentCount++] = CallIds.parseCallNumber(source.getCallId());
-            }
-        }
-        OutcomeLog imported = OutcomeLog.decodeLog(effect.entry().getInheritedOutcomes());
-        calls.addCall(new CallRecord(
-                CallIds.parseCallNumber(call.getCallId()),
-                new CallRecord.Active(call),
-                OutcomeLog.EMPTY,
-                imported,
-                parents[0],
-                parents[1]));
-        if (parentCount > 0) {
-            legLocations.addArrivals(call);
-        }
-    }
-
-    private void updateCall(CallState state) {
-        CallRecord call = calls.updateCall(state, clockMicros);
-        if (locks.containsKey(call.number())) {
-            throw new IllegalStateException(
-                    "Call " + state.getCallId() + " changed under the lock " + locks.get(call.number()));
-        }
-        if (!Calls.isActive(state)) {
+    private void applyCallChange(CallChange change, ShardEntry entry) {
+        CallRecord call = change.getCreated() ? addCall(change, entry) : patchCall(change);
+        if (change.getStatus() != CallState.Status.ACTIVE) {
+            calls.closeCall(call, clockMicros);
             oldestRecordMicros = Math.min(oldestRecordMicros, clockMicros);
         }
-        if (state.getStatus() == CallState.Status.SUPERSEDED) {
-            legLocations.addDepartures(state);
+        if (change.getStatus() == CallState.Status.SUPERSEDED) {
+            legLocations.addDepartures(call.decodeState());
             inheritedOutcomes.addAncestor(call);
         }
     }
 
-    private void addRelease(String trunk, Directive directive) {
-        releases.put(
-                directive.getLegId(),
-                PendingRelease.newBuilder()
-                        .setTrunk(trunk)
-                        .setDirective(directive)
-                        .setCreatedAtMicros(clockMicros)
-                        .build());
-        oldestRecordMicros = Math.min(oldestRecordMicros, clockMicros);
+    private CallRecord addCall(CallChange change, ShardEntry entry) {
+        int parentCount = change.getParentsCount();
+        var call = new CallRecord(
+                change.getNumber(),
+                parentCount > 0 ? change.getParents(0) : 0,
+                parentCount > 1 ? change.getParents(1) : 0,
+                OutcomeLog.decodeLog(entry.getInheritedOutcomes()));
+        call.patchState(change);
+        calls.addCall(call);
+        // Only a join or split passes on legs or a conference id.
+        if (parentCount > 0) {
+            CallState state = call.decodeState();
+            legLocations.addArrivals(state);
+            if (!state.getConferenceId().isEmpty()) {
+                calls.moveConference(CallIds.parseCallNumber(state.getConferenceId()), call.getNumber());
+            }
+        }
+        return call;
+    }
+
+    private CallRecord patchCall(CallChange change) {
+        long number = change.getNumber();
+        CallRecord call = calls.getCall(number);
+        if (!call.isActive() || locks.containsKey(number)) {
+            throw new IllegalStateException("Call " + CallIds.formatCallId(shard, number) + " changed "
+                    + (call.isActive() ? "under the lock " + locks.get(number) : "after it closed"));
+        }
+        call.patchState(change);
+        return call;
+    }
+
+    private void addRelease(PendingRelease release) {
+        releases.put(release.getDirective().getLegId(), release);
+        oldestRecordMicros = Math.min(oldestRecordMicros, release.getCreatedAtMicros());
     }
 
     private void advanceClock(long newClockMicros) {
