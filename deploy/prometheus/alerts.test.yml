@@ -1,0 +1,201 @@
+# Run with: promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_offline_calls{job="callswitch", instance="failing"}', values: 3x20}
+      - {series: 'callswitch_offline_calls{job="callswitch", instance="healthy"}', values: 0x20}
+    alert_rule_test:
+      - alertname: CallswitchCallsOffline
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Some calls have no reachable owner.
+              description: Restore a majority of the switch nodes and their network.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_feed_available{job="callswitch", instance="failing"}', values: 0x20}
+      - {series: 'callswitch_feed_available{job="callswitch", instance="healthy"}', values: 1 0x19}
+    alert_rule_test:
+      - alertname: CallswitchFeedUnavailable
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No gateway delivers events.
+              description: Restore a majority of the sequencers. Calls continue until the shards reach their backlog quota.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_feed_abandoned_gaps_total{job="callswitch", instance="failing"}', values: 0x10 1x10}
+      - {series: 'callswitch_feed_abandoned_gaps_total{job="callswitch", instance="healthy"}', values: 1x20}
+    alert_rule_test:
+      - alertname: CallswitchDataLost
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: failing found events or calls that no replica has.
+              description: Read the node's log for what was lost, and tell the applications' owners.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="callswitch", instance="failing"}', values: 0x20}
+      - {series: 'up{job="callswitch", instance="healthy"}', values: 1x20}
+    alert_rule_test:
+      - alertname: CallswitchNodeDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: failing does not answer.
+              description: Restart or replace the node.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_node_ready{job="callswitch", instance="failing"}', values: 0x20}
+      - {series: 'callswitch_node_ready{job="callswitch", instance="healthy"}', values: 0x5 1x15}
+    alert_rule_test:
+      - alertname: CallswitchNodeNotReady
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: failing has not caught up.
+              description: Check the node's log, disk and network before you stop another node.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_shard_quota_refusals_total{job="callswitch", instance="failing"}', values: 0+5x20}
+      - {series: 'callswitch_shard_quota_refusals_total{job="callswitch", instance="healthy"}', values: 5x20}
+    alert_rule_test:
+      - alertname: CallswitchActionsRefused
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: failing refuses actions at a quota.
+              description: Check that the feed accepts events, or add switch nodes.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_delivery_latency_seconds_bucket{job="callswitch", instance="failing", le="0.2"}', values: 0+90x20}
+      - {series: 'callswitch_delivery_latency_seconds_bucket{job="callswitch", instance="failing", le="1.0"}', values: 0+100x20}
+      - {series: 'callswitch_delivery_latency_seconds_bucket{job="callswitch", instance="failing", le="+Inf"}', values: 0+100x20}
+      - {series: 'callswitch_delivery_latency_seconds_bucket{job="callswitch", instance="healthy", le="0.2"}', values: 0+100x20}
+      - {series: 'callswitch_delivery_latency_seconds_bucket{job="callswitch", instance="healthy", le="1.0"}', values: 0+100x20}
+      - {series: 'callswitch_delivery_latency_seconds_bucket{job="callswitch", instance="healthy", le="+Inf"}', values: 0+100x20}
+    alert_rule_test:
+      - alertname: CallswitchDeliverySlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: The delivery p99 of failing is above 200 ms.
+              description: Check CPU, sync times and clock skew.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_subscription_lag_seconds{application="crm", subscription="failing"}', values: 90x20}
+      - {series: 'callswitch_subscription_lag_seconds{application="crm", subscription="healthy"}', values: 1x20}
+    alert_rule_test:
+      - alertname: CallswitchSubscriptionLagging
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, application: crm, subscription: failing}
+            exp_annotations:
+              summary: crm/failing is over a minute behind.
+              description: Check its consumer, or delete the subscription if it is unused.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_subscription_retention_used_ratio{application="crm", subscription="failing"}', values: 0.9x20}
+      - {series: 'callswitch_subscription_retention_used_ratio{application="crm", subscription="healthy"}', values: 0.5x20}
+    alert_rule_test:
+      - alertname: CallswitchSubscriptionNearExpiry
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, application: crm, subscription: failing}
+            exp_annotations:
+              summary: Retention will soon remove events that crm/failing has not acknowledged.
+              description: Restore its consumer, or raise settings.feed.max_stored_bytes.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_elections_total{job="callswitch", instance="failing"}', values: 0+2x20}
+      - {series: 'callswitch_elections_total{job="callswitch", instance="healthy"}', values: 8x20}
+    alert_rule_test:
+      - alertname: CallswitchElectionsRepeated
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Leaders keep changing without a drain.
+              description: Look for packet loss, CPU starvation or a node that restarts.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_wal_sync_seconds_total{job="callswitch", instance="failing"}', values: 0+10x20}
+      - {series: 'callswitch_wal_sync_seconds_total{job="callswitch", instance="healthy"}', values: 0+1x20}
+      - {series: 'callswitch_wal_syncs_total{job="callswitch", instance="failing"}', values: 0+100x20}
+      - {series: 'callswitch_wal_syncs_total{job="callswitch", instance="healthy"}', values: 0+100x20}
+    alert_rule_test:
+      - alertname: CallswitchDiskSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: A sync on failing takes over 50 ms on average.
+              description: Drain the node and check its disk.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_storage_quarantines_total{job="callswitch", instance="failing"}', values: 1x20}
+      - {series: 'callswitch_storage_quarantines_total{job="callswitch", instance="healthy"}', values: 0x20}
+    alert_rule_test:
+      - alertname: CallswitchDiskDamaged
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: failing has set aside corrupt or old data since it started.
+              description: The node rebuilds its replicas by itself. Check its disk; a restart clears the alert.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_trunk_timeouts_total{job="callswitch", instance="failing"}', values: 0x12 1x8}
+      - {series: 'callswitch_trunk_timeouts_total{job="callswitch", instance="healthy"}', values: 0x20}
+    alert_rule_test:
+      - alertname: CallswitchTrunkLost
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: A trunk timed out, and its legs were ended.
+              description: Check the trunk's process and network.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_clock_skew_seconds{job="callswitch", instance="failing"}', values: -0.5+0x20}
+      - {series: 'callswitch_clock_skew_seconds{job="callswitch", instance="healthy"}', values: 0.01x20}
+    alert_rule_test:
+      - alertname: CallswitchClockSkew
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: The clock of failing is over 100 ms from the median.
+              description: Fix its time synchronization. Event times, timers and the delivery latency use it.
+  - interval: 1m
+    input_series:
+      - {series: 'process_open_fds{job="callswitch", instance="failing"}', values: 900x20}
+      - {series: 'process_open_fds{job="callswitch", instance="healthy"}', values: 100x20}
+      - {series: 'process_max_fds{job="callswitch", instance="failing"}', values: 1000x20}
+      - {series: 'process_max_fds{job="callswitch", instance="healthy"}', values: 1000x20}
+    alert_rule_test:
+      - alertname: CallswitchFileDescriptorsLow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: failing uses over 80% of its file descriptors.
+              description: Raise LimitNOFILE, or add gateways.
+  # One failover raises no cluster-wide alert.
+  - interval: 1m
+    input_series:
+      - {series: callswitch_feed_available, values: 1x20}
+      - {series: callswitch_offline_calls, values: 0x20}
+      - {series: callswitch_call_requests_offline_total, values: 0 0 40x18}
+      - {series: callswitch_elections_total, values: 8 8 16x18}
+      - {series: callswitch_trunk_timeouts_total, values: 0x20}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}

@@ -1,0 +1,106 @@
+# For one cluster, scraped under the job name "callswitch".
+groups:
+  - name: callswitch
+    rules:
+      - alert: CallswitchCallsOffline
+        expr: sum(rate(callswitch_call_requests_offline_total[1m])) > 0 or sum(callswitch_offline_calls) > 0
+        for: 90s
+        labels: {severity: critical}
+        annotations:
+          summary: "Some calls have no reachable owner."
+          description: Restore a majority of the switch nodes and their network.
+      - alert: CallswitchFeedUnavailable
+        expr: absent(callswitch_feed_available == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway delivers events."
+          description: Restore a majority of the sequencers. Calls continue until the shards reach their backlog quota.
+      - alert: CallswitchDataLost
+        expr: increase(callswitch_feed_abandoned_gaps_total[15m]) > 0 or increase(callswitch_shard_calls_lost_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found events or calls that no replica has."
+          description: Read the node's log for what was lost, and tell the applications' owners.
+      - alert: CallswitchNodeDown
+        expr: up{job="callswitch"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: Restart or replace the node.
+      - alert: CallswitchNodeNotReady
+        expr: callswitch_node_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up."
+          description: Check the node's log, disk and network before you stop another node.
+      - alert: CallswitchActionsRefused
+        expr: rate(callswitch_shard_quota_refusals_total[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses actions at a quota."
+          description: Check that the feed accepts events, or add switch nodes.
+      - alert: CallswitchDeliverySlow
+        expr: histogram_quantile(0.99, rate(callswitch_delivery_latency_seconds_bucket[2m])) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The delivery p99 of {{ $labels.instance }} is above 200 ms."
+          description: Check CPU, sync times and clock skew.
+      - alert: CallswitchSubscriptionLagging
+        expr: min by (application, subscription) (callswitch_subscription_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.application }}/{{ $labels.subscription }} is over a minute behind."
+          description: Check its consumer, or delete the subscription if it is unused.
+      - alert: CallswitchSubscriptionNearExpiry
+        expr: max by (application, subscription) (callswitch_subscription_retention_used_ratio) > 0.8
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Retention will soon remove events that {{ $labels.application }}/{{ $labels.subscription }} has not acknowledged."
+          description: Restore its consumer, or raise settings.feed.max_stored_bytes.
+      - alert: CallswitchElectionsRepeated
+        expr: sum(increase(callswitch_elections_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Leaders keep changing without a drain."
+          description: Look for packet loss, CPU starvation or a node that restarts.
+      - alert: CallswitchDiskSlow
+        expr: rate(callswitch_wal_sync_seconds_total[2m]) / rate(callswitch_wal_syncs_total[2m]) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A sync on {{ $labels.instance }} takes over 50 ms on average."
+          description: Drain the node and check its disk.
+      - alert: CallswitchDiskDamaged
+        expr: callswitch_storage_quarantines_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has set aside corrupt or old data since it started."
+          description: The node rebuilds its replicas by itself. Check its disk; a restart clears the alert.
+      - alert: CallswitchTrunkLost
+        expr: sum(increase(callswitch_trunk_timeouts_total[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A trunk timed out, and its legs were ended."
+          description: Check the trunk's process and network.
+      - alert: CallswitchClockSkew
+        expr: abs(callswitch_clock_skew_seconds) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over 100 ms from the median."
+          description: Fix its time synchronization. Event times, timers and the delivery latency use it.
+      - alert: CallswitchFileDescriptorsLow
+        expr: process_open_fds{job="callswitch"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses over 80% of its file descriptors."
+          description: Raise LimitNOFILE, or add gateways.
