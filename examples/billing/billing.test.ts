@@ -64,12 +64,7 @@ function readPhoneTalkTimes(): Map<string, number> {
 }
 
 test("bills equal the phones' own records, although billing and nodes are killed", async (context) => {
-  const postgres = startProcess([
-    "examples/billing/with-postgres",
-    "sh",
-    "-c",
-    "printenv DATABASE_URL; exec sleep 600",
-  ]);
+  const postgres = startProcess(["examples/billing/with-postgres", "sleep", "600"]);
   const DATABASE_URL = await postgres.waitForOutput(/postgresql:\S+(?=\n)/);
   const database = new pg.Pool({ connectionString: DATABASE_URL });
   context.after(() => database.end());

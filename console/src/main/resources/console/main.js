@@ -5,9 +5,9 @@ import { createSearchView } from "./search-view.js";
 import { renderSignIn } from "./sign-in.js";
 import { createSubscriptionsView } from "./subscriptions-view.js";
 
-/** @typedef {{element: HTMLElement, refreshContent: () => Promise<void>}} View */
+/** @typedef {{element: HTMLElement, refreshContent: () => Promise<void>, refreshIntervalMs?: number}} View */
 
-const REFRESH_INTERVAL_MS = 1000;
+const DEFAULT_REFRESH_INTERVAL_MS = 1000;
 
 /** One instance, so that the plots keep their history. */
 const clusterView = createClusterView();
@@ -57,7 +57,7 @@ async function refreshUntilAborted(view, signal) {
       if (error instanceof ApiError && error.status === 401) signOut();
       showError(error ? describeError(error) : "");
     }
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    await new Promise((resolve) => setTimeout(resolve, view.refreshIntervalMs ?? DEFAULT_REFRESH_INTERVAL_MS));
   }
 }
 

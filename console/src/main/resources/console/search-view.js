@@ -7,6 +7,8 @@ import { fetchJournalPage } from "./lineage.js";
 
 const MAX_ROW_COUNT = 50;
 const DEBOUNCE_MS = 150;
+/** Longer than the default, because each request makes the gateway visit every live call. */
+const REFRESH_INTERVAL_MS = 5000;
 const CALL_ID_SYNTAX = /^c\d+-\w+$/;
 
 /** @type {import("./components.js").Column<Call>[]} */
@@ -60,5 +62,6 @@ export function createSearchView(initialText) {
   return {
     element: createElement("div", { class: "stack" }, input, renderPanel("Live calls", results)),
     refreshContent,
+    refreshIntervalMs: REFRESH_INTERVAL_MS,
   };
 }

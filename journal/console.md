@@ -1,0 +1,41 @@
+# The console's data and rendering
+
+The console must stay responsive at 40,000 calls, must not slow delivery, and must not add Node.js to the server's build.
+
+## Call search
+
+Measured over HTTP with 40,000 calls (about 150 bytes of attributes each), on 8 cores at a load average of 16 to 24:
+
+| Option | Response | Time |
+| --- | --- | --- |
+| Download the snapshot, to search it in the page | 26 MB | 277-310 ms before parsing (3 runs) |
+| `search` and `limit=50` on `/v1/snapshot`, one match | 695 bytes | 33-82 ms, median 50 (15 runs) |
+| The same with no search text | 32 KB | 13-16 ms (15 runs) |
+
+The gateway searches, on its snapshot worker. Chromium reported no task over 50 ms while typing. A text index was not built,
+because every event would pay for it. Each request still copies the list of live calls on the core thread, so this page
+refreshes every five seconds instead of every second. That copy was not timed by itself.
+
+## Latency plots
+
+| Option | Assessment |
+| --- | --- |
+| Stream events to the page and compare their `time` with its clock | Not built: up to 25,000 events/s for each tab, and the browser's clock skew |
+| Send histograms in every node's status report | Not built: it makes the controller carry monitoring data |
+| Two histograms in `/metrics`, which the page parses | Chosen: the alerts need them anyway, and there is no new endpoint |
+
+The page therefore shows only the commands that entered at its own gateway; Grafana shows all. A delivery loop decodes one
+more event for each page of events. Timing every event would force a gateway with no stream to decode them all.
+
+## Rendering
+
+The files are plain ES modules, with uPlot from a WebJar. Replacing a table every second would lose the focus and any click
+in progress, so `updateChildren` keeps unchanged nodes. The content security policy requires Trusted Types and allows no
+policy, so an `innerHTML` assignment throws instead of injecting markup.
+
+The screenshots showed three faults that the passing tests had not:
+
+- With another node down, a node showed `drained` while its drain still waited for replicas. Stopping it would have taken
+  calls offline. The page now shows `draining` while its own drain request is unanswered.
+- A separate column for the drain's progress made the other cells wrap. The progress now replaces the ownership bar.
+- A closed call showed empty panels for legs and attributes.
