@@ -32,8 +32,9 @@ flat: no method is above 5%.
 | 19 | A restarted node crashed | It received a reply meant for its previous process. Request numbers restarted at 1, so that reply could also have answered another client's request. | Numbers start at a random value |
 | 48, 573 | A phone was never released | A stale directive reached a restarted trunk, or the trunk was away for longer than a release is kept | The trunk probes its legs |
 | 4070 | A filtered stream stayed paused with everything acknowledged | The gateway saved the last acknowledgment, but failed in the second step, which moves the cursor over filtered-out offsets | A paused stream repeats that step with each heartbeat |
+| 4936 | A command that took effect got `request_expired`, which claims no effect | The entry node resent it after the outcome of its own first attempt had expired | That case is `outcome_unknown` |
 
-Six of the nine appeared only as missing progress after healing.
+Most appeared only as missing progress after healing.
 
 ## A failure that was the simulation's
 

@@ -168,6 +168,9 @@ public final class RequestRouter {
             case RESULT, FAILURE, SIGNAL_SAVED, CALL_READ -> {
                 if (reply.hasFailure() && Failures.isRefusal(reply.getFailure())) {
                     handleRefusal(route, pending, reply);
+                } else if (reply.hasFailure()
+                        && reply.getFailure().getCode().equals(ErrorCode.REQUEST_EXPIRED.name())) {
+                    handleExpiry(route, pending, reply);
                 } else {
                     completeRequest(route, pending, reply);
                 }
@@ -201,6 +204,19 @@ public final class RequestRouter {
         } else {
             completeRequest(route, pending, reply);
         }
+    }
+
+    /** An expiry claims that the request had no effect, but the expired outcome may be that of an earlier attempt. */
+    private void handleExpiry(Route route, PendingRequest pending, Reply reply) {
+        pending.uncertainAttemptCount--;
+        completeRequest(
+                route,
+                pending,
+                pending.mayHaveEffect()
+                        ? Reply.newBuilder()
+                                .setFailure(createTimeoutFailure(pending))
+                                .build()
+                        : reply);
     }
 
     private void holdRequest(Route route, PendingRequest pending, String senderId, String hintedOwnerId) {
