@@ -5,7 +5,8 @@
 The performance goals are relative to Kafka and NATS, so a badly tuned peer would make them meaningless. An earlier
 harness gave synced Kafka a p99 of 28-32 ms, but with 300-byte events padded by one repeated letter. `shift-change`
 events average 575 bytes and each is delivered 15 times, so the tuning started again with that load. The method is in
-[the manual](../docs/peer-benchmark.md), and every name below is defined in `peers/tuning-candidates.yaml`.
+[the manual](../docs/peer-benchmark.md), and every name below is defined in `peers/tuning-candidates.yaml`
+or `peers/tunings.yaml`.
 
 ## First pass: one run of each candidate
 
@@ -83,8 +84,33 @@ With 10 s of warm-up and 5 s of measurement.
 
 | Tuning | Timeouts | Events/s | Stall after `SIGKILL` | After `SIGSTOP` |
 | --- | --- | --- | --- | --- |
-| `kafka-synced-failover`, then with 3 partitions and 5 requests in flight | Session 1 s, requests 0.5 s | 5,000 | 2,009 ms | 1,233 ms |
+| `s-failover-1000`, but with 3 partitions and 5 requests in flight | Session 1 s, requests 0.5 s | 5,000 | 2,009 ms | 1,233 ms |
 | `nats-unsynced-failover` | Pulls and publishes 1 s; the 4-9 s election timeout is not configurable | 2,500 | 9,241 ms | 9,380 ms |
+
+## Second pass: one request in flight
+
+The same method on a new VM, whose memory was touched first. Its disk wrote 1.7 GB/s synced. Rows marked "alone" had the
+whole machine idle apart from their 8 cores.
+
+| Candidate | Change | p50 ms | p99 ms | Server cores | Client cores | RSS MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `s-p1-l0-inflight`, alone | | 7.2 | 19.9 | 1.43 | 0.93 | 2,322 |
+| `s-p1-l0-inflight` | | 9.3 | 52.6 | 1.22 | 0.91 | 2,308 |
+| `s-p1-l0-inflight-zgc` | ZGC, 2 GiB | 9.8 | 55.1 | 1.13 | 0.94 | 6,737 |
+| `s-p1-l0-preallocate` | Preallocated 2 GiB segments, sparse index | 8.6 | 20.9 | 1.31 | 0.96 | 2,238 |
+| `s-p1-l0-producers` | 3 producers | 13.3 | 62.5 | 1.63 | 1.29 | 2,395 |
+| `s-p1-l10-inflight` | | 13.2 | 26.0 | 0.94 | 0.85 | 2,195 |
+| The same with linger 20 ms | | 20.1 | 50.5 | 0.67 | 0.77 | 2,101 |
+| `u-p1-l0-inflight` | Unsynced | 2.7 | 9.7 | 1.97 | 2.01 | 2,479 |
+| `u-p1-l2-inflight` | Unsynced | 2.8 | 8.1 | 1.53 | 1.68 | 2,381 |
+| `s-rate-plain`, alone | 150,000 events/s; 3 partitions, 8 MB batches | 16.7 | 440 | 2.66 | 2.65 | 3,936 |
+| `s-rate-lz4`, alone | The same with LZ4 | 15.1 | 39.5 | 2.25 | 2.82 | 3,684 |
+
+| Synced, 1 partition, 5,000 events/s | Session and request timeouts | Stall after `SIGKILL` | After `SIGSTOP` |
+| --- | --- | --- | --- |
+| `kafka-synced` | Kafka's defaults: 9 s, 30 s | 8,782 ms | 34,046 ms |
+| `s-failover-1000` | 1 s, 500 ms | 1,881 ms | 1,328 ms |
+| `kafka-synced-failover` | 500 ms, 250 ms | 960 ms | 741 ms |
 
 ## Findings
 
@@ -94,6 +120,31 @@ With 10 s of warm-up and 5 s of measurement.
   queue empty.
 - **One partition is faster than three, on half the CPU.** Kafka's cost is per batch and per fetch, not per event. One
   partition also gives a total order, as callswitch does.
-- Collectors, heap size, thread counts and fetch settings changed nothing beyond the noise. Compression saved no
-  latency and cost the 15 consumers 0.8 to 2.1 cores.
-- A 12 s p99 is noisy: candidates with equal p50 range from 64 to 116 ms. Rank by p50 and CPU first, then repeat.
+- Collectors, heap size, thread counts and fetch settings changed nothing beyond the noise. At 25,000 events/s,
+  compression saved no latency and cost the clients 0.8 to 2.1 cores. At 150,000, LZ4 cut the p99 from 440 to 40 ms.
+- A 12 s p99 is noisy: candidates with equal p50 range from 64 to 116 ms. Sharing the disk took one
+  tuning from 20 to 53 ms. Rank by p50 and CPU first, and take final figures only from runs that are alone.
+- Several producers were expected to overlap their syncs. They were slower and used more CPU.
+- **Kafka's stall is mostly its timeouts.** Tuning them shortened it 9 to 46 times, so a comparison with the defaults
+  alone would mislead. The failover mode reports both.
+
+## Decision
+
+| Default | Candidate | Reason |
+| --- | --- | --- |
+| `kafka-synced` | `s-p1-l0-inflight` | The lowest synced p50 and p99 |
+| `kafka-synced-low-cpu` | `s-p1-l10-inflight` | The lowest synced p99 under one core |
+| `kafka-unsynced` | `u-p1-l2-inflight` | The lowest p99 |
+| `kafka-unsynced-low-cpu` | `u-p1-l10` | The lowest p99 under one core |
+| `kafka-synced-high-rate` | `s-rate-lz4` | The only one that sustained 150,000 events/s |
+| `kafka-unsynced-high-rate` | The same, unsynced | By analogy; not measured |
+| `nats-unsynced` | `n-p3-r3` | Replicated, acknowledged cursors, as the other systems have |
+| `nats-unacknowledged` | `n-p3-r1-noack` | The only one that delivered 25,000 events/s |
+
+## Not established
+
+- Every figure is one short run. `s-p1-l0-preallocate` matched the best p99 while sharing the disk, and may win alone.
+- Kafka's highest rate is above 150,000 events/s; the search was not run.
+- Whether a 500 ms session fences healthy brokers in a long run at the peak, and whether shorter ones still help.
+- The peers' events imitate callswitch's, but their compression ratios were not compared. That affects the LZ4 rows.
+- NATS had four candidates. Push consumers and more than three streams were not tried.

@@ -37,17 +37,15 @@ tunings:
   s-p1-l0-preallocate: {extends: s-p1-l0-inflight, topic.preallocate: true, topic.segment.bytes: 2147483647, topic.index.interval.bytes: 4194304}
   u-p1-l0-inflight: {extends: u-p1-l0, producer.max.in.flight.requests.per.connection: 1}
   u-p1-l2-inflight: {extends: u-p1-l2, producer.max.in.flight.requests.per.connection: 1}
-  u-p1-l5-inflight: {extends: u-p1-l5, producer.max.in.flight.requests.per.connection: 1}
   s-rate-lz4: {extends: kafka-synced-high-rate, producer.compression.type: lz4}
-  s-rate-p1: {extends: kafka-synced-high-rate, partitions: 1}
+  s-rate-plain: {extends: kafka-synced-high-rate, producer.compression.type: none}
   n-p3-r3: {extends: nats, consumer_memory_storage: true, environment.GOGC: 400}
-  n-p1-r3: {extends: n-p3-r3, streams: 1}
   n-p3-r1: {extends: n-p3-r3, consumer_replicas: 1}
   n-p1-r1: {extends: n-p3-r1, streams: 1}
   n-p3-r1-noack: {extends: n-p3-r1, ack_policy: none}
-  s-failover-500:
+  s-failover-1000:
     extends: kafka-synced-failover
-    server.broker.session.timeout.ms: 500
-    server.broker.heartbeat.interval.ms: 100
-    server.replica.socket.timeout.ms: 250
-    client.request.timeout.ms: 250
+    server.broker.session.timeout.ms: 1000
+    server.broker.heartbeat.interval.ms: 200
+    server.replica.socket.timeout.ms: 500
+    client.request.timeout.ms: 500

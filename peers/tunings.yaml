@@ -25,7 +25,10 @@ tunings:
 
   kafka-unsynced:
     extends: kafka
-    producer.linger.ms: 5
+    partitions: 1
+    producer.linger.ms: 2
+    # A broker handles one request of a connection at a time, so further ones would only queue as smaller batches.
+    producer.max.in.flight.requests.per.connection: 1
 
   kafka-unsynced-low-cpu:
     extends: kafka
@@ -36,6 +39,7 @@ tunings:
     extends: kafka
     producer.linger.ms: 10
     producer.max.in.flight.requests.per.connection: 1
+    producer.compression.type: lz4
     producer.batch.size: 8000000
     producer.max.request.size: 8388608
     topic.max.message.bytes: 8388608
@@ -45,12 +49,11 @@ tunings:
     topic.flush.messages: 1
     partitions: 1
     producer.linger.ms: 0
-    # A broker handles one request of a connection at a time, so further ones would only queue as smaller batches.
     producer.max.in.flight.requests.per.connection: 1
 
   kafka-synced-low-cpu:
     extends: kafka-synced
-    producer.linger.ms: 20
+    producer.linger.ms: 10
 
   kafka-synced-high-rate:
     extends: kafka-unsynced-high-rate
@@ -58,12 +61,12 @@ tunings:
 
   kafka-synced-failover:
     extends: kafka-synced
-    server.broker.session.timeout.ms: 1000
-    server.broker.heartbeat.interval.ms: 200
+    server.broker.session.timeout.ms: 500
+    server.broker.heartbeat.interval.ms: 100
     server.replica.fetch.backoff.ms: 50
     server.replica.fetch.wait.max.ms: 100
-    server.replica.socket.timeout.ms: 500
-    client.request.timeout.ms: 500
+    server.replica.socket.timeout.ms: 250
+    client.request.timeout.ms: 250
     client.socket.connection.setup.timeout.ms: 250
     client.socket.connection.setup.timeout.max.ms: 250
     client.retry.backoff.ms: 20
