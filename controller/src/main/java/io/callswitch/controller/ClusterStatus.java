@@ -9,6 +9,7 @@ import io.callswitch.protocol.proto.Role;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public record ClusterStatus(
                 .toList();
         return new ClusterStatus(
                 topology.getMembersList().stream()
-                        .map(member -> createNodeStatus(member, reports))
+                        .map(member -> createNodeStatus(member, topology, reports))
                         .toList(),
                 shardCount,
                 Math.min(
@@ -65,11 +66,14 @@ public record ClusterStatus(
                         + ". Start the nodes that are down. If disks are lost, run 'callswitch recover'.");
     }
 
-    private static NodeStatus createNodeStatus(Member member, Map<String, NodeReport> reports) {
+    private static NodeStatus createNodeStatus(Member member, Topology topology, Map<String, NodeReport> reports) {
         NodeReport report = reports.getOrDefault(Topologies.getId(member), NodeReport.getDefaultInstance());
         return new NodeStatus(
                 member.getNode(),
-                getState(member, report),
+                getState(
+                        member,
+                        report,
+                        () -> NodeReports.findStopBlocker(Topologies.getId(member), topology, reports) == null),
                 report.getCallCount(),
                 countShards(report.getLedGroupIdsList()),
                 report.getReplicaCount(),
@@ -77,7 +81,7 @@ public record ClusterStatus(
                 report.getFeedOffset());
     }
 
-    private static State getState(Member member, NodeReport report) {
+    private static State getState(Member member, NodeReport report, BooleanSupplier isSafeToStop) {
         if (member.getRemoving()) {
             return State.REMOVING;
         }
@@ -85,7 +89,7 @@ public record ClusterStatus(
             return member.getLost() ? State.LOST : State.UNREACHABLE;
         }
         if (member.getNode().getDrained() || report.getAvailability().getDraining()) {
-            return report.getLedGroupIdsCount() + report.getConsumerCount() == 0 ? State.DRAINED : State.DRAINING;
+            return isSafeToStop.getAsBoolean() ? State.DRAINED : State.DRAINING;
         }
         if (Topologies.hasRole(member, Role.SWITCH) && !report.getAvailability().getOnline()) {
             return State.OFFLINE;
@@ -114,6 +118,7 @@ public record ClusterStatus(
         /** Running, but cut off from the majority of the switch nodes. */
         OFFLINE,
         DRAINING,
+        /** Safe to stop. */
         DRAINED,
         UNREACHABLE,
         /** Unreachable for so long that its replicas are replaced. */

@@ -42,6 +42,8 @@ class ControllerTest {
         cluster.getAdmin(2).drainNode("switch-1", results::add);
         cluster.simulation.runFor(10_000_000);
         assertThat(results).isEmpty();
+        ClusterStatus status = cluster.waitForResult(cluster.getAdmin(2)::readStatus);
+        assertThat(status.nodes().getFirst().state()).isEqualTo(State.DRAINING);
 
         cluster.startNode(3);
         cluster.simulation.runFor(10_000_000);

@@ -26,7 +26,7 @@ import org.HdrHistogram.Histogram;
 
 /** One process of {@link CommitBenchmark}. It proposes its share of an open-loop load to the groups that it leads. */
 final class BenchmarkNode {
-    static final int NODE_COUNT = 3;
+    static final int REPLICA_COUNT = 3;
     private static final int GROUP_COUNT = Integer.getInteger("replication.groupCount", 48);
     private static final int ENTRIES_PER_SECOND = Integer.getInteger("replication.entriesPerSecond", 25_000);
     private static final int CYCLE_INTERVAL_MICROS = Integer.getInteger("replication.cycleIntervalMicros", 0);
@@ -90,8 +90,8 @@ final class BenchmarkNode {
 
     private static void writeGenesis(Storage storage) {
         for (int groupId = 0; groupId < GROUP_COUNT; groupId++) {
-            var members = IntStream.range(groupId, groupId + NODE_COUNT)
-                    .mapToObj(i -> new GroupGenesis.Member("node-" + i % NODE_COUNT, i % NODE_COUNT + 1L, true))
+            var members = IntStream.range(groupId, groupId + REPLICA_COUNT)
+                    .mapToObj(i -> new GroupGenesis.Member("node-" + i % REPLICA_COUNT, i % REPLICA_COUNT + 1L, true))
                     .toList();
             GroupGenesis.writeGroup(storage, groupId, members, null);
         }
@@ -119,7 +119,7 @@ final class BenchmarkNode {
             }
             leader.scheduledMicros.enqueue((long) nextProposalMicros);
             leader.log.propose(PAYLOAD);
-            nextProposalMicros += scheduler.getRandom().nextExponential() * 1e6 * NODE_COUNT / ENTRIES_PER_SECOND;
+            nextProposalMicros += scheduler.getRandom().nextExponential() * 1e6 * REPLICA_COUNT / ENTRIES_PER_SECOND;
         }
         scheduler.schedule(Math.max(100, (long) nextProposalMicros - nowMicros), this::proposeDueEntries);
     }

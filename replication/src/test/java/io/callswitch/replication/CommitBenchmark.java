@@ -17,10 +17,10 @@ class CommitBenchmark {
     void measureCommitLatency(@TempDir Path directory) throws IOException, InterruptedException {
         List<Process> processes = new ArrayList<>();
         try {
-            for (int index = 0; index < BenchmarkNode.NODE_COUNT; index++) {
+            for (int index = 0; index < BenchmarkNode.REPLICA_COUNT; index++) {
                 processes.add(startNode(directory, index));
             }
-            for (int index = 0; index < BenchmarkNode.NODE_COUNT; index++) {
+            for (int index = 0; index < BenchmarkNode.REPLICA_COUNT; index++) {
                 assertThat(processes.get(index).waitFor(2, TimeUnit.MINUTES)).isTrue();
                 System.out.print(Files.readString(directory.resolve(index + ".log")));
                 assertThat(processes.get(index).exitValue()).isZero();
