@@ -33,6 +33,7 @@ flat: no method is above 5%.
 | 48, 573 | A phone was never released | A stale directive reached a restarted trunk, or the trunk was away for longer than a release is kept | The trunk probes its legs |
 | 4070 | A filtered stream stayed paused with everything acknowledged | The gateway saved the last acknowledgment, but failed in the second step, which moves the cursor over filtered-out offsets | A paused stream repeats that step with each heartbeat |
 | 4936 | A command that took effect got `request_expired`, which claims no effect | The entry node resent it after the outcome of its own first attempt had expired | That case is `outcome_unknown` |
+| 14559 | `cursor_expired` with nothing lost | Acknowledgments moved the cursor past a slow stream, and retention removed the acknowledged events that the stream had yet to skip | The stream asks the consumer to reconnect at the cursor |
 
 Most appeared only as missing progress after healing.
 

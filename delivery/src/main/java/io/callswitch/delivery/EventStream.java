@@ -271,7 +271,15 @@ public final class EventStream {
 
         @Override
         public void onReadFailed(Problem problem) {
-            closeWithProblem(problem);
+            if (problem.code() == ErrorCode.CURSOR_EXPIRED && position < acked.cursor()) {
+                // The cursor overtook this stream, and retention followed it. Lineage needs a new stream to skip
+                // events.
+                position = acked.cursor();
+                closeWithProblem(
+                        new Problem(ErrorCode.UNAVAILABLE, "Reconnect to continue after the cursor " + position + "."));
+            } else {
+                closeWithProblem(problem);
+            }
         }
     }
 }
