@@ -28,6 +28,11 @@ public final class CallIds {
         return "f" + callId.substring(1);
     }
 
+    /** Returns the id of a conference's first call, and any other id unchanged. */
+    public static String resolveFirstCallId(String id) {
+        return isConferenceId(id) ? "c" + id.substring(1) : id;
+    }
+
     public static boolean isCallId(String id) {
         return id.startsWith("c") && hasTwoParts(id);
     }

@@ -20,6 +20,7 @@ import io.callswitch.server.config.NodeRole;
 import io.callswitch.server.documents.ApiDocumentRoutes;
 import io.callswitch.server.documents.ConsoleRoutes;
 import io.callswitch.server.gateway.GatewayRoutes;
+import io.callswitch.server.gateway.JournalRoutes;
 import io.callswitch.server.http.HttpServer;
 import io.callswitch.server.http.Router;
 import io.callswitch.server.monitoring.MonitoringRoutes;
@@ -131,6 +132,7 @@ final class NodeServer {
         if (gateway != null) {
             new ConsoleRoutes().register(router);
             new GatewayRoutes(gateway).register(router);
+            new JournalRoutes(core, gateway.getQueries(), node.getCallRequests()).register(router);
         }
         new ClusterRoutes(core, controller.getAdmin(), config.cluster().id()).register(router);
         new RecoveryRoutes(core, controller.getRecovery()).register(router);

@@ -2,6 +2,7 @@ package io.callswitch.delivery.filter;
 
 import io.callswitch.calls.json.EnumNames;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import java.util.List;
@@ -26,7 +27,8 @@ public final class Filters {
     }
 
     /**
-     * Sorts each field and removes its duplicates, so that equivalent filters are equal.
+     * Sorts each field and removes its duplicates, so that equivalent filters are equal. A conference id becomes the id
+     * of its first call, from which all its later calls descend.
      *
      * @throws ProblemException if a value is invalid or there are too many
      */
@@ -43,7 +45,11 @@ public final class Filters {
                 .addAllTypes(normalizeValues("types", filter.getTypesList()))
                 .addAllAgentIds(normalizeValues("agent_ids", filter.getAgentIdsList()))
                 .addAllQueues(normalizeValues("queues", filter.getQueuesList()))
-                .addAllCallIds(normalizeValues("call_ids", filter.getCallIdsList()))
+                .addAllCallIds(normalizeValues(
+                        "call_ids",
+                        filter.getCallIdsList().stream()
+                                .map(CallIds::resolveFirstCallId)
+                                .toList()))
                 .addAllInteractionIds(normalizeValues("interaction_ids", filter.getInteractionIdsList()))
                 .build();
     }

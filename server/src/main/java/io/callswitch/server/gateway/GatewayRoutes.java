@@ -33,7 +33,7 @@ public final class GatewayRoutes {
         router.addRoute(HttpMethod.GET, "/v1/events", Scope.EVENTS, this::streamEvents);
         router.addRoute(HttpMethod.GET, "/v1/subscriptions/{name}/events", Scope.EVENTS, this::streamSubscription);
         new SubscriptionRoutes(gateway).register(router);
-        new QueryRoutes(gateway.getQueries()).register(router);
+        new SnapshotRoutes(gateway.getQueries()).register(router);
     }
 
     private void streamEvents(Exchange exchange) {

@@ -33,7 +33,7 @@ public final class HttpServer {
     private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS = new WriteBufferWaterMark(64 * 1024, 128 * 1024);
 
     /** Linux also applies it to a live client that does not read, so it exceeds the pauses that consumers may take. */
-    private static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofMinutes(3);
+    static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofMinutes(3);
 
     private final Options options;
     private final List<EventLoopScheduler> schedulers;

@@ -6,14 +6,18 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.TimeUnit;
 
 /** The output of a server-sent event stream or a WebSocket. Use it only on the connection's scheduler. */
 public final class StreamConnection {
-    /** How long {@link #close} waits for a client to read the remaining output. */
-    private static final long CLOSE_TIMEOUT_MICROS = 5_000_000;
+    /** How long {@link #close} waits for a client to read the remaining output and to disconnect. */
+    private static final long CLOSE_TIMEOUT_MICROS = TimeUnit.MICROSECONDS.convert(HttpServer.UNACKNOWLEDGED_TIMEOUT);
 
     private final Channel channel;
     private final EventLoopScheduler scheduler;
@@ -51,7 +55,7 @@ public final class StreamConnection {
 
     /** Stops or resumes reading from the socket. Messages that were already read are still delivered. */
     public void setReading(boolean reading) {
-        channel.config().setAutoRead(reading);
+        channel.config().setAutoRead(reading || closing);
     }
 
     /** Sends what was written, then closes the connection. Idempotent. */
@@ -68,9 +72,21 @@ public final class StreamConnection {
             return;
         }
         closing = true;
+        setReading(true);
         channel.writeAndFlush(webSocket ? new CloseWebSocketFrame(status) : Unpooled.EMPTY_BUFFER)
-                .addListener(ChannelFutureListener.CLOSE);
+                .addListener(_ -> shutDownOutput());
         var timeout = scheduler.schedule(CLOSE_TIMEOUT_MICROS, channel::close);
         channel.closeFuture().addListener(_ -> timeout.cancel());
+    }
+
+    /**
+     * Leaves the input open until the client disconnects. A closed socket answers input with a reset and discards its
+     * unsent output, which ends with the reason for the close (RFC 6455, section 7.1.1).
+     */
+    private void shutDownOutput() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        ChannelFuture tlsClosed = tls == null ? channel.newSucceededFuture() : tls.closeOutbound();
+        tlsClosed.addListener(
+                _ -> ((DuplexChannel) channel).shutdownOutput().addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
     }
 }

@@ -2,6 +2,7 @@ package io.callswitch.server.http;
 
 import io.callswitch.runtime.Scheduler;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
@@ -12,12 +13,15 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Passes a stream's input to its listener and answers WebSocket control frames. */
 final class StreamInputHandler extends SimpleChannelInboundHandler<Object> {
     private final StreamConnection connection;
     private final StreamListener listener;
     private final Scheduler scheduler;
+    private boolean writingPong;
+    private byte @Nullable [] unansweredPing;
 
     StreamInputHandler(StreamConnection connection, StreamListener listener, Scheduler scheduler) {
         this.connection = connection;
@@ -32,14 +36,28 @@ final class StreamInputHandler extends SimpleChannelInboundHandler<Object> {
         }
         switch (message) {
             case TextWebSocketFrame text -> listener.onTextMessage(ByteBufUtil.getBytes(text.content()));
-            // Pongs for a client that does not read would grow the output buffer without bound.
-            case PingWebSocketFrame ping
-            when connection.isWritable() ->
-                context.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
+            case PingWebSocketFrame ping -> answerPing(context, ByteBufUtil.getBytes(ping.content()));
             case CloseWebSocketFrame _ -> connection.close();
             case BinaryWebSocketFrame _ -> connection.closeWithStatus(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
             default -> {}
         }
+    }
+
+    /** Buffers at most one pong. Of the pings that arrive meanwhile, RFC 6455 requires an answer only to the last. */
+    private void answerPing(ChannelHandlerContext context, byte[] payload) {
+        if (writingPong) {
+            unansweredPing = payload;
+            return;
+        }
+        writingPong = true;
+        unansweredPing = null;
+        context.writeAndFlush(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload)))
+                .addListener(_ -> {
+                    writingPong = false;
+                    if (unansweredPing != null && !connection.isClosing()) {
+                        answerPing(context, unansweredPing);
+                    }
+                });
     }
 
     @Override
