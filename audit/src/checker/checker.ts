@@ -1,0 +1,97 @@
+import { crc32 } from "node:zlib";
+import type { CallEvent } from "../client/model.js";
+import type { HistoryRecord } from "../history.js";
+import { ActionRules } from "./action-rules.js";
+import { ConsumerRules } from "./consumer-rules.js";
+import { FeedRules } from "./feed-rules.js";
+import { formatTimeline } from "./latency.js";
+import { Violations } from "./violations.js";
+
+/** Distinguishes the audit's calls from background load. */
+export const INTERACTION_PREFIX = "audit-";
+
+export type Verdict = ReturnType<Checker["finishCheck"]>;
+
+/** Judges a history in which the client has hung up all its calls and every consumer has caught up. */
+export class Checker {
+  private readonly violations = new Violations();
+  private readonly feed = new FeedRules(this.violations);
+  private readonly actions = new ActionRules(this.violations);
+  private readonly consumers = new Map<string, ConsumerRules>();
+  private readonly checksums = [0];
+  private readonly offsetsByCall = new Map<string, number[]>();
+  private readonly queries: Extract<HistoryRecord, { kind: "snapshot" | "journal" }>[] = [];
+
+  addRecord(record: HistoryRecord): void {
+    switch (record.kind) {
+      case "event":
+        return this.addEvent(record.json, record.timeMs);
+      case "command":
+      case "signal":
+      case "read":
+        return this.actions.checkAttempt(record);
+      case "snapshot":
+      case "journal":
+        this.queries.push(record);
+        return;
+      case "failure":
+        return this.violations.add("progress", record.detail);
+      case "consumer":
+        this.consumers.set(
+          record.consumer,
+          new ConsumerRules(record.consumer, record.filter, record.resumesFromCursor, this.violations),
+        );
+        return;
+      default:
+        return this.consumers.get(record.consumer)!.checkRecord(record);
+    }
+  }
+
+  /** Whether the feed has closed every call that a reply or an event has named. */
+  hasAllEvents(): boolean {
+    return [...this.actions.observations.keys()].reverse().every((callId) => this.feed.isClosed(callId));
+  }
+
+  getProgress() {
+    return { violations: this.violations.counts, events: this.feed.lastOffset, replies: this.actions.replyCounts };
+  }
+
+  finishCheck() {
+    const consumers = [...this.consumers.values()];
+    this.actions.checkResults(this.feed);
+    this.feed.checkEnded(new Set(this.offsetsByCall.keys()));
+    for (const consumer of consumers) consumer.checkDeliveries(this.checksums);
+    this.checkQueries();
+    return {
+      ...this.getProgress(),
+      examples: this.violations.examples,
+      joins: this.feed.joinCount,
+      actions: this.actions.operations.size,
+      queries: this.queries.length,
+      connections: consumers.reduce((sum, consumer) => sum + consumer.connectionCount, 0),
+      deliveries: consumers.reduce((sum, consumer) => sum + consumer.deliveryCount, 0),
+      timeline: formatTimeline(this.actions.operations.values()),
+    };
+  }
+
+  private addEvent(json: string, timeMs: number): void {
+    const event = JSON.parse(json) as CallEvent;
+    this.checksums[event.offset] = crc32(json);
+    this.feed.checkEvent(event);
+    for (const consumer of this.consumers.values()) consumer.addFeedEvent(event);
+    if (!event.interaction_id?.startsWith(INTERACTION_PREFIX)) return;
+    this.actions.addEvent(event, timeMs);
+    this.offsetsByCall.set(event.call_id, [...(this.offsetsByCall.get(event.call_id) ?? []), event.offset]);
+  }
+
+  private checkQueries(): void {
+    for (const query of this.queries) {
+      // A gateway may lag, so a journal must be a prefix of the call's events.
+      const [actual, expected] =
+        query.kind === "snapshot"
+          ? [query.sequenceSum, this.feed.sequenceSums[query.offset]]
+          : [query.offsets.join(), this.offsetsByCall.get(query.callId)?.slice(0, query.offsets.length).join()];
+      if (actual !== expected) this.violations.add(query.kind, `${JSON.stringify(query)}, expected ${expected}`);
+    }
+  }
+}

@@ -1,0 +1,25 @@
+import type { CallEvent, CallLabels, Filter } from "../client/model.js";
+
+/** Returns the documented filter as a predicate, which must be given every event in offset order. */
+export function createMatcher(filter: Filter): (event: CallEvent) => boolean {
+  const followedByCall = new Set(filter.call_ids);
+  const followedByInteraction = new Set<string>();
+  const matchesCall = (call: CallLabels) => followedByCall.has(call.call_id);
+  const matchesInteraction = (call: CallLabels) =>
+    followedByInteraction.has(call.call_id) || !!filter.interaction_ids?.includes(call.interaction_id ?? "");
+  const matchesLabels = (call: CallLabels) =>
+    (!filter.call_ids || matchesCall(call)) &&
+    (!filter.interaction_ids || matchesInteraction(call)) &&
+    (!filter.queues || filter.queues.includes(call.queue ?? "")) &&
+    (!filter.agent_ids || filter.agent_ids.some((agentId) => call.agent_ids?.includes(agentId)));
+
+  return (event) => {
+    const { sources = [], targets = [] } = event.data;
+    for (const target of targets) {
+      if (sources.some(matchesCall)) followedByCall.add(target.call_id);
+      if (sources.some(matchesInteraction)) followedByInteraction.add(target.call_id);
+    }
+    if (filter.types && !filter.types.includes(event.type)) return false;
+    return sources.length === 0 ? matchesLabels(event) : [...sources, ...targets].some(matchesLabels);
+  };
+}

@@ -1,0 +1,31 @@
+export type Rule =
+  | "offset_order"
+  | "call_sequence"
+  | "causal_order"
+  | "single_owner"
+  | "one_hangup"
+  | "one_closing_event"
+  | "signal_once"
+  | "confirmed_is_saved"
+  | "command_once"
+  | "same_outcome"
+  | "no_effect"
+  | "error_contract"
+  | "linearizable_read"
+  | "exact_delivery"
+  | "cursor"
+  | "snapshot"
+  | "journal"
+  | "progress";
+
+const MAX_EXAMPLES_PER_RULE = 5;
+
+export class Violations {
+  readonly counts: Partial<Record<Rule, number>> = {};
+  readonly examples: string[] = [];
+
+  add(rule: Rule, detail: string): void {
+    const count = (this.counts[rule] = (this.counts[rule] ?? 0) + 1);
+    if (count <= MAX_EXAMPLES_PER_RULE) this.examples.push(`${rule}: ${detail}`);
+  }
+}

@@ -1,0 +1,62 @@
+import { CommandSocket } from "../client/command-socket.js";
+import { sendRequest } from "../client/http.js";
+import { type ClusterFile, getNodeUrls, isFinal, type Reply } from "../client/model.js";
+import type { Action, Recorder } from "../history.js";
+import { waitUntil } from "../wait.js";
+import type { Random } from "./random.js";
+
+/** Longer than the 5 s after which a node answers `outcome_unknown`. */
+const ATTEMPT_TIMEOUT_MS = 6000;
+
+/** Sends each attempt to a random node, by HTTP or WebSocket, and records it. */
+export class ActionSender {
+  private readonly sockets = new Map<string, CommandSocket>();
+
+  constructor(
+    private readonly cluster: ClusterFile,
+    private readonly random: Random,
+    private readonly addRecord: Recorder,
+  ) {}
+
+  async sendOnce(action: Action): Promise<Reply | undefined> {
+    const url = this.random.drawElement(getNodeUrls(this.cluster));
+    const startMs = Date.now();
+    const reply = await this.sendToNode(url, action).then(
+      ({ status, body }) => ({ status, body }),
+      () => undefined,
+    );
+    this.addRecord({ ...action, url, startMs, endMs: Date.now(), reply });
+    return reply;
+  }
+
+  sendUntilFinal(action: Action): Promise<Reply> {
+    return waitUntil(`a final reply to ${JSON.stringify(action)}`, async () => {
+      const reply = await this.sendOnce(action);
+      return reply && isFinal(reply) && reply;
+    });
+  }
+
+  close(): void {
+    for (const socket of this.sockets.values()) socket.close();
+  }
+
+  private sendToNode(url: string, action: Action): Promise<Reply> {
+    const options = { token: this.cluster.token, timeoutMs: ATTEMPT_TIMEOUT_MS };
+    if (action.kind === "read") return sendRequest("GET", `${url}/v1/calls/${action.callId}`, options);
+    const body = action.kind === "command" ? action.command : action.signal;
+    if (this.random.drawInteger(2) === 0) {
+      return this.getSocket(url).sendMessage({ call_id: action.callId, [action.kind]: body });
+    }
+    const path = action.callId === undefined ? "/v1/calls" : `/v1/calls/${action.callId}/${action.kind}s`;
+    return sendRequest("POST", url + path, { ...options, body });
+  }
+
+  private getSocket(url: string): CommandSocket {
+    let socket = this.sockets.get(url);
+    if (socket === undefined || socket.isClosed()) {
+      socket = new CommandSocket(url, this.cluster.token, ATTEMPT_TIMEOUT_MS);
+      this.sockets.set(url, socket);
+    }
+    return socket;
+  }
+}

@@ -1,0 +1,99 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { INTERACTION_PREFIX } from "../checker/checker.js";
+import { sendRequest } from "../client/http.js";
+import { type CallEvent, type ClusterFile, getNodeUrls, type Snapshot } from "../client/model.js";
+import type { Recorder } from "../history.js";
+import { waitUntil } from "../wait.js";
+import { ActionSender } from "./action-sender.js";
+import { CallDriver } from "./call-driver.js";
+import { CALL_FLOWS } from "./call-flows.js";
+import { Consumer, type ConsumerPlan } from "./consumer.js";
+import { Random } from "./random.js";
+
+export interface RecordingOptions {
+  cluster: ClusterFile;
+  seed: string;
+  concurrentFlowCount: number;
+  /** No call flow starts after this signal. */
+  stopSignal: AbortSignal;
+  addRecord: Recorder;
+  /** Whether the recorded feed has the end of every call that the client has been told of. */
+  hasAllEvents: () => boolean;
+}
+
+const SUBSCRIPTION_PLANS: ConsumerPlan[] = [
+  {},
+  { types: ["leg.hangup", "call.joined"] },
+  { queues: ["audit-queue-0", "audit-queue-1"] },
+  { agent_ids: ["audit-agent-0"] },
+  { interaction_ids: [`${INTERACTION_PREFIX}1`, `${INTERACTION_PREFIX}2`] },
+  { agent_ids: ["audit-agent-1", "audit-agent-2"], queues: ["audit-queue-2"] },
+].map((filter, index) => ({
+  transport: index % 2 === 0 ? "websocket" : "sse",
+  subscription: { filter, resumesFromCursor: index >= 3 },
+}));
+
+const SNAPSHOT_INTERVAL_MS = 15_000;
+const MAX_FLOW_PAUSE_MS = 500;
+
+/** Runs call flows, consumers and queries until `stopSignal`, and then until every consumer has caught up. */
+export async function recordHistory(options: RecordingOptions): Promise<void> {
+  const { cluster, addRecord, stopSignal } = options;
+  const random = new Random(options.seed);
+  const sender = new ActionSender(cluster, random, addRecord);
+  const recordFailure = (error: unknown) => addRecord({ kind: "failure", detail: String(error) });
+
+  async function queryGateway<Body>(path: string): Promise<Body | undefined> {
+    const url = random.drawElement(getNodeUrls(cluster, "gateway")) + path;
+    const reply = await sendRequest<Body>("GET", url, { token: cluster.token, timeoutMs: 5000 }).catch(() => undefined);
+    return reply?.status === 200 ? reply.body : undefined;
+  }
+
+  async function runFlows(): Promise<void> {
+    while (!stopSignal.aborted) {
+      const driver = new CallDriver(sender, random);
+      await random.drawElement(CALL_FLOWS)(driver).catch(recordFailure);
+      await sleep(random.drawInteger(MAX_FLOW_PAUSE_MS));
+      const [callId] = driver.createdCallIds;
+      const journal = callId && (await queryGateway<{ events: CallEvent[] }>(`/v1/calls/${callId}/events`));
+      if (journal) addRecord({ kind: "journal", callId, offsets: journal.events.map((event) => event.offset) });
+    }
+  }
+
+  let snapshotOffset = 0;
+  async function recordSnapshots(): Promise<void> {
+    while (!stopSignal.aborted) {
+      const snapshot = await queryGateway<Snapshot>("/v1/snapshot");
+      if (snapshot) {
+        const sequenceSum = snapshot.calls.reduce((sum, call) => sum + call.sequence, 0);
+        addRecord({ kind: "snapshot", offset: snapshot.offset, sequenceSum });
+        snapshotOffset = Math.max(snapshotOffset, snapshot.offset);
+      }
+      await sleep(SNAPSHOT_INTERVAL_MS, undefined, { signal: stopSignal }).catch(() => undefined);
+    }
+  }
+
+  const feedConsumer = new Consumer(cluster, { transport: "sse" }, random, addRecord);
+  const subscribers = SUBSCRIPTION_PLANS.map((plan) => new Consumer(cluster, plan, random, addRecord));
+  const feedStopped = feedConsumer.consumeUntilStopped();
+  const subscribersStopped = subscribers.map((subscriber) => subscriber.consumeUntilStopped().catch(recordFailure));
+
+  await Promise.all([recordSnapshots(), ...Array.from({ length: options.concurrentFlowCount }, runFlows)]);
+  sender.close();
+  await waitUntil(
+    "the end of every call",
+    () => feedConsumer.position >= snapshotOffset && options.hasAllEvents(),
+  ).catch(recordFailure);
+  feedConsumer.stop();
+  await feedStopped;
+  const hasCaughtUp = (subscriber: Consumer) => subscriber.position >= feedConsumer.position;
+  await Promise.all(
+    subscribers.map(async (subscriber) => {
+      await waitUntil(`a consumer to reach offset ${feedConsumer.position}`, () => hasCaughtUp(subscriber)).catch(
+        recordFailure,
+      );
+      subscriber.stop();
+    }),
+  );
+  await Promise.all(subscribersStopped);
+}

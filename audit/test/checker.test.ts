@@ -1,0 +1,204 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { crc32 } from "node:zlib";
+import { Checker } from "../src/checker/checker.js";
+import type { Rule } from "../src/checker/violations.js";
+import type { CallEvent, CallReply } from "../src/client/model.js";
+import type { HistoryRecord } from "../src/history.js";
+
+function createAttempt(status: number, body: Partial<CallReply>, startMs = 0) {
+  return { url: "", startMs, endMs: startMs + 1, reply: { status, body: body as CallReply } };
+}
+
+function createCommand(requestId: string, status: number, body: Partial<CallReply>): HistoryRecord {
+  return { kind: "command", command: { type: "play", request_id: requestId }, ...createAttempt(status, body) };
+}
+
+function createSignal(sequence: number): HistoryRecord {
+  return {
+    kind: "signal",
+    callId: "b",
+    signal: { type: "answer", leg_id: "b1", signal_sequence: sequence },
+    ...createAttempt(200, {}),
+  };
+}
+
+function createReady(epoch: number, afterOffset: number): HistoryRecord {
+  return {
+    kind: "control",
+    consumer: "all",
+    control: { type: "ready", consumer_epoch: epoch, after_offset: afterOffset },
+  };
+}
+
+/** A valid history: calls a and b join into c, which splits into d. */
+class Fixture {
+  readonly events = (
+    [
+      ["a", 1, "call.created", { leg_id: "a1" }],
+      ["b", 1, "call.created", { leg_id: "b1" }],
+      ["b", 2, "leg.answered", { leg_id: "b1", signal_sequence: 1 }],
+      ["a", 2, "playback.started", { request_id: "play", data: { playback_id: "p" } }],
+      [
+        "c",
+        1,
+        "call.joined",
+        {
+          data: {
+            sources: [
+              { call_id: "a", last_sequence: 2 },
+              { call_id: "b", last_sequence: 2 },
+            ],
+            targets: [{ call_id: "c", leg_ids: ["a1", "b1"] }],
+          },
+        },
+      ],
+      [
+        "c",
+        2,
+        "call.split",
+        { data: { sources: [{ call_id: "c", last_sequence: 2 }], targets: [{ call_id: "d", leg_ids: ["a1", "b1"] }] } },
+      ],
+      ["d", 1, "call.created", { data: { source_call_id: "c" } }],
+      ["d", 2, "playback.finished", { data: { playback_id: "p" } }],
+      ["d", 3, "leg.hangup", { leg_id: "b1", signal_sequence: 2 }],
+      ["d", 4, "leg.hangup", { leg_id: "a1" }],
+      ["d", 5, "call.ended", {}],
+    ] as [string, number, string, Partial<CallEvent>][]
+  ).map(([call_id, sequence, type, fields], index): CallEvent => ({
+    offset: index + 1,
+    call_id,
+    sequence,
+    type,
+    epoch: 2,
+    owner: "switch-1",
+    time: "",
+    interaction_id: "audit-1",
+    data: {},
+    ...fields,
+  }));
+  readonly deliveredOffsets = this.events.map((event) => event.offset);
+  readonly records = [createCommand("play", 200, { call_id: "a", sequence: 2 }), createSignal(1), createSignal(2)];
+  alteredOffset = 0;
+
+  changeEvent(offset: number, fields: Partial<CallEvent>): void {
+    Object.assign(this.events[offset - 1]!, fields);
+  }
+
+  swapWithNext(offset: number): void {
+    this.events.splice(
+      offset - 1,
+      2,
+      { ...this.events[offset]!, offset },
+      { ...this.events[offset - 1]!, offset: offset + 1 },
+    );
+  }
+
+  findViolations() {
+    const checker = new Checker();
+    const documents = this.events.map((event) => JSON.stringify(event));
+    checker.addRecord({ kind: "consumer", consumer: "all", filter: {}, resumesFromCursor: true });
+    checker.addRecord(createReady(1, 0));
+    for (const json of documents) checker.addRecord({ kind: "event", json, timeMs: 100 });
+    for (const offset of this.deliveredOffsets) {
+      const checksum = crc32(offset === this.alteredOffset ? "{}" : documents[offset - 1]!);
+      checker.addRecord({ kind: "delivery", consumer: "all", offset, checksum });
+    }
+    checker.addRecord({ kind: "snapshot", offset: 4, sequenceSum: 4 });
+    checker.addRecord({ kind: "journal", callId: "a", offsets: [1, 4] });
+    for (const record of this.records) checker.addRecord(record);
+    return checker.finishCheck().violations;
+  }
+}
+
+const PLANTED_VIOLATIONS: [Rule, string, (fixture: Fixture) => unknown][] = [
+  ["offset_order", "a skipped offset", (fixture) => fixture.changeEvent(11, { offset: 12 })],
+  ["call_sequence", "a skipped sequence", (fixture) => fixture.changeEvent(11, { sequence: 6 })],
+  ["causal_order", "a join before its source's last event", (fixture) => fixture.swapWithNext(4)],
+  ["causal_order", "a target before its split", (fixture) => fixture.swapWithNext(6)],
+  [
+    "causal_order",
+    "an event after its call's join",
+    (fixture) => fixture.changeEvent(8, { call_id: "a", sequence: 3 }),
+  ],
+  ["single_owner", "two owners in one epoch", (fixture) => fixture.changeEvent(3, { owner: "switch-2" })],
+  ["single_owner", "a decreasing epoch", (fixture) => fixture.changeEvent(3, { epoch: 1 })],
+  ["one_hangup", "a second hangup", (fixture) => fixture.changeEvent(8, { type: "leg.hangup", leg_id: "a1" })],
+  ["one_hangup", "a missing hangup", (fixture) => fixture.changeEvent(10, { type: "leg.held" })],
+  ["one_hangup", "a call that never ends", (fixture) => fixture.changeEvent(11, { type: "call.attributes_changed" })],
+  ["one_closing_event", "a playback that never finishes", (fixture) => fixture.changeEvent(8, { type: "dtmf.sent" })],
+  [
+    "one_closing_event",
+    "a playback that finishes twice",
+    (fixture) => fixture.changeEvent(4, { type: "playback.finished" }),
+  ],
+  ["signal_once", "a repeated signal", (fixture) => fixture.changeEvent(9, { signal_sequence: 1 })],
+  ["confirmed_is_saved", "a lost command", (fixture) => fixture.changeEvent(4, { request_id: undefined })],
+  ["confirmed_is_saved", "a lost signal", ({ records }) => records.push(createSignal(3))],
+  [
+    "confirmed_is_saved",
+    "a read of unsaved state",
+    ({ records }) => records.push({ kind: "read", callId: "a", ...createAttempt(200, { sequence: 3 }) }),
+  ],
+  ["command_once", "a command that ran twice", (fixture) => fixture.changeEvent(8, { request_id: "play" })],
+  [
+    "same_outcome",
+    "a retry with another reply",
+    ({ records }) => records.push(createCommand("play", 409, { outcome: "rejected" })),
+  ],
+  [
+    "no_effect",
+    "a rejected command's event",
+    ({ records }) => records.splice(0, 1, createCommand("play", 409, { outcome: "rejected" })),
+  ],
+  [
+    "no_effect",
+    "a refused command's event",
+    ({ records }) => records.splice(0, 1, createCommand("play", 503, { outcome: "refused" })),
+  ],
+  [
+    "error_contract",
+    "an internal error",
+    ({ records }) => records.push(createCommand("other", 500, { outcome: "unknown" })),
+  ],
+  [
+    "linearizable_read",
+    "a stale read",
+    ({ records }) => records.push({ kind: "read", callId: "a", ...createAttempt(200, { sequence: 1 }, 5) }),
+  ],
+  [
+    "linearizable_read",
+    "a confirmed call that is not found",
+    ({ records }) => records.push({ kind: "read", callId: "a", ...createAttempt(404, { outcome: "rejected" }, 5) }),
+  ],
+  ["exact_delivery", "a skipped delivery", (fixture) => fixture.deliveredOffsets.splice(3, 1)],
+  ["exact_delivery", "a missing last delivery", (fixture) => fixture.deliveredOffsets.pop()],
+  ["exact_delivery", "a repeated delivery", (fixture) => fixture.deliveredOffsets.push(11)],
+  ["exact_delivery", "changed content", (fixture) => (fixture.alteredOffset = 2)],
+  ["cursor", "a reused consumer epoch", ({ records }) => records.push(createReady(1, 0))],
+  ["cursor", "a cursor past every acknowledgment", ({ records }) => records.push(createReady(2, 11))],
+  [
+    "cursor",
+    "a lost acknowledgment",
+    ({ records }) => records.push({ kind: "ack_confirmed", consumer: "all", offset: 5 }, createReady(2, 0)),
+  ],
+  [
+    "snapshot",
+    "a snapshot of another offset",
+    ({ records }) => records.push({ kind: "snapshot", offset: 5, sequenceSum: 4 }),
+  ],
+  ["journal", "a journal with a gap", ({ records }) => records.push({ kind: "journal", callId: "d", offsets: [7, 9] })],
+  ["progress", "a timeout of the client", ({ records }) => records.push({ kind: "failure", detail: "timeout" })],
+];
+
+test("accepts a valid history", () => {
+  assert.deepEqual(new Fixture().findViolations(), {});
+});
+
+for (const [rule, description, plantViolation] of PLANTED_VIOLATIONS) {
+  test(`reports ${description} as ${rule}`, () => {
+    const fixture = new Fixture();
+    plantViolation(fixture);
+    assert.ok(fixture.findViolations()[rule]);
+  });
+}

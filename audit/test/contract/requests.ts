@@ -1,0 +1,165 @@
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { test } from "node:test";
+import { sendRequest } from "../../src/client/http.js";
+import { type Application, assertProblem } from "../support/application.js";
+
+const CREATION = { type: "originate", to: "100", trunk: "manual" };
+
+export function registerRequestTests(api: Application): void {
+  test("a retry returns the original outcome after joins, a split and the hangup", async () => {
+    const [first, second] = [await api.createAnsweredCall(), await api.createAnsweredCall()];
+    const unhold = { type: "unhold", leg_id: second.leg_id, request_id: "rejected" };
+    const hold = { type: "hold", leg_id: second.leg_id, request_id: "accepted" };
+    const bridge = { type: "bridge", other_call_id: second.call_id, request_id: "bridge" };
+    const rejection = await api.sendCommand(second.call_id, unhold);
+    assertProblem(rejection, 409, "invalid_state");
+    const held = await api.runCommand(second.call_id, hold);
+    assertProblem(await api.sendCommand(second.call_id, { ...hold, type: "mute" }), 422, "request_id_conflict");
+    const joined = await api.runCommand(first.call_id, bridge);
+    const { successors } = await api.runCommand(joined.call_id, {
+      type: "blind_transfer",
+      leg_id: second.leg_id,
+      to: "3",
+    });
+    await api.runCommand(successors[0]!, { type: "hangup" });
+    for (const callId of [second.call_id, joined.call_id, ...successors])
+      assert.deepEqual(await api.runCommand(callId, hold), held);
+    for (const callId of [first.call_id, joined.call_id, ...successors])
+      assert.deepEqual(await api.runCommand(callId, bridge), joined);
+    assert.deepEqual((await api.sendCommand(second.call_id, unhold)).body, rejection.body);
+    assertProblem(await api.sendCommand(successors[0]!, { type: "hangup" }), 409, "call_ended");
+  });
+
+  test("a creation's id belongs to one application, in the body or the header, whatever the key order", async () => {
+    const request_id = randomUUID();
+    const call = await api.createCall({ request_id, attributes: { a: 1, b: { x: 1, y: 2 } } });
+    const body = { attributes: { b: { y: 2, x: 1 }, a: 1 }, ...CREATION };
+    assert.deepEqual((await api.sendRequest("POST", "/v1/calls", body, { "idempotency-key": request_id })).body, call);
+    const other = await api.createApplication(["commands"]);
+    assert.notEqual((await other.createCall({ request_id })).call_id, call.call_id);
+  });
+
+  test("a UUIDv7 that is older than 24 hours is expired", async () => {
+    const time = (Date.now() - 26 * 3_600_000).toString(16).padStart(12, "0");
+    const request_id = `${time.slice(0, 8)}-${time.slice(8)}-7000-8000-000000000000`;
+    assertProblem(
+      await api.sendRequest("POST", "/v1/calls", { ...CREATION, request_id }),
+      410,
+      "request_expired",
+      "expired",
+    );
+  });
+
+  test("an invalid body is a 400 problem document", async (context) => {
+    const invalidFields = [
+      { request_id: undefined },
+      { request_id: "" },
+      { request_id: "r".repeat(129) },
+      { request_id: 5 },
+      { type: "hold" },
+      { type: "unknown" },
+      { to: undefined },
+      { to: {} },
+      { attributes: [] },
+      { ring_timeout_ms: -1 },
+      { ring_timeout_ms: 1e30 },
+      { max_duration_ms: 1.5 },
+    ];
+    const bodies = [
+      "",
+      "{",
+      "[]",
+      "null",
+      "{}{}",
+      "[".repeat(5000),
+      Buffer.from([0xff, 0xfe, 0, 0, 1]),
+      ...invalidFields.map((fields) => JSON.stringify({ ...CREATION, request_id: "invalid", ...fields })),
+    ];
+    for (const body of bodies) {
+      await context.test(JSON.stringify(body).slice(0, 140), async () => {
+        const reply = await api.sendRequest("POST", "/v1/calls", body);
+        assertProblem(reply, 400, "invalid_request");
+        assert.match(reply.headers["content-type"]!, /^application\/problem\+json/);
+      });
+    }
+  });
+
+  test("an unknown call is 404 on every route", async () => {
+    const call = await api.createCall();
+    for (const id of ["unknown", `${call.call_id}zzz`, randomUUID()]) {
+      const replies = [
+        await api.sendRequest("GET", `/v1/calls/${id}`),
+        await api.sendRequest("GET", `/v1/calls/${id}/events`),
+        await api.sendCommand(id, { type: "hangup" }),
+        await api.sendCommand(call.call_id, { type: "bridge", other_call_id: id }),
+        await api.sendRequest("POST", `/v1/calls/${id}/signals`, {
+          leg_id: `${id}-1`,
+          signal_sequence: 1,
+          type: "answer",
+        }),
+      ];
+      for (const reply of replies) assertProblem(reply, 404, "call_not_found");
+    }
+  });
+
+  test("the limits on requests, attributes and legs hold", async () => {
+    const { call_id } = await api.createCall({
+      request_id: "r".repeat(128),
+      attributes: { first: "x".repeat(30_000) },
+    });
+    for (const size of [3000, 66_000, 1_000_000]) {
+      assertProblem(
+        await api.sendCommand(call_id, { type: "set_attributes", attributes: { second: "x".repeat(size) } }),
+        413,
+        "request_too_large",
+      );
+    }
+    const large = await api.createCall();
+    await Promise.all(Array.from({ length: 249 }, () => api.runCommand(large.call_id, { type: "dial", to: "1" })));
+    assertProblem(await api.sendCommand(large.call_id, { type: "dial", to: "1" }), 409, "invalid_state");
+    assertProblem(
+      await api.sendCommand(call_id, { type: "conference", other_call_id: large.call_id }),
+      409,
+      "invalid_state",
+    );
+    assert.equal((await api.runCommand(large.call_id, { type: "hangup" })).sequence, 501);
+  });
+
+  test("each route needs a valid token with its scope", async () => {
+    const { call_id, leg_id } = await api.createCall();
+    const routes: [string, string, string, object?][] = [
+      ["events", "GET", "/v1/snapshot"],
+      ["events", "GET", `/v1/calls/${call_id}/events`],
+      ["events", "PUT", "/v1/subscriptions/scoped", {}],
+      ["commands", "POST", "/v1/calls", { ...CREATION, request_id: "scoped" }],
+      ["commands", "POST", `/v1/calls/${call_id}/commands`, { type: "mute", leg_id, request_id: "scoped" }],
+      ["trunk", "POST", "/v1/calls", { ...CREATION, type: "incoming", request_id: "scoped" }],
+      ["trunk", "POST", `/v1/calls/${call_id}/signals`, { type: "answer", leg_id, signal_sequence: 1 }],
+      ["admin", "POST", "/v1/nodes/switch-1/undrain"],
+      ["admin", "GET", "/v1/tokens"],
+    ];
+    for (const scope of ["events", "commands", "trunk", "admin"]) {
+      const application = await api.createApplication([scope]);
+      for (const [requiredScope, method, path, body] of routes) {
+        assert.equal(
+          (await application.sendRequest(method, path, body)).status,
+          scope === requiredScope ? 200 : 403,
+          `${scope}: ${path}`,
+        );
+      }
+    }
+    for (const [, method, path, body] of routes) {
+      for (const token of [undefined, "wrong"]) {
+        const reply = await sendRequest(method, api.url + path, { token, body });
+        assert.deepEqual([reply.status, reply.body.outcome], [401, "refused"]);
+      }
+    }
+  });
+
+  test("a new token works on every node at once", async () => {
+    for (const node of api.cluster.file.nodes) {
+      await (await api.useNode("switch-1").createApplication(["commands"])).useNode(node.id).createCall();
+    }
+  });
+}
