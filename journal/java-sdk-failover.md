@@ -38,3 +38,13 @@ The other source of an omitted join is still unordered against its successor; to
 `FixedChannelPool.closeAsync` closes each idle channel from Netty's global executor and blocks on the result. If the event loop
 terminates first, that thread hangs forever, and with it every later shutdown in the JVM. It happened in both of the first two
 test runs against a real cluster. The client now closes its channels through a `ChannelGroup` on their own loop.
+
+## Retries under overload
+
+Backoff stopped growing at 200 ms, to keep failover short. So each pending request was retried at least five times a second, and
+the retry rate grew with the backlog. A slow node also looked half-open, so its socket was closed and everything on it was sent
+again. With one overloaded switch node, the two action threads used 1.4 cores while almost no event arrived, 13% of it on stack
+traces of cancelled attempts.
+
+Retries now share a token bucket that successes refill, a socket counts as half-open only after 10 s with no message, and an
+attempt is a plain object rather than a future. The overloaded run was not repeated to the end, so this gain is not measured.
