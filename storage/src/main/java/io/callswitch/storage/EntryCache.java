@@ -1,14 +1,12 @@
 package io.callswitch.storage;
 
-import io.callswitch.storage.proto.LogEntry;
-import java.util.ArrayDeque;
+import java.util.Collection;
 
-/** Bounds the entries that all groups keep in memory, by evicting synced entries in the order of writing. */
+/** Bounds the entries that all groups keep in memory. Groups release most entries long before the bound is reached. */
 final class EntryCache {
-    /** The heap size of an entry's objects and of its pointer, beyond the size of its record. */
-    private static final int OVERHEAD_BYTES = 104;
+    /** The heap size of an entry's objects, beyond the size of its record. */
+    private static final int OVERHEAD_BYTES = 72;
 
-    private final ArrayDeque<EntryPointer> pointers = new ArrayDeque<>();
     private final long maxBytes;
     private long cachedBytes;
 
@@ -20,20 +18,21 @@ final class EntryCache {
         return cachedBytes;
     }
 
-    /** Accounts for an entry that its index holds. A configuration entry is never evicted. */
-    void trackEntry(EntryPointer pointer, LogEntry entry) {
-        if (!entry.hasConfiguration()) {
-            pointers.add(pointer);
-            cachedBytes += pointer.recordBytes() + OVERHEAD_BYTES;
-        }
+    void addEntry(int recordBytes) {
+        cachedBytes += recordBytes + OVERHEAD_BYTES;
     }
 
-    void evictEntries(long syncedLocation) {
-        while (cachedBytes > maxBytes && pointers.getFirst().location() < syncedLocation) {
-            EntryPointer pointer = pointers.removeFirst();
-            cachedBytes -= pointer.recordBytes() + OVERHEAD_BYTES;
-            if (pointer.isCurrent()) {
-                pointer.owner().evictEntry(pointer.index());
+    void removeEntry(int recordBytes) {
+        cachedBytes -= recordBytes + OVERHEAD_BYTES;
+    }
+
+    /** Evicts the older half of each group's entries until the bound holds or no synced entry is left. */
+    void evictEntries(Collection<GroupLog> groups, long syncedLocation) {
+        boolean progressing = true;
+        while (cachedBytes > maxBytes && progressing) {
+            progressing = false;
+            for (GroupLog group : groups) {
+                progressing |= group.getEntries().evictOlderHalf(syncedLocation);
             }
         }
     }

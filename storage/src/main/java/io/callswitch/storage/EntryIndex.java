@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class EntryIndex {
     private final int groupId;
     private final SegmentSet segments;
+    private final EntryCache cache;
     private final LongArrayList locations = new LongArrayList();
     private final IntArrayList recordSizes = new IntArrayList();
     private final ArrayList<@Nullable LogEntry> cachedEntries = new ArrayList<>();
@@ -22,9 +23,13 @@ final class EntryIndex {
     private long baseIndex;
     private long totalBytes;
 
-    EntryIndex(int groupId, SegmentSet segments) {
+    /** Only configuration entries are cached through this index. */
+    private long evictedIndex;
+
+    EntryIndex(int groupId, SegmentSet segments, EntryCache cache) {
         this.groupId = groupId;
         this.segments = segments;
+        this.cache = cache;
     }
 
     int getGroupId() {
@@ -60,14 +65,28 @@ final class EntryIndex {
         return contains(index) ? cachedEntries.get(getSlot(index)) : null;
     }
 
-    void evictEntry(long index) {
-        cachedEntries.set(getSlot(index), null);
+    /** Evicts the entries through {@code index}, up to the first unsynced one, and returns whether it passed any. */
+    boolean evictThrough(long index, long syncedLocation) {
+        long previousIndex = evictedIndex;
+        while (evictedIndex < Math.min(index, getLastIndex()) && getLocation(evictedIndex + 1) < syncedLocation) {
+            evictedIndex++;
+            int slot = getSlot(evictedIndex);
+            if (isEvictable(cachedEntries.get(slot))) {
+                setCachedEntry(slot, null);
+            }
+        }
+        return evictedIndex > previousIndex;
+    }
+
+    boolean evictOlderHalf(long syncedLocation) {
+        return evictThrough(Math.ceilDiv(evictedIndex + getLastIndex(), 2), syncedLocation);
     }
 
     void addEntry(long term, long location, int recordBytes, @Nullable LogEntry entry) {
         locations.add(location);
         recordSizes.add(recordBytes);
-        cachedEntries.add(entry);
+        cachedEntries.add(null);
+        setCachedEntry(cachedEntries.size() - 1, entry);
         addLiveBytes(location, recordBytes);
         if (term != runTerms.topLong()) {
             runFirstIndexes.add(getLastIndex());
@@ -78,9 +97,11 @@ final class EntryIndex {
     void relocateEntry(long index, long location, LogEntry entry) {
         int slot = getSlot(index);
         int recordBytes = EntryRecord.computeRecordBytes(entry);
+        setCachedEntry(slot, null);
         addLiveBytes(locations.set(slot, location), -recordSizes.set(slot, recordBytes));
         addLiveBytes(location, recordBytes);
-        cachedEntries.set(slot, entry);
+        setCachedEntry(slot, entry);
+        evictedIndex = Math.min(evictedIndex, index - 1);
     }
 
     void removeAfter(long index) {
@@ -88,6 +109,7 @@ final class EntryIndex {
         runFirstIndexes.size(runCount);
         runTerms.size(runCount);
         removeSlots(getSlot(index) + 1, locations.size());
+        evictedIndex = Math.min(evictedIndex, index);
     }
 
     void removeThrough(long index) {
@@ -96,12 +118,14 @@ final class EntryIndex {
         runTerms.removeElements(0, run);
         removeSlots(0, getSlot(index) + 1);
         baseIndex = index;
+        evictedIndex = Math.max(evictedIndex, index);
     }
 
     /** Removes all entries, and continues after the entry with {@code index} and {@code term}. */
     void reset(long index, long term) {
         removeAfter(baseIndex);
         baseIndex = index;
+        evictedIndex = index;
         runFirstIndexes.set(0, index);
         runTerms.set(0, term);
     }
@@ -119,6 +143,7 @@ final class EntryIndex {
 
     private void removeSlots(int fromSlot, int toSlot) {
         for (int slot = fromSlot; slot < toSlot; slot++) {
+            setCachedEntry(slot, null);
             addLiveBytes(locations.getLong(slot), -recordSizes.getInt(slot));
         }
         locations.removeElements(fromSlot, toSlot);
@@ -127,6 +152,19 @@ final class EntryIndex {
         locations.trim();
         recordSizes.trim();
         cachedEntries.trimToSize();
+    }
+
+    private void setCachedEntry(int slot, @Nullable LogEntry entry) {
+        if (isEvictable(cachedEntries.set(slot, entry))) {
+            cache.removeEntry(recordSizes.getInt(slot));
+        }
+        if (isEvictable(entry)) {
+            cache.addEntry(recordSizes.getInt(slot));
+        }
+    }
+
+    private static boolean isEvictable(@Nullable LogEntry entry) {
+        return entry != null && !entry.hasConfiguration();
     }
 
     private void addLiveBytes(long location, int deltaBytes) {

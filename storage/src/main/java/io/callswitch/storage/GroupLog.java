@@ -65,7 +65,6 @@ final class GroupLog implements GroupStore {
         long index = getLastIndex() + 1;
         long location = writer.addEntry(getGroupId(), index, entry);
         entries.addEntry(entry.getTerm(), location, EntryRecord.computeRecordBytes(entry), entry);
-        services.cache().trackEntry(entries.getPointer(index), entry);
     }
 
     @Override
@@ -79,6 +78,11 @@ final class GroupLog implements GroupStore {
     @Override
     public @Nullable LogEntry getCachedEntry(long index) {
         return entries.getCachedEntry(index);
+    }
+
+    @Override
+    public void releaseEntriesThrough(long index) {
+        entries.evictThrough(index, writer.getSyncedLocation());
     }
 
     @Override

@@ -36,6 +36,9 @@ public interface GroupStore {
     @Nullable
     LogEntry getCachedEntry(long index);
 
+    /** Drops from memory the synced entries through {@code index}, before the collector has to copy them. */
+    void releaseEntriesThrough(long index);
+
     /**
      * Reads consecutive entries from {@code firstIndex}: at least one, and about {@code maxBytes} at most. The result
      * is valid when {@code callback} runs; it is empty if compaction or truncation removed the entry meanwhile.

@@ -101,7 +101,6 @@ final class SegmentReclaimer {
                 LogEntry entry = entries.get(slot);
                 long location = services.writer().addEntry(owner.getGroupId(), pointer.index(), entry);
                 owner.relocateEntry(pointer.index(), location, entry);
-                services.cache().trackEntry(owner.getPointer(pointer.index()), entry);
                 copiedEntryCount++;
             }
         }

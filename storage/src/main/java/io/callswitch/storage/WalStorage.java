@@ -162,11 +162,12 @@ public final class WalStorage implements Storage {
     }
 
     private GroupLog openGroupLog(int groupId) {
-        return metadata.openGroup(groupId, id -> new GroupLog(services, new EntryIndex(id, segments)));
+        return metadata.openGroup(
+                groupId, id -> new GroupLog(services, new EntryIndex(id, segments, services.cache())));
     }
 
     private void handleSync() {
-        services.cache().evictEntries(writer.getSyncedLocation());
+        services.cache().evictEntries(metadata.getGroups(), writer.getSyncedLocation());
         reclaimer.reclaimSegments();
     }
 

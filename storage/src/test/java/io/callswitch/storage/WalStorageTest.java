@@ -92,6 +92,24 @@ class WalStorageTest {
     }
 
     @Test
+    void releasesOnlySyncedEntriesFromMemory() {
+        GroupStore group = fixture.restart().openGroup(0);
+        group.appendEntry(createEntry(1, "first"));
+        group.appendEntry(createEntry(1, "second"));
+        group.releaseEntriesThrough(2);
+        assertThat(group.getCachedEntry(1)).isNotNull();
+
+        fixture.awaitIdle();
+        group.releaseEntriesThrough(1);
+        assertThat(group.getCachedEntry(1)).isNull();
+        assertThat(group.getCachedEntry(2)).isNotNull();
+
+        group.releaseEntriesThrough(2);
+        assertThat(fixture.getMetric("wal_cache_bytes")).isZero();
+        assertThat(fixture.readLog(group)).containsExactly(createEntry(1, "first"), createEntry(1, "second"));
+    }
+
+    @Test
     void offlineEditIsDurableOnReturn() {
         var header = new SnapshotHeader(0, 0, ByteString.copyFromUtf8("members"));
         WalStorage.format(fixture.disk, 42);

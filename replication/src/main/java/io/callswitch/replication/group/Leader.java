@@ -183,9 +183,15 @@ final class Leader {
         return replicator != null && replicator.hasCaughtUpWith(Math.max(recentCommitIndex, firstIndex));
     }
 
-    /** Returns whether a reachable follower is catching up from the entries through {@code index}. */
-    boolean isSendingEntriesThrough(long index) {
-        return replicators.stream().anyMatch(replicator -> replicator.needsEntriesThrough(index));
+    /** Returns the last index that every reachable follower holds, or {@link Long#MAX_VALUE} if there is none. */
+    long getReplicatedIndex() {
+        long index = Long.MAX_VALUE;
+        for (int i = 0; i < replicators.size(); i++) {
+            if (replicators.get(i).isReachable()) {
+                index = Math.min(index, replicators.get(i).getMatchIndex());
+            }
+        }
+        return index;
     }
 
     @Nullable

@@ -72,7 +72,7 @@ final class Replica implements ReplicatedLog {
     }
 
     boolean isSendingEntriesThrough(long index) {
-        return leader != null && leader.isSendingEntriesThrough(index);
+        return leader != null && leader.getReplicatedIndex() < index;
     }
 
     void sendMessage(Peer peer, GroupMessage.Builder message) {
@@ -192,6 +192,8 @@ final class Replica implements ReplicatedLog {
         if (leader != null) {
             leader.flush();
         }
+        long replicatedIndex = leader == null ? Long.MAX_VALUE : leader.getReplicatedIndex();
+        log.getStore().releaseEntriesThrough(Math.min(getAppliedIndex(), replicatedIndex));
     }
 
     /** Returns whether the replica needs another tick. */

@@ -92,10 +92,6 @@ final class Replicator {
                 && matchIndex >= Math.max(index, creationIndex);
     }
 
-    boolean needsEntriesThrough(long index) {
-        return isReachable() && matchIndex < index;
-    }
-
     void requestProbe() {
         probeRequested = true;
         replica.work.requestFlush();
