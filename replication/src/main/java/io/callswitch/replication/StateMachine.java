@@ -49,7 +49,7 @@ public interface StateMachine {
 
     /**
      * Returns whether the leader sends each new commit index at once. Otherwise the other replicas get it with the next
-     * entry, or within two ticks. The result must be constant.
+     * entry, or within two ticks, and apply several entries together. The result must be constant.
      */
     default boolean needsImmediateCommits() {
         return false;

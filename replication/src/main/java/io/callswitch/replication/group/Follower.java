@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
     private static final int QUERY_INTERVAL_TICKS = 3;
 
+    /** Entries that nobody waits for are applied in groups of this size, which share their cache misses. */
+    private static final int APPLY_BATCH_ENTRIES = 12;
+
     private final Replica replica;
     private final NodeContext node;
     private final RaftLog log;
@@ -53,7 +56,7 @@ final class Follower {
         session = null;
         ticksUntilQuery = 0;
         replica.snapshotReceiver.discardChunks();
-        replica.work.requestTicks();
+        replica.work.requestFlush();
     }
 
     /** Starts an election if the leader's node is unreachable or no longer announces its leadership. */
@@ -105,9 +108,11 @@ final class Follower {
             return;
         }
         long lastIndex = appendEntries(append);
-        if (log.commitThrough(Math.min(append.getCommitIndex(), lastIndex))) {
+        log.commitThrough(Math.min(append.getCommitIndex(), lastIndex));
+        if (log.getCommitIndex() - replica.getAppliedIndex() >= getApplyThreshold(lastIndex)) {
             replica.work.requestFlush();
         }
+        replica.work.requestTicks();
         if (!append.getCommitOnly()) {
             acknowledgeIndex(lastIndex);
         }
@@ -140,6 +145,12 @@ final class Follower {
                 sendAcknowledgment(current);
             }
         });
+    }
+
+    /** Defers only while {@code lastIndex} is uncommitted, because another append then follows. */
+    private int getApplyThreshold(long lastIndex) {
+        boolean deferrable = log.getCommitIndex() < lastIndex && !replica.needsImmediateCommits() && isCaughtUp();
+        return deferrable ? APPLY_BATCH_ENTRIES : 1;
     }
 
     private Session followLeader(Peer sender) {

@@ -26,6 +26,7 @@ final class Replica implements ReplicatedLog {
     private final int groupId;
     private @Nullable StateMachine stateMachine;
     private @Nullable Leader leader;
+    private boolean immediateCommits;
     private boolean voter;
     private boolean desiredRoleReached;
     private boolean removed;
@@ -49,6 +50,7 @@ final class Replica implements ReplicatedLog {
     void start(StateMachine.Factory factory) {
         updateRole();
         stateMachine = factory.createStateMachine(this);
+        immediateCommits = stateMachine.needsImmediateCommits();
         applier.start();
         election.start();
         work.requestFlush();
@@ -56,6 +58,10 @@ final class Replica implements ReplicatedLog {
 
     StateMachine getStateMachine() {
         return Objects.requireNonNull(stateMachine);
+    }
+
+    boolean needsImmediateCommits() {
+        return immediateCommits;
     }
 
     boolean isVoter() {

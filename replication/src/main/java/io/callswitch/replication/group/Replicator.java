@@ -25,7 +25,6 @@ final class Replicator {
     private final long storageId;
     private final InFlightWindow window;
     private final LongFunction<@Nullable LogEntry> cache;
-    private final boolean immediateCommits;
 
     /** The end of the log at creation. Acknowledgments below it may date from an earlier membership of the node. */
     private final long creationIndex;
@@ -54,7 +53,6 @@ final class Replicator {
         this.storageId = member.getStorageId();
         this.window = new InFlightWindow(node.settings.flow().maxInFlightBytes());
         this.cache = log.getStore()::getCachedEntry;
-        this.immediateCommits = replica.getStateMachine().needsImmediateCommits();
         this.creationIndex = log.getLastIndex();
         this.voter = member.getVoter();
         this.sessionNumber = peer.getSessionNumber();
@@ -126,7 +124,7 @@ final class Replicator {
         sendPendingEntries();
         if (probeRequested) {
             sendAppend(createAppend());
-        } else if (immediateCommits && sentCommitIndex < Math.min(log.getCommitIndex(), sentIndex)) {
+        } else if (replica.needsImmediateCommits() && sentCommitIndex < Math.min(log.getCommitIndex(), sentIndex)) {
             sendAppend(createAppend().setCommitOnly(true));
         }
     }
