@@ -1,21 +1,27 @@
 package io.callswitch.storage;
 
 import io.callswitch.storage.proto.LogEntry;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** One group's entries after its snapshot, in 16 bytes each: a location, a size and the cached entry, if any. */
 final class EntryIndex {
+    private static final int MIN_GROWTH_SLOTS = 8;
+
     private final int groupId;
     private final SegmentSet segments;
     private final EntryCache cache;
-    private final LongArrayList locations = new LongArrayList();
-    private final IntArrayList recordSizes = new IntArrayList();
-    private final ArrayList<@Nullable LogEntry> cachedEntries = new ArrayList<>();
+
+    // Plain arrays and fields, because every list would add a cache miss to each append.
+    private long[] locations = new long[0];
+    private int[] recordSizes = new int[0];
+    private @Nullable LogEntry[] cachedEntries = new LogEntry[0];
+    private int entryCount;
+    private long lastRunFirstIndex;
+    private long lastTerm;
+
     /** The first index and the term of each run of equal terms. The first run includes {@link #baseIndex}. */
     private final LongArrayList runFirstIndexes = LongArrayList.of(0);
 
@@ -37,7 +43,7 @@ final class EntryIndex {
     }
 
     long getLastIndex() {
-        return baseIndex + locations.size();
+        return baseIndex + entryCount;
     }
 
     long getTotalBytes() {
@@ -49,20 +55,21 @@ final class EntryIndex {
     }
 
     long getTerm(long index) {
-        return runTerms.getLong(findRun(index));
+        boolean inLastRun = index >= Math.max(lastRunFirstIndex, baseIndex) && index <= getLastIndex();
+        return inLastRun ? lastTerm : runTerms.getLong(findRun(index));
     }
 
     long getLocation(long index) {
-        return locations.getLong(getSlot(index));
+        return locations[getSlot(index)];
     }
 
     EntryPointer getPointer(long index) {
-        return new EntryPointer(this, index, getLocation(index), recordSizes.getInt(getSlot(index)));
+        return new EntryPointer(this, index, getLocation(index), recordSizes[getSlot(index)]);
     }
 
     @Nullable
     LogEntry getCachedEntry(long index) {
-        return contains(index) ? cachedEntries.get(getSlot(index)) : null;
+        return contains(index) ? cachedEntries[getSlot(index)] : null;
     }
 
     /** Evicts the entries through {@code index}, up to the first unsynced one, and returns whether it passed any. */
@@ -71,7 +78,7 @@ final class EntryIndex {
         while (evictedIndex < Math.min(index, getLastIndex()) && getLocation(evictedIndex + 1) < syncedLocation) {
             evictedIndex++;
             int slot = getSlot(evictedIndex);
-            if (isEvictable(cachedEntries.get(slot))) {
+            if (isEvictable(cachedEntries[slot])) {
                 setCachedEntry(slot, null);
             }
         }
@@ -83,14 +90,18 @@ final class EntryIndex {
     }
 
     void addEntry(long term, long location, int recordBytes, @Nullable LogEntry entry) {
-        locations.add(location);
-        recordSizes.add(recordBytes);
-        cachedEntries.add(null);
-        setCachedEntry(cachedEntries.size() - 1, entry);
+        if (entryCount == locations.length) {
+            setCapacity(entryCount + entryCount / 2 + MIN_GROWTH_SLOTS);
+        }
+        int slot = entryCount++;
+        locations[slot] = location;
+        recordSizes[slot] = recordBytes;
+        setCachedEntry(slot, entry);
         addLiveBytes(location, recordBytes);
-        if (term != runTerms.topLong()) {
+        if (term != lastTerm) {
             runFirstIndexes.add(getLastIndex());
             runTerms.add(term);
+            updateLastRun();
         }
     }
 
@@ -98,7 +109,9 @@ final class EntryIndex {
         int slot = getSlot(index);
         int recordBytes = EntryRecord.computeRecordBytes(entry);
         setCachedEntry(slot, null);
-        addLiveBytes(locations.set(slot, location), -recordSizes.set(slot, recordBytes));
+        addLiveBytes(locations[slot], -recordSizes[slot]);
+        locations[slot] = location;
+        recordSizes[slot] = recordBytes;
         addLiveBytes(location, recordBytes);
         setCachedEntry(slot, entry);
         evictedIndex = Math.min(evictedIndex, index - 1);
@@ -108,7 +121,8 @@ final class EntryIndex {
         int runCount = findRun(index) + 1;
         runFirstIndexes.size(runCount);
         runTerms.size(runCount);
-        removeSlots(getSlot(index) + 1, locations.size());
+        updateLastRun();
+        removeSlots(getSlot(index) + 1, entryCount);
         evictedIndex = Math.min(evictedIndex, index);
     }
 
@@ -128,13 +142,14 @@ final class EntryIndex {
         evictedIndex = index;
         runFirstIndexes.set(0, index);
         runTerms.set(0, term);
+        updateLastRun();
     }
 
     /** Adds the entries that lie in one segment to {@code target}, and returns whether there are any. */
     boolean collectPointers(long segmentNumber, Collection<EntryPointer> target) {
         int previousSize = target.size();
-        for (int slot = 0; slot < locations.size(); slot++) {
-            if (Locations.getSegmentNumber(locations.getLong(slot)) == segmentNumber) {
+        for (int slot = 0; slot < entryCount; slot++) {
+            if (Locations.getSegmentNumber(locations[slot]) == segmentNumber) {
                 target.add(getPointer(baseIndex + 1 + slot));
             }
         }
@@ -144,22 +159,34 @@ final class EntryIndex {
     private void removeSlots(int fromSlot, int toSlot) {
         for (int slot = fromSlot; slot < toSlot; slot++) {
             setCachedEntry(slot, null);
-            addLiveBytes(locations.getLong(slot), -recordSizes.getInt(slot));
+            addLiveBytes(locations[slot], -recordSizes[slot]);
         }
-        locations.removeElements(fromSlot, toSlot);
-        recordSizes.removeElements(fromSlot, toSlot);
-        cachedEntries.subList(fromSlot, toSlot).clear();
-        locations.trim();
-        recordSizes.trim();
-        cachedEntries.trimToSize();
+        int tailCount = entryCount - toSlot;
+        System.arraycopy(locations, toSlot, locations, fromSlot, tailCount);
+        System.arraycopy(recordSizes, toSlot, recordSizes, fromSlot, tailCount);
+        System.arraycopy(cachedEntries, toSlot, cachedEntries, fromSlot, tailCount);
+        entryCount = fromSlot + tailCount;
+        setCapacity(entryCount);
+    }
+
+    private void setCapacity(int slotCount) {
+        locations = Arrays.copyOf(locations, slotCount);
+        recordSizes = Arrays.copyOf(recordSizes, slotCount);
+        cachedEntries = Arrays.copyOf(cachedEntries, slotCount);
+    }
+
+    private void updateLastRun() {
+        lastRunFirstIndex = runFirstIndexes.topLong();
+        lastTerm = runTerms.topLong();
     }
 
     private void setCachedEntry(int slot, @Nullable LogEntry entry) {
-        if (isEvictable(cachedEntries.set(slot, entry))) {
-            cache.removeEntry(recordSizes.getInt(slot));
+        if (isEvictable(cachedEntries[slot])) {
+            cache.removeEntry(recordSizes[slot]);
         }
+        cachedEntries[slot] = entry;
         if (isEvictable(entry)) {
-            cache.addEntry(recordSizes.getInt(slot));
+            cache.addEntry(recordSizes[slot]);
         }
     }
 

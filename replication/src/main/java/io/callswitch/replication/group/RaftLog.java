@@ -16,6 +16,11 @@ public final class RaftLog {
     private HardState hardState;
     private Members members;
     private long commitIndex;
+
+    // Copies of the stored values, which save a cache miss for each message.
+    private long currentTerm;
+    private long snapshotIndex;
+
     private Runnable membersListener = () -> {};
 
     /** Reads the state of {@code store} without changing it. */
@@ -35,6 +40,8 @@ public final class RaftLog {
                     .clearVotedStorageId()
                     .build();
         }
+        currentTerm = hardState.getTerm();
+        snapshotIndex = snapshot.index();
         commitIndex = Math.max(snapshot.index(), Math.min(hardState.getCommitIndex(), store.getLastIndex()));
         members = Members.parseFrom(snapshot.configuration());
         configurations.put(snapshot.index(), members);
@@ -56,7 +63,7 @@ public final class RaftLog {
     }
 
     public long getTerm() {
-        return hardState.getTerm();
+        return currentTerm;
     }
 
     long getVotedStorageId() {
@@ -104,7 +111,7 @@ public final class RaftLog {
     }
 
     long getSnapshotIndex() {
-        return store.getSnapshotHeader().index();
+        return snapshotIndex;
     }
 
     /** Returns the latest configuration, which is in effect whether or not it is committed. */
@@ -129,8 +136,8 @@ public final class RaftLog {
         if (index > getLastIndex()) {
             return false;
         }
-        var snapshot = store.getSnapshotHeader();
-        boolean matches = index < snapshot.index() ? term <= snapshot.term() : store.getTerm(index) == term;
+        boolean matches =
+                index < snapshotIndex ? term <= store.getSnapshotHeader().term() : store.getTerm(index) == term;
         if (!matches && index <= commitIndex) {
             throw new IllegalStateException(
                     "The leader of group %d has term %d at index %d, which conflicts with the local log, committed through index %d. The node stops and keeps its data."
@@ -156,6 +163,7 @@ public final class RaftLog {
     /** Takes over a snapshot that the store has just made current. */
     void adoptSnapshot() {
         var snapshot = store.getSnapshotHeader();
+        snapshotIndex = snapshot.index();
         commitThrough(snapshot.index());
         configurations.headMap(snapshot.index(), true).clear();
         configurations.tailMap(getLastIndex(), false).clear();
@@ -181,6 +189,7 @@ public final class RaftLog {
 
     private void saveHardState(HardState.Builder builder) {
         hardState = builder.setCommitIndex(commitIndex).build();
+        currentTerm = hardState.getTerm();
         store.setHardState(hardState.toByteString());
     }
 }

@@ -40,6 +40,7 @@ public final class ShardState {
     private final List<GenerationStart> generationStarts = new ArrayList<>();
     private Backlog backlog = new Backlog(0);
     private long clockMicros;
+    private int generation;
 
     /** No closed call or release is older than this, so most entries skip the search for expired ones. */
     private long oldestRecordMicros = Long.MAX_VALUE;
@@ -56,7 +57,7 @@ public final class ShardState {
         Messages.requireFormatVersion(snapshot.getFormatVersion());
         var state = new ShardState(shard, retention);
         state.backlog = new Backlog(snapshot.getLastEventIndex());
-        state.generationStarts.addAll(snapshot.getGenerationStartsList());
+        snapshot.getGenerationStartsList().forEach(state::startGeneration);
         state.calls.restoreSnapshot(snapshot);
         state.legLocations.restoreSnapshot(snapshot);
         state.creations.restoreSnapshot(snapshot);
@@ -93,7 +94,7 @@ public final class ShardState {
 
     /** Returns the generation of the last recovery that has finished, or 0. */
     public int getGeneration() {
-        return generationStarts.isEmpty() ? 0 : generationStarts.getLast().getGeneration();
+        return generation;
     }
 
     public boolean isLocal(String callId) {
@@ -193,12 +194,17 @@ public final class ShardState {
             // The low bits continue, because they are all that the creation table stores of a call number.
             calls.skipCallNumbers(
                     Generations.getCallNumberBase(entry.getStartedGeneration()) + (previousNumber & Integer.MAX_VALUE));
-            generationStarts.add(GenerationStart.newBuilder()
+            startGeneration(GenerationStart.newBuilder()
                     .setGeneration(entry.getStartedGeneration())
                     .setPreviousCallNumber(previousNumber)
                     .setLastSkippedCallNumber(calls.getLastCallNumber())
                     .build());
         }
+    }
+
+    private void startGeneration(GenerationStart start) {
+        generationStarts.add(start);
+        generation = start.getGeneration();
     }
 
     private void addOutcome(SavedOutcome saved) {
