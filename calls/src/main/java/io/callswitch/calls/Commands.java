@@ -1,7 +1,6 @@
 package io.callswitch.calls;
 
 import io.callswitch.protocol.proto.Command;
-import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /** The properties of a command that routing and de-duplication need. */
@@ -22,12 +21,10 @@ public final class Commands {
      * Returns a checksum of everything but the request id, which detects {@code request_id_conflict}. Key order and
      * white space of the JSON body do not affect it.
      */
-    public static long computeFingerprint(Command command) {
+    public static int computeFingerprint(Command command) {
         byte[] bytes = command.toBuilder().clearRequestId().build().toByteArray();
-        var high = new CRC32C();
-        var low = new CRC32();
-        high.update(bytes);
-        low.update(bytes);
-        return (high.getValue() << Integer.SIZE) | low.getValue();
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
     }
 }

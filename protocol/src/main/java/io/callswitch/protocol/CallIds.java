@@ -71,13 +71,20 @@ public final class CallIds {
         }
         long number = 0;
         for (int index = start; index < end; index++) {
-            char character = text.charAt(index);
-            int digit = Character.digit(character, radix);
-            if (digit < 0 || Character.forDigit(digit, radix) != character) {
+            int digit = parseDigit(text.charAt(index));
+            if (digit >= radix) {
                 return INVALID;
             }
             number = number * radix + digit;
         }
         return number;
+    }
+
+    /** Returns {@link #NUMBER_RADIX} for a character that is not a digit. */
+    private static int parseDigit(char character) {
+        if (character >= '0' && character <= '9') {
+            return character - '0';
+        }
+        return character >= 'a' && character <= 'z' ? character - 'a' + 10 : NUMBER_RADIX;
     }
 }

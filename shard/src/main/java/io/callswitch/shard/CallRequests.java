@@ -111,7 +111,7 @@ public final class CallRequests {
         return Request.newBuilder()
                 .setCommand(command)
                 .setKey(digest.getLong(0))
-                .setFingerprint((int) Commands.computeFingerprint(command));
+                .setFingerprint(Commands.computeFingerprint(command));
     }
 
     private static CallView toView(CallRead read, boolean offline) {

@@ -78,7 +78,7 @@ class RequestParsingTest {
 
     @Test
     void fingerprintDependsOnlyOnContent() {
-        long fingerprint = Commands.computeFingerprint(
+        int fingerprint = Commands.computeFingerprint(
                 parseCommand("{'type':'set_attributes','attributes':{'a':{'x':1,'y':2},'b':3}}"));
         Command reordered = CommandJson.parseCommand(
                 parseJson("{ 'attributes': {'b':3, 'a':{'y':2,'x':1}}, 'type':'set_attributes', 'request_id':'r2'}"),
