@@ -13,6 +13,9 @@ final class SegmentSet {
     /** One snapshot can release this many segments together. Each that is deleted must later be written with zeros. */
     private static final int MAX_SPARE_COUNT = 16;
 
+    /** Linux sizes a page cache folio by the write that creates it, and each sync processes whole folios. */
+    private static final int PAGE_BYTES = 4096;
+
     private final Disk disk;
     private final Worker worker;
     private final StorageSettings settings;
@@ -137,7 +140,7 @@ final class SegmentSet {
     }
 
     private void writeZeros(long segmentNumber, int byteCount) {
-        ByteBuffer zeros = ByteBuffer.allocate(Math.min(byteCount, DiskIo.CHUNK_BYTES));
+        ByteBuffer zeros = ByteBuffer.allocate(PAGE_BYTES);
         try (DiskFile file = disk.openFile(DataDirectory.getSegmentPath(segmentNumber))) {
             for (int position = 0; position < byteCount; position += zeros.capacity()) {
                 file.write(position, zeros.slice(0, Math.min(zeros.capacity(), byteCount - position)));
