@@ -20,8 +20,10 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Writes the configuration, secrets and initial data of a new cluster, and the configuration of an added node. */
@@ -47,6 +49,7 @@ public final class ClusterInitializer {
         for (NodePlan node : plan.nodes()) {
             requireAbsent(directory.getDataDirectory(node.id()));
             requireProtection(node, !(plan.tls() instanceof TlsPlan.Disabled));
+            verifyProvidedFiles(plan.tls(), node);
         }
         var cluster = new ClusterFile(
                 UUID.randomUUID().toString(),
@@ -79,8 +82,10 @@ public final class ClusterInitializer {
     /**
      * Writes the directory of a node that will join the cluster in {@code root} with an empty disk, and adds the node to
      * {@code cluster.json}. Its configuration is a copy of the first node's.
+     *
+     * @param providedFiles the node's own TLS files, or null to issue a certificate, or else share the first node's
      */
-    public static ClusterFile.Node addNode(Path root, NodePlan node) {
+    public static ClusterFile.Node addNode(Path root, NodePlan node, @Nullable TlsFiles providedFiles) {
         var directory = new ClusterDirectory(root);
         ClusterFile cluster = ClusterFile.read(directory.getClusterFile());
         requireAbsent(directory.getNodeDirectory(node.id()));
@@ -89,9 +94,11 @@ public final class ClusterInitializer {
         TlsFiles tls = template.tls();
         requireProtection(node, tls != null || template.allowPlaintext());
         if (tls != null) {
-            TlsPlan tlsPlan = directory.getCertificateAuthority().hasPrivateKey()
-                    ? new TlsPlan.Generated()
-                    : new TlsPlan.Provided(tls.caCertificate(), tls.certificate(), tls.privateKey());
+            TlsPlan tlsPlan =
+                    providedFiles == null && directory.getCertificateAuthority().hasPrivateKey()
+                            ? new TlsPlan.Generated()
+                            : new TlsPlan.Provided(Objects.requireNonNullElse(providedFiles, tls));
+            verifyProvidedFiles(tlsPlan, node);
             installTlsFiles(tlsPlan, directory, directory.getNodeDirectory(node.id()), node.id(), node.host());
         }
         List<ClusterFile.Node> nodes = new ArrayList<>(cluster.nodes());
@@ -169,7 +176,7 @@ public final class ClusterInitializer {
                 PrivateFiles.copyFile(authority.getCertificateFile(), target.caCertificate());
                 authority.issueCertificate(name, List.of(host, "localhost"), target);
             }
-            case TlsPlan.Provided provided -> {
+            case TlsPlan.Provided(TlsFiles provided) -> {
                 PrivateFiles.copyFile(provided.caCertificate(), target.caCertificate());
                 PrivateFiles.copyFile(provided.certificate(), target.certificate());
                 PrivateFiles.copyFile(provided.privateKey(), target.privateKey());
@@ -190,6 +197,12 @@ public final class ClusterInitializer {
         if (!hasTlsOrOptOut && !node.isLoopback()) {
             throw new LaunchException("The host " + node.host() + " of node " + node.id()
                     + " is not a loopback address, so the cluster needs TLS or an explicit opt-out.");
+        }
+    }
+
+    private static void verifyProvidedFiles(TlsPlan plan, NodePlan node) {
+        if (plan instanceof TlsPlan.Provided(TlsFiles files)) {
+            CertificateCheck.verifyIdentity(files, node);
         }
     }
 

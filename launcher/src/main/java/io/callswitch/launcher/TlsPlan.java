@@ -1,6 +1,6 @@
 package io.callswitch.launcher;
 
-import java.nio.file.Path;
+import io.callswitch.transport.TlsFiles;
 
 /** How a new cluster encrypts its connections. */
 public sealed interface TlsPlan {
@@ -14,5 +14,5 @@ public sealed interface TlsPlan {
     record Generated() implements TlsPlan {}
 
     /** The operator's PEM files. The certificate must name every host and allow both server and client use. */
-    record Provided(Path caCertificate, Path certificate, Path privateKey) implements TlsPlan {}
+    record Provided(TlsFiles files) implements TlsPlan {}
 }

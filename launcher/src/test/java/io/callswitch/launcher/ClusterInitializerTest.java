@@ -67,7 +67,8 @@ class ClusterInitializerTest {
     void addsANodeWithTheClustersSettingsAndNoData() {
         ClusterInitializer.initialize(
                 REMOTE_PLAN.withTls(new TlsPlan.Generated()).withSettings(Map.of("quotas.max_connections", "7")), root);
-        ClusterInitializer.addNode(root, new NodePlan("switch-9", List.of(Role.SWITCH), "c.example", 8001, 8002, "c"));
+        ClusterInitializer.addNode(
+                root, new NodePlan("switch-9", List.of(Role.SWITCH), "c.example", 8001, 8002, "c"), null);
         NodeConfig config = NodeConfig.read(List.of(root.resolve("switch-9/node.yaml")));
         assertThat(config.nodeId()).isEqualTo("switch-9");
         assertThat(config.peer().listen().port()).isEqualTo(8002);

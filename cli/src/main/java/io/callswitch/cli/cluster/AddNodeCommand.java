@@ -9,11 +9,14 @@ import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.ClusterInitializer;
 import io.callswitch.launcher.NodePlan;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.transport.TlsFiles;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,6 +59,9 @@ public final class AddNodeCommand implements Runnable {
     @Option(names = "--failure-domain", paramLabel = "NAME", description = "Its rack or zone. Default: its host.")
     private @Nullable String failureDomain;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable Identity identity;
+
     @Mixin
     private ConnectionOptions connection;
 
@@ -82,7 +88,7 @@ public final class AddNodeCommand implements Runnable {
                 .filter(existing -> existing.id().equals(nodeId)
                         && URI.create(existing.url()).getHost().equals(host))
                 .findFirst()
-                .orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan));
+                .orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan, getProvidedFiles(cluster)));
         connection.excludeNode(nodeId);
         try (CallswitchClient client = connection.createClient()) {
             JsonNode result = client.getAdministration()
@@ -105,6 +111,17 @@ public final class AddNodeCommand implements Runnable {
         }
     }
 
+    private @Nullable TlsFiles getProvidedFiles(ClusterFile cluster) {
+        if (identity == null) {
+            return null;
+        }
+        TlsFiles tls = cluster.tls();
+        if (tls == null) {
+            throw new CommandException("--certificate needs a cluster that uses TLS.");
+        }
+        return new TlsFiles(tls.caCertificate(), identity.certificate, identity.privateKey);
+    }
+
     private int findFreePort(ClusterFile cluster) {
         return cluster.nodes().stream()
                 .map(node -> URI.create(node.url()))
@@ -112,5 +129,21 @@ public final class AddNodeCommand implements Runnable {
                 .mapToInt(url -> url.getPort() + 2)
                 .max()
                 .orElse(FIRST_HTTP_PORT);
+    }
+
+    private static final class Identity {
+        @Option(
+                names = "--certificate",
+                required = true,
+                paramLabel = "PEM_FILE",
+                description = "Its server and client certificate, if you use your own certificate authority.")
+        Path certificate;
+
+        @Option(
+                names = "--private-key",
+                required = true,
+                paramLabel = "PEM_FILE",
+                description = "The certificate's key.")
+        Path privateKey;
     }
 }

@@ -3,6 +3,7 @@ package io.callswitch.cli.cluster;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.TlsPlan;
+import io.callswitch.transport.TlsFiles;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class PlanOptions {
 
         TlsPlan toPlan() {
             if (files != null) {
-                return new TlsPlan.Provided(files.caCertificate, files.certificate, files.privateKey);
+                return new TlsPlan.Provided(new TlsFiles(files.caCertificate, files.certificate, files.privateKey));
             }
             if (generated) {
                 return new TlsPlan.Generated();

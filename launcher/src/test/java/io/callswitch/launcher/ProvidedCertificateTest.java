@@ -1,0 +1,63 @@
+package io.callswitch.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.transport.TlsFiles;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ProvidedCertificateTest {
+    @TempDir
+    Path root;
+
+    @TempDir
+    Path certificateDirectory;
+
+    @Test
+    void refusesUnusableFilesAndWritesNothing() {
+        TlsFiles valid = issueCertificate("first", "a.example", "b.example");
+        TlsFiles oneHost = issueCertificate("first", "a.example");
+        TlsFiles foreign = issueCertificate("second", "a.example", "b.example");
+
+        assertThatThrownBy(() -> initializeCluster(oneHost)).hasMessageContainingAll("gateway-1", "matching b.example");
+        assertThatThrownBy(() -> initializeCluster(
+                        new TlsFiles(valid.caCertificate(), valid.certificate(), oneHost.privateKey())))
+                .hasMessageContainingAll(oneHost.privateKey().toString(), "signature");
+        assertThatThrownBy(() -> initializeCluster(
+                        new TlsFiles(foreign.caCertificate(), valid.certificate(), valid.privateKey())))
+                .hasMessageContainingAll(foreign.caCertificate().toString(), "PKIX");
+        assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
+    void addsANodeOnlyWithACertificateThatNamesItsHost() {
+        initializeCluster(issueCertificate("first", "a.example", "b.example"));
+        var node = new NodePlan("switch-2", List.of(Role.SWITCH), "c.example", 7401, 7402, "c");
+
+        assertThatThrownBy(() -> ClusterInitializer.addNode(root, node, null))
+                .hasMessageContaining("matching c.example");
+        TlsFiles files = issueCertificate("first", "c.example");
+        ClusterInitializer.addNode(root, node, files);
+        assertThat(root.resolve("switch-2/tls/certificate.pem")).hasSameTextualContentAs(files.certificate());
+    }
+
+    private void initializeCluster(TlsFiles files) {
+        var plan = ClusterPlan.createForHosts(List.of("a.example"), List.of("b.example"), List.of(), 7400);
+        ClusterInitializer.initialize(plan.withShardCount(1).withTls(new TlsPlan.Provided(files)), root);
+    }
+
+    private TlsFiles issueCertificate(String authorityName, String... hosts) {
+        var authority = new CertificateAuthority(certificateDirectory.resolve(authorityName));
+        if (!authority.hasPrivateKey()) {
+            authority.generateAuthority();
+        }
+        TlsFiles files =
+                ClusterDirectory.TLS_FILES.resolveAgainst(authority.directory().resolve(String.join("-", hosts)));
+        authority.issueCertificate("operator", List.of(hosts), files);
+        return new TlsFiles(authority.getCertificateFile(), files.certificate(), files.privateKey());
+    }
+}
