@@ -504,7 +504,7 @@ components:
     instance_id:
       name: instance_id
       in: query
-      description: A random id of the consumer process.
+      description: A random id that a consumer chooses when it starts. Once it is superseded, its connections are refused.
       schema: {type: string, maxLength: 128}
     attempt:
       name: attempt

@@ -149,6 +149,21 @@ class SubscriptionsTest {
     }
 
     @Test
+    void refusesAnInstanceThatWasSupersededWhileDisconnected() {
+        cluster.awaitValue(voter.put());
+        cluster.awaitValue(voter.connect("old", 1));
+        cluster.awaitValue(voter.connect("old", 2));
+        long epoch = cluster.awaitValue(learner.connect("new", 1)).consumerEpoch();
+        assertThat(cluster.awaitError(voter.connect("old", 3))).isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
+        assertThat(cluster.awaitValue(voter.get()).consumerEpoch()).isEqualTo(epoch);
+
+        cluster.awaitValue(voter.seek(0));
+        assertThat(cluster.awaitError(voter.connect("new", 2))).isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
+        assertThat(cluster.awaitValue(voter.connect("newest", 1)).consumerEpoch())
+                .isGreaterThan(epoch);
+    }
+
+    @Test
     void duplicatedAndDelayedSeekAppliesOnce() {
         cluster.publishRandomActions(20);
         cluster.simulation

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated subscriptions. */
 public final class SubscriptionTable {
+    private static final int MAX_SUPERSEDED_INSTANCE_COUNT = 4;
+
     private final Map<SubscriptionKey, SubscriptionState> subscriptions = new LinkedHashMap<>();
     private final Map<String, Integer> countsByApplication = new HashMap<>();
     private final FeedListener listener;
@@ -83,7 +85,9 @@ public final class SubscriptionTable {
                         case SEEK_OFFSET ->
                             raiseEpoch(
                                     key,
-                                    Cursors.seek(current, operation.getSeekOffset(), floorOffset, endOffset),
+                                    replaceInstance(
+                                            Cursors.seek(current, operation.getSeekOffset(), floorOffset, endOffset),
+                                            ""),
                                     Cause.SEEK);
                         case CONNECT -> raiseEpoch(key, connect(current, operation.getConnect()), Cause.CONNECT);
                         case ACKNOWLEDGE ->
@@ -148,6 +152,12 @@ public final class SubscriptionTable {
 
     /** Attempt numbers order the connections of one instance exactly. Otherwise the gateway's epoch must be current. */
     private static SubscriptionState.Builder connect(SubscriptionState current, Operation.Connect connect) {
+        if (current.getSupersededInstanceIdsList().contains(connect.getInstanceId())) {
+            throw new ProblemException(
+                    ErrorCode.CONSUMER_SUPERSEDED,
+                    "Another consumer or a seek took subscription '" + current.getName() + "' from instance_id '"
+                            + connect.getInstanceId() + "'");
+        }
         boolean sameInstance =
                 !connect.getInstanceId().isEmpty() && connect.getInstanceId().equals(current.getInstanceId());
         boolean stale = (sameInstance && connect.getAttempt() != current.getAttempt())
@@ -159,7 +169,20 @@ public final class SubscriptionTable {
                     "Subscription '" + current.getName() + "' moved to consumer_epoch " + current.getConsumerEpoch()
                             + " while this connection was opening");
         }
-        return current.toBuilder().setInstanceId(connect.getInstanceId()).setAttempt(connect.getAttempt());
+        return replaceInstance(current.toBuilder(), connect.getInstanceId()).setAttempt(connect.getAttempt());
+    }
+
+    /** Remembers the previous instance: if it is disconnected now, it gets no {@code superseded} message. */
+    private static SubscriptionState.Builder replaceInstance(SubscriptionState.Builder state, String instanceId) {
+        String previousId = state.getInstanceId();
+        if (!previousId.isEmpty() && !previousId.equals(instanceId)) {
+            List<String> supersededIds = Stream.concat(
+                            Stream.of(previousId), state.getSupersededInstanceIdsList().stream())
+                    .limit(MAX_SUPERSEDED_INSTANCE_COUNT)
+                    .toList();
+            state.clearSupersededInstanceIds().addAllSupersededInstanceIds(supersededIds);
+        }
+        return state.setInstanceId(instanceId);
     }
 
     private static SubscriptionState requireSameFilter(SubscriptionState current, Filter filter) {

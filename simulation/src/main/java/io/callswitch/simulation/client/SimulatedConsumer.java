@@ -45,6 +45,11 @@ public final class SimulatedConsumer {
     private long confirmedOffset;
     private long consumerEpoch;
     private long attemptCount;
+    private int seekCount;
+
+    /** The value of {@code seekCount} when this consumer chose its instance id. */
+    private int instanceNumber;
+
     private long deadlineMicros;
 
     public SimulatedConsumer(SimulatedCluster cluster, ClientNetwork network, String name, Filter filter, Mode mode) {
@@ -94,6 +99,7 @@ public final class SimulatedConsumer {
             restartAt(offset);
         } else {
             positioned = false;
+            seekCount++;
             extendDeadline();
             subscription.seekTo(offset, moved -> restartAt(moved.ackedOffset()));
         }
@@ -140,7 +146,7 @@ public final class SimulatedConsumer {
         }
         StreamRequest.Source source = new StreamRequest.Ephemeral(filter);
         if (subscription != null) {
-            source = new StreamRequest.Durable(subscription.getKey(), name, ++attemptCount);
+            source = new StreamRequest.Durable(subscription.getKey(), name + "/" + instanceNumber, ++attemptCount);
             subscription.verifyCursor(confirmedOffset);
         }
         boolean resumesAtCursor = mode == Mode.CALL_ACKS
@@ -224,6 +230,10 @@ public final class SimulatedConsumer {
             disconnect();
             if (problem.code() == ErrorCode.CURSOR_EXPIRED && canExpire()) {
                 seekTo(cluster.getHistory().getEndOffset());
+            } else if (problem.code() == ErrorCode.CONSUMER_SUPERSEDED
+                    && consumerEpoch == 0
+                    && instanceNumber < seekCount) {
+                instanceNumber = seekCount; // Its own seek has superseded the previous instance id.
             } else if (problem.code().getOutcome() != ErrorCode.Outcome.REFUSED) {
                 throw new AssertionError(
                         "The stream of " + name + " at offset " + position + " got the impossible error " + problem);
