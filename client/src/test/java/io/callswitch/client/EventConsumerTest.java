@@ -45,9 +45,10 @@ class EventConsumerTest extends ScriptedCluster {
                 assertThat(stream.getParameter("after_offset")).containsExactly(String.valueOf(offset - 1));
                 assertThat(stream.getParameter("queues")).containsExactly("sales & more");
                 stream.startStream(0, offset - 1).sendMessages(formatEvent(offset));
+                long sentOffset = offset;
+                waitUntil(() -> consumer.getProcessedOffset() == sentOffset);
                 stream.disconnectWithinMessage(formatEvent(offset + 1).substring(0, 30));
             }
-            waitUntil(() -> consumer.getProcessedOffset() == 14);
 
             assertThat(handledOffsets).containsExactly(11L, 12L, 13L, 14L);
         }

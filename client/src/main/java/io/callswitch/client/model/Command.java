@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** An immutable command. Factories take its required fields, and the {@code with} methods add optional ones. */
 public final class Command {
@@ -201,6 +200,11 @@ public final class Command {
         return with("sensitive", true);
     }
 
+    /** Keeps the other party of a bridge or transfer if the target is busy or does not answer. */
+    public Command withKeepOnFailure() {
+        return with("keep_on_failure", true);
+    }
+
     /** Sets a hangup's Q.850 cause. */
     public Command withCause(int cause) {
         return with("cause", cause);
@@ -217,10 +221,6 @@ public final class Command {
 
     public String getType() {
         return String.valueOf(fields.findValue("type"));
-    }
-
-    public @Nullable Object findField(String name) {
-        return fields.findValue(name);
     }
 
     /** Returns the fields by JSON name. */

@@ -53,10 +53,6 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
         });
     }
 
-    public final Endpoint getEndpoint() {
-        return endpoint;
-    }
-
     /** Stops or resumes reading from the socket, which applies backpressure to the node. */
     public final void setReading(boolean reading) {
         getChannel().config().setAutoRead(reading);
