@@ -1,7 +1,6 @@
 package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.feed.codec.Messages;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
@@ -12,6 +11,7 @@ import io.callswitch.feed.sequencer.Sequencer;
 import io.callswitch.feed.subscription.SubscriptionTable;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongImmutableList;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ final class FeedState {
     }
 
     static FeedSnapshot parseSnapshot(ByteString content) {
-        FeedSnapshot snapshot = Messages.parse(FeedSnapshot.parser(), content);
+        FeedSnapshot snapshot = Messages.parseMessage(FeedSnapshot.parser(), content);
         if (snapshot.getFormatVersion() != FORMAT_VERSION) {
             throw new IllegalStateException("The feed's snapshot has format version " + snapshot.getFormatVersion()
                     + ", expected " + FORMAT_VERSION);

@@ -3,13 +3,13 @@ package io.callswitch.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.feed.codec.Messages;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.runtime.Messages;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,7 +32,7 @@ public final class CallScript {
     }
 
     public static Event parseEvent(ByteString event) {
-        return Messages.parse(Event.parser(), event);
+        return Messages.parseMessage(Event.parser(), event);
     }
 
     public String createCall(int shard) {

@@ -6,10 +6,10 @@ import com.google.protobuf.ByteString;
 import io.callswitch.calls.Calls;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedListener;
-import io.callswitch.feed.codec.Messages;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.runtime.Messages;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +23,7 @@ final class DeliveredEvents implements FeedListener {
     private final NavigableMap<Long, Event> eventsByOffset = new TreeMap<>();
 
     static Event parseEvent(ByteString encoded) {
-        return Messages.parse(Event.parser(), encoded);
+        return Messages.parseMessage(Event.parser(), encoded);
     }
 
     @Override

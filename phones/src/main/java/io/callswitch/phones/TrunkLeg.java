@@ -24,7 +24,6 @@ public final class TrunkLeg {
     private final List<String> playbackIds = new ArrayList<>();
     private String callId;
     private @Nullable Directive directive;
-    private @Nullable Object attachment;
     private long lastSignalSequence;
     private long answeredAtMicros;
     private long hungUpAtMicros;
@@ -51,15 +50,6 @@ public final class TrunkLeg {
 
     public boolean isReleased() {
         return directive != null && directive.getState() == Directive.State.RELEASE;
-    }
-
-    public @Nullable Object getAttachment() {
-        return attachment;
-    }
-
-    /** Stores the caller's own state for this leg. */
-    public void setAttachment(@Nullable Object attachment) {
-        this.attachment = attachment;
     }
 
     public PhoneRecord createRecord() {

@@ -41,18 +41,6 @@ public record StorageSettings(
         return new StorageSettings(4 * KIB, 16 * KIB, 32L * KIB, 2 * KIB, 5_000, 32L * KIB, 256 * KIB, 200_000);
     }
 
-    public StorageSettings withCacheBytes(long newCacheBytes) {
-        return new StorageSettings(
-                initialSegmentBytes,
-                maxSegmentBytes,
-                garbageSlackBytes,
-                copyStepBytes,
-                copyIntervalMicros,
-                newCacheBytes,
-                maxUnsyncedBytes,
-                sealDelayMicros);
-    }
-
     private static void checkRange(String name, int value, int maximum) {
         if (value < 1 || value > maximum) {
             throw new IllegalArgumentException(name + " is " + value + ", expected 1 to " + maximum);

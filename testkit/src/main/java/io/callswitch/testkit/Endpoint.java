@@ -76,10 +76,6 @@ final class Endpoint implements Network {
         return id;
     }
 
-    boolean hasAddedPeer(String peerId) {
-        return addedPeerIds.contains(peerId);
-    }
-
     boolean hasBufferSpace() {
         return scheduler.getReadyTaskCount() < MAX_UNREAD_INPUTS;
     }

@@ -21,17 +21,11 @@ public final class SimulatedNetwork {
     private final List<Link> flushedLinks = new ArrayList<>();
     private final List<MessageInterceptor> interceptors = new ArrayList<>();
     private LinkConditions defaultConditions = LinkConditions.createDefault();
-    private boolean addPeerRequired;
     private boolean contentTraced;
 
     SimulatedNetwork(Simulation simulation, RandomGenerator random) {
         this.simulation = simulation;
         this.random = random;
-    }
-
-    /** Connects two processes only once either has called {@code addPeer} for the other. By default all connect. */
-    public void requireAddPeer() {
-        addPeerRequired = true;
     }
 
     /** Adds each message's bytes to the trace hash, at the cost of serializing it. */
@@ -139,9 +133,7 @@ public final class SimulatedNetwork {
     void connectPeers(Endpoint endpoint) {
         String id = endpoint.getId();
         endpoints.forEach((peerId, peer) -> {
-            boolean requested = !addPeerRequired || endpoint.hasAddedPeer(peerId) || peer.hasAddedPeer(id);
-            if (requested
-                    && !peerId.equals(id)
+            if (!peerId.equals(id)
                     && endpoint.equals(endpoints.get(id))
                     && !getLink(id, peerId).blocked
                     && !getLink(peerId, id).blocked) {

@@ -1,6 +1,7 @@
 package io.callswitch.transport;
 
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.TokenBucket;
 import io.callswitch.runtime.Worker;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
@@ -32,10 +33,17 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private static final long MAX_TASK_NANOS_PER_CYCLE = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long BLOCK_INDEFINITELY = 0;
+    private static final int BURST_CYCLE_COUNT = 16;
 
     private final Thread thread;
     private final ManualIoEventLoop eventLoop;
-    private final CyclePacer pacer;
+
+    /**
+     * An idle thread has a full bucket and handles each input at once. A busy thread runs one cycle per interval, so its
+     * wake-ups and system calls are shared by all inputs of that interval.
+     */
+    private final TokenBucket cycleTokens;
+
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
@@ -44,7 +52,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private volatile long cycleCount;
 
     private EventLoopScheduler(String name, long cycleIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
-        this.pacer = new CyclePacer(TimeUnit.MICROSECONDS.toNanos(cycleIntervalMicros), System.nanoTime());
+        this.cycleTokens = new TokenBucket(BURST_CYCLE_COUNT, TimeUnit.MICROSECONDS.toNanos(cycleIntervalMicros));
         this.fatalErrorHandler = fatalErrorHandler;
         this.thread = new FastThreadLocalThread(() -> runGuarded(this::runCycles), name);
         this.eventLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
@@ -169,7 +177,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
             }
             cycleCount = cycle;
             // A parked thread is not in epoll_wait, so neither packets nor submitted tasks cost a wake-up.
-            LockSupport.parkNanos(pacer.getDelayNanos(System.nanoTime()));
+            LockSupport.parkNanos(cycleTokens.reserveToken(System.nanoTime()));
         }
     }
 

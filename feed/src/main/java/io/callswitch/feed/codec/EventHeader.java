@@ -6,6 +6,7 @@ import com.google.protobuf.WireFormat;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.runtime.Messages;
 import java.io.IOException;
 import java.util.List;
 
@@ -41,7 +42,7 @@ public record EventHeader(
             throw new IllegalStateException("An event of " + event.size() + " bytes is malformed", exception);
         }
         if (typeNumber == EventType.CALL_JOINED_VALUE || typeNumber == EventType.CALL_SPLIT_VALUE) {
-            Event decoded = Messages.parse(Event.parser(), event);
+            Event decoded = Messages.parseMessage(Event.parser(), event);
             return new EventHeader(
                     callId,
                     sequence,
@@ -53,7 +54,7 @@ public record EventHeader(
         long liveSequence = switch (typeNumber) {
             case EventType.CALL_ENDED_VALUE -> 0;
             case EventType.CALL_RESYNCHRONIZED_VALUE ->
-                Messages.parse(Event.parser(), event).getCall().getSequence();
+                Messages.parseMessage(Event.parser(), event).getCall().getSequence();
             default -> sequence;
         };
         return new EventHeader(callId, sequence, liveSequence, typeNumber, List.of(), List.of());

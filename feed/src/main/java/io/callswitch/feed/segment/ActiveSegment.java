@@ -1,7 +1,6 @@
 package io.callswitch.feed.segment;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.feed.codec.Messages;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.feed.proto.IndexPage;
 import io.callswitch.feed.proto.LineageState;
@@ -9,6 +8,7 @@ import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.SegmentSummary;
 import io.callswitch.feed.segment.SegmentFile.StoredRecord;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

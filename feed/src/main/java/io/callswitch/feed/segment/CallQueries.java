@@ -2,11 +2,11 @@ package io.callswitch.feed.segment;
 
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.codec.EventHeader;
-import io.callswitch.feed.codec.Messages;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ public final class CallQueries {
                         return new JournalPage(List.copyOf(entries), true, List.of());
                     }
                     entries.add(new JournalPage.Entry(
-                            block.getFirstOffset() + index, Messages.detach(block.getEvents(index))));
+                            block.getFirstOffset() + index, Messages.copyField(block.getEvents(index))));
                 }
             }
         }

@@ -1,9 +1,9 @@
 package io.callswitch.feed.segment;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.callswitch.feed.codec.Messages;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.Messages;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
@@ -62,7 +62,7 @@ final class SegmentFile implements AutoCloseable {
         byte[] content = new byte[header.getInt(2 * Integer.BYTES)];
         LZ4.safeDecompressor().decompress(encoded, HEADER_BYTES, compressedBytes, content, 0);
         return new StoredRecord(
-                Messages.parse(SegmentRecord.parser(), UnsafeByteOperations.unsafeWrap(content)),
+                Messages.parseMessage(SegmentRecord.parser(), UnsafeByteOperations.unsafeWrap(content)),
                 position + encoded.length);
     }
 

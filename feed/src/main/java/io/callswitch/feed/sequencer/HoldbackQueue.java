@@ -2,11 +2,11 @@ package io.callswitch.feed.sequencer;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.EventHeader;
-import io.callswitch.feed.codec.Messages;
 import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -124,7 +124,7 @@ final class HoldbackQueue {
     }
 
     private void holdEvent(EventHeader header, ByteString event) {
-        var heldEvent = new HeldEvent(arrivalCount++, header, Messages.detach(event));
+        var heldEvent = new HeldEvent(arrivalCount++, header, Messages.copyField(event));
         heldEventsByArrival.put(heldEvent.arrivalNumber(), heldEvent.event());
         heldBytes += event.size();
         heldCalls.computeIfAbsent(header.callId(), _ -> new HeldCall()).events.add(heldEvent);
@@ -165,7 +165,7 @@ final class HoldbackQueue {
             for (RelatedCall source : header.sources()) {
                 if (!isReleased(source)) {
                     lostSources.addMovedLegs(
-                            Messages.parse(Event.parser(), event).getCall());
+                            Messages.parseMessage(Event.parser(), event).getCall());
                 }
                 lastSequences.remove(toCallKey(source.getCallId()));
                 joinTargetsBySource.remove(source.getCallId());

@@ -2,12 +2,12 @@ package io.callswitch.feed.store;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
-import io.callswitch.feed.codec.Messages;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.CopyReply;
 import io.callswitch.feed.proto.CopyRequest;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
 import java.util.HashSet;
 import java.util.List;
@@ -120,7 +120,8 @@ public final class EventCopier {
             checkpoint = ByteString.EMPTY;
             copiedCheckpointCount++;
             store.update(
-                    log -> log.installCheckpoint(Messages.parse(Checkpoint.parser(), received)), this::finishChunk);
+                    log -> log.installCheckpoint(Messages.parseMessage(Checkpoint.parser(), received)),
+                    this::finishChunk);
         } else {
             checkpoint = received;
             sendRequest(senderId);

@@ -2,6 +2,7 @@ package io.callswitch.server.auth;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.runtime.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -10,8 +11,6 @@ import java.util.function.LongSupplier;
 
 /** Limits each application's connections and request rate on this node. Thread-safe. */
 public final class ApplicationQuotas {
-    private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private final int maxConnections;
     private final int maxRequestsPerSecond;
     private final LongSupplier nanoClock;
@@ -54,18 +53,11 @@ public final class ApplicationQuotas {
 
     private final class Usage {
         final Semaphore connectionPermits = new Semaphore(maxConnections);
-
-        /** The time at which the request token bucket was empty. */
-        private long emptyAtNanos = Long.MIN_VALUE;
+        private final TokenBucket requestTokens =
+                new TokenBucket(maxRequestsPerSecond, TimeUnit.SECONDS.toNanos(1) / maxRequestsPerSecond);
 
         synchronized boolean tryAcquireRequest() {
-            long nowNanos = nanoClock.getAsLong();
-            long nextEmptyAtNanos = Math.max(emptyAtNanos, nowNanos - BURST_NANOS) + BURST_NANOS / maxRequestsPerSecond;
-            if (nextEmptyAtNanos > nowNanos) {
-                return false;
-            }
-            emptyAtNanos = nextEmptyAtNanos;
-            return true;
+            return requestTokens.tryAcquire(nanoClock.getAsLong());
         }
     }
 }

@@ -110,7 +110,10 @@ public final class ConfigFiles {
         } catch (UncheckedIOException exception) {
             throw new ConfigException(String.valueOf(exception.getMessage()), exception);
         } catch (MismatchedInputException exception) {
-            throw new ConfigException(file + ": expected one mapping of keys to values", exception);
+            throw new ConfigException(
+                    file
+                            + ": is empty or does not start with a key; expected one mapping of keys to values, as in \"key: value\"",
+                    exception);
         } catch (JacksonException exception) {
             // The parser's indented lines quote the file, which holds secrets.
             String reason = exception

@@ -87,10 +87,6 @@ public final class Exchange {
         respondContent(status, HttpHeaderValues.APPLICATION_JSON, json);
     }
 
-    public void respondEmpty(int status) {
-        respondContent(status, HttpHeaderValues.TEXT_PLAIN, new byte[0]);
-    }
-
     public void respondContent(int status, CharSequence contentType, byte[] body) {
         connection.sendResponse(request, Responses.createResponse(status, contentType, body));
     }

@@ -16,8 +16,8 @@ import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.state.EntryEffect;
-import io.callswitch.shard.state.Messages;
 import io.callswitch.shard.state.ProposedCalls;
+import io.callswitch.shard.state.ShardFormat;
 import io.callswitch.shard.state.ShardState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -192,7 +192,7 @@ final class Proposer implements CallContext {
 
     /** Proposes {@code builder} with {@code events}. {@code calls} are this shard's changed calls after the entry. */
     void proposeEntry(ShardEntry.Builder builder, List<Event> events, List<CallState> calls) {
-        builder.setFormatVersion(Messages.FORMAT_VERSION).setClockMicros(clockMicros);
+        builder.setFormatVersion(ShardFormat.FORMAT_VERSION).setClockMicros(clockMicros);
         for (int index = 0; index < events.size(); index++) {
             builder.addEvents(events.get(index).toByteString());
         }

@@ -6,7 +6,7 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.state.CallRecord;
-import io.callswitch.shard.state.Messages;
+import io.callswitch.shard.state.ShardFormat;
 import io.callswitch.shard.state.ShardState;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,7 @@ public final class ShardReplica implements StateMachine {
         if (owner != null) {
             owner.applyEntry(index);
         } else {
-            state.applyEntry(Generations.toPublicationIndex(term, index), Messages.parseEntry(payload));
+            state.applyEntry(Generations.toPublicationIndex(term, index), ShardFormat.parseEntry(payload));
         }
         if (state.getGeneration() != generation) {
             // The log lacks the lost entries, so a recovered feed must not be rebuilt from it as if it were complete.

@@ -9,12 +9,13 @@ import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.protocol.proto.Truncation;
 import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredCall;
 import io.callswitch.shard.state.Backlog;
-import io.callswitch.shard.state.Messages;
+import io.callswitch.shard.state.ShardFormat;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.List;
 import java.util.Objects;
@@ -226,7 +227,7 @@ public final class ShardPublisher {
             LogEntry logEntry = entries.get(offset);
             long index = Generations.toPublicationIndex(logEntry.getTerm(), firstIndex + offset);
             ShardEntry entry = logEntry.hasPayload() && index > sentIndex
-                    ? Messages.parseEntry(logEntry.getPayload())
+                    ? ShardFormat.parseEntry(logEntry.getPayload())
                     : ShardEntry.getDefaultInstance();
             if (entry.getEventsCount() > 0 && !sendEntry(index, entry)) {
                 return;

@@ -3,6 +3,7 @@ package io.callswitch.shard.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.StoredCall;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;

@@ -2,6 +2,7 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Reply;
 

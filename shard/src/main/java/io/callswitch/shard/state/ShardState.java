@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.runtime.Messages;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.Decision;
@@ -54,7 +55,7 @@ public final class ShardState {
 
     public static ShardState restoreSnapshot(int shard, ShardSettings.Retention retention, ByteString content) {
         ShardSnapshot snapshot = Messages.parseMessage(ShardSnapshot.parser(), content);
-        Messages.requireFormatVersion(snapshot.getFormatVersion());
+        ShardFormat.requireFormatVersion(snapshot.getFormatVersion());
         var state = new ShardState(shard, retention);
         state.backlog = new Backlog(snapshot.getLastEventIndex());
         snapshot.getGenerationStartsList().forEach(state::startGeneration);
@@ -72,7 +73,7 @@ public final class ShardState {
     /** Copies references and small tables; the result encodes them on any thread. */
     public Supplier<ByteString> captureSnapshot() {
         ShardSnapshot header = ShardSnapshot.newBuilder()
-                .setFormatVersion(Messages.FORMAT_VERSION)
+                .setFormatVersion(ShardFormat.FORMAT_VERSION)
                 .setClockMicros(clockMicros)
                 .setLastEventIndex(backlog.getLastEventIndex())
                 .addAllGenerationStarts(generationStarts)

@@ -1,16 +1,16 @@
-package io.callswitch.feed.codec;
+package io.callswitch.runtime;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 
-/** Parses messages that this cluster wrote, for which a malformed one is a broken invariant. */
+/** Parses checksummed messages that this cluster wrote, so a malformed one is a broken invariant. */
 public final class Messages {
     private Messages() {}
 
     /** Parses {@code content}. The {@code bytes} fields of the result share its memory. */
-    public static <M> M parse(Parser<M> parser, ByteString content) {
+    public static <M> M parseMessage(Parser<M> parser, ByteString content) {
         CodedInputStream input = content.newCodedInput();
         input.enableAliasing(true);
         return parseInput(parser, input, content.size());
@@ -21,8 +21,8 @@ public final class Messages {
         return parseInput(parser, content.newCodedInput(), content.size());
     }
 
-    /** Copies a field of a message from {@link #parse}, so that it does not keep the whole message's memory alive. */
-    public static ByteString detach(ByteString field) {
+    /** Copies a field of a message from {@link #parseMessage}, so that it does not keep that message's memory alive. */
+    public static ByteString copyField(ByteString field) {
         return ByteString.copyFrom(field.asReadOnlyByteBuffer());
     }
 
@@ -30,7 +30,7 @@ public final class Messages {
         try {
             return parser.parseFrom(input);
         } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("A feed message of " + byteCount + " bytes is malformed", exception);
+            throw new IllegalStateException("A stored message of " + byteCount + " bytes is malformed", exception);
         }
     }
 }
