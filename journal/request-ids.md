@@ -38,6 +38,7 @@ addressed call already inherits brings that under 300 bytes. The message still c
 The maximum of the owners' wall clocks never decreases, but one forward jump of a day would expire every id, and reject
 each new UUIDv7 until the real time caught up. The clock is therefore also bounded by the wall clock at the node's start
 plus the monotonic time since. A purely monotonic clock was not chosen: it would lag for ever after each full shutdown.
+That still trusted one clock; [cluster-time.md](cluster-time.md) has its replacement.
 
 ## Measurements
 

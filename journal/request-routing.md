@@ -32,3 +32,10 @@ Each has a test that fails when the rule is removed.
 
 Four of 400 random fault seeds showed one leg's signals out of order. The test's feed took each shard's events as they
 arrived, so a successor's events could precede its source's. With a holdback in that feed and the same assertion, all 400 pass.
+
+## A trunk that reaches only some nodes
+
+Signals could always enter through any node, but an owner judged the trunk's liveness by its own link and ended its legs
+after 60 s. Sharing only the liveness would keep those calls without directives: nothing would ring or be released.
+Moving the shards away fails once two trunks are cut from different nodes. So after 2.5 s of silence an owner asks the
+other switch nodes for the trunk's heartbeat, and sends directives through one that answers. Healthy links carry nothing extra.

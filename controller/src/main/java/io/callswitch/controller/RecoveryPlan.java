@@ -57,7 +57,7 @@ public record RecoveryPlan(List<LostGroup> groups, List<String> warnings) {
                     List.of(
                             "Shards: a confirmed action is lost if it reached neither the seed nor the feed.",
                             "Shards: a call whose latest state the seed lacks is ended, with the reason data_loss.",
-                            "Shards: a creation whose request id the seed lacks runs again if it is retried.");
+                            "Shards: a retry whose outcome may be lost gets request_expired, but a creation runs again unless its id is a UUIDv7.");
             };
         }
     }

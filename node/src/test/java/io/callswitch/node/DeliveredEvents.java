@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.Calls;
+import io.callswitch.calls.Directives;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.protocol.proto.Event;
@@ -67,6 +68,7 @@ final class DeliveredEvents implements FeedListener {
     static void verifyJournals(List<Event> events) {
         Map<String, Long> sequences = new HashMap<>();
         Map<String, String> callIdsByLiveLeg = new TreeMap<>();
+        Map<String, Long> versionsByLeg = new HashMap<>();
         Set<String> incompleteCallIds = new HashSet<>();
         for (Event event : events) {
             String callId = event.getCallId();
@@ -78,8 +80,14 @@ final class DeliveredEvents implements FeedListener {
             event.getSourcesList().stream()
                     .filter(source -> sequences.getOrDefault(source.getCallId(), 0L) < source.getLastSequence())
                     .forEach(source -> incompleteCallIds.add(source.getCallId()));
-            Calls.getLegIds(event.getCall()).forEach(legId -> callIdsByLiveLeg.put(legId, callId));
-            if (event.getType() == EventType.LEG_CREATED) {
+            for (String legId : Calls.getLegIds(event.getCall())) {
+                // Two calls of a leg can arrive in either order if the events between them are lost.
+                long version = Directives.getVersion(event.getCall());
+                if (versionsByLeg.merge(legId, version, Math::max) == version) {
+                    callIdsByLiveLeg.put(legId, callId);
+                }
+            }
+            if (event.getType() == EventType.LEG_CREATED && !versionsByLeg.containsKey(event.getLegId())) {
                 callIdsByLiveLeg.put(event.getLegId(), callId);
             } else if (event.getType() == EventType.LEG_HANGUP) {
                 assertThat(callIdsByLiveLeg.remove(event.getLegId()))

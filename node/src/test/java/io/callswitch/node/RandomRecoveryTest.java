@@ -21,7 +21,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomRecoveryTest {
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("recovery.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("recovery.seedCount", 8));
+        return LongStream.concat(
+                LongStream.range(firstSeed, firstSeed + Long.getLong("recovery.seedCount", 5)),
+                LongStream.of(40, 59, 153));
     }
 
     @ParameterizedTest

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class RecoveryTest {
@@ -98,6 +99,24 @@ class RecoveryTest {
                         ended.getCallId(),
                         traffic.createCommand(Command.Type.HANGUP).build())))
                 .isEqualTo(ErrorCode.REQUEST_EXPIRED);
+    }
+
+    @Test
+    void neitherRepeatsNorRejectsCommandsWhoseOutcomesAreLost() {
+        isolateNodes("switch-3");
+        long nowMillis = simulation.getMachine("switch-1").getWallMicros() / 1_000;
+        Command originate = traffic.createOriginate()
+                .setRequestId(new UUID((nowMillis << 16) | 0x7000, Long.MIN_VALUE).toString())
+                .build();
+        CommandResult call = getValue(cluster.sendCommand("", originate));
+        Command enqueue =
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build();
+        getValue(cluster.sendCommand(call.getCallId(), enqueue));
+        simulation.runFor(SECOND);
+        loseDisksAndRecover(SWITCH_MAJORITY);
+
+        assertThat(getErrorCode(cluster.sendCommand("", originate))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        assertThat(getErrorCode(cluster.sendCommand(call.getCallId(), enqueue))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
     }
 
     @Test

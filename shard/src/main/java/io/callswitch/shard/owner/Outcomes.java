@@ -56,10 +56,11 @@ final class Outcomes {
             return true;
         }
         if (state.getCreations().isExpired(idTimeMicros, proposer.getClockMicros())) {
-            Failure expired = Failures.createFailure(
-                    ErrorCode.REQUEST_EXPIRED,
-                    "request_id is a UUIDv7 whose time is too long ago for its outcome to be stored.");
-            proposer.sendLinearizableReply(task.getAttempt(), Reply.newBuilder().setFailure(expired));
+            reportExpiry(task, "request_id is a UUIDv7 whose time is too long ago for its outcome to be stored.");
+            return true;
+        }
+        if (state.mayLackCreation(idTimeMicros)) {
+            reportExpiry(task, "request_id is a UUIDv7 from before a recovery, which may have lost its outcome.");
             return true;
         }
         return false;
@@ -91,6 +92,13 @@ final class Outcomes {
         if (outcome == null) {
             outcome = state.getInheritedOutcomes()
                     .findSuccess(applied, key, request.getFingerprint(), addressesConference);
+            if (outcome == null && state.mayLackOutcomes(callNumber)) {
+                reportExpiry(
+                        task,
+                        call.getCallId()
+                                + " was ended by a recovery, which may have lost the outcome of this request_id.");
+                return true;
+            }
             if (outcome == null) {
                 return false;
             }
@@ -160,6 +168,12 @@ final class Outcomes {
                     + " was used for a command with another body.";
             task.getAttempt().sendFailure(Failures.createFailure(ErrorCode.REQUEST_ID_CONFLICT, detail));
         }
+    }
+
+    private void reportExpiry(RequestTask task, String detail) {
+        proposer.sendLinearizableReply(
+                task.getAttempt(),
+                Reply.newBuilder().setFailure(Failures.createFailure(ErrorCode.REQUEST_EXPIRED, detail)));
     }
 
     private void deferTask(RequestTask task) {

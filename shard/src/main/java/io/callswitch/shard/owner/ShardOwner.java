@@ -64,7 +64,7 @@ public final class ShardOwner {
                 state.getBacklog(),
                 proposer,
                 node.settings().tickMicros());
-        reconciler = new ShardReconciler(node, proposer, locks, publisher);
+        reconciler = new ShardReconciler(node, proposer, locks, trunkLegs, publisher);
         maintenanceAtMicros = node.getMonotonicMicros() + node.settings().maintenanceMicros();
         legProbeAtMicros =
                 node.getMonotonicMicros() + node.scheduler().getRandom().nextLong(getLegProbeIntervalMicros());

@@ -33,6 +33,7 @@ final class ShardReconciler {
     private final NodeContext node;
     private final Proposer proposer;
     private final CallLocks locks;
+    private final TrunkLegs trunkLegs;
     private final ShardPublisher publisher;
     private final ShardState state;
 
@@ -60,10 +61,12 @@ final class ShardReconciler {
         }
     }
 
-    ShardReconciler(NodeContext node, Proposer proposer, CallLocks locks, ShardPublisher publisher) {
+    ShardReconciler(
+            NodeContext node, Proposer proposer, CallLocks locks, TrunkLegs trunkLegs, ShardPublisher publisher) {
         this.node = node;
         this.proposer = proposer;
         this.locks = locks;
+        this.trunkLegs = trunkLegs;
         this.publisher = publisher;
         this.state = proposer.getAppliedState();
     }
@@ -202,6 +205,7 @@ final class ShardReconciler {
         proposer.proposeEntry(
                 ShardEntry.newBuilder().setUnlock(Unlock.newBuilder().setCallNumber(lock.getCallNumber())));
         locks.removeLock(lock);
+        trunkLegs.reconcileAfterLostJoin(getCall(lock.getCallNumber()));
     }
 
     private void removeLock(CallState call) {

@@ -30,6 +30,8 @@ public final class TrunkLegs {
     /** The newest unacknowledged directive of each leg, least recently sent first. */
     private final LinkedHashMap<String, SentDirective> directivesByLeg = new LinkedHashMap<>();
 
+    private boolean joinsLost;
+
     TrunkLegs(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks) {
         this.node = node;
         this.proposer = proposer;
@@ -89,6 +91,12 @@ public final class TrunkLegs {
         return complete;
     }
 
+    /** Asks the trunks about the legs of a call that a lost join may have moved. */
+    void reconcileAfterLostJoin(CallState call) {
+        joinsLost = true;
+        Directives.collectAll(call, sink);
+    }
+
     void sendChanges(EntryEffect effect) {
         for (int index = 0; index < effect.events().size(); index++) {
             Event event = effect.events().get(index);
@@ -113,7 +121,7 @@ public final class TrunkLegs {
 
     /** Returns whether the trunk has seen entries of a leg's call that a recovery has lost. */
     private boolean isTrunkAhead(Directive newest, DirectiveAck ack) {
-        CallState call = state.getGeneration() == 0 ? null : proposer.resolveCall(newest.getCallId());
+        CallState call = state.getGeneration() == 0 && !joinsLost ? null : proposer.resolveCall(newest.getCallId());
         Leg leg = call == null ? null : Calls.findLeg(call, ack.getLegId());
         return leg != null
                 && (ack.getAppliedVersion() > newest.getVersion()

@@ -24,6 +24,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class ShardState {
     private final Long2ObjectMap<Lock> locks = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
     private final SequencedMap<String, PendingRelease> releases = new LinkedHashMap<>();
+    private final Set<Long> adoptedCallNumbers = new TreeSet<>();
     private final List<GenerationStart> generationStarts = new ArrayList<>();
     private Backlog backlog = new Backlog(0);
     private long clockMicros;
@@ -59,6 +62,7 @@ public final class ShardState {
         var state = new ShardState(shard, retention);
         state.backlog = new Backlog(snapshot.getLastEventIndex());
         snapshot.getGenerationStartsList().forEach(state::startGeneration);
+        state.adoptedCallNumbers.addAll(snapshot.getAdoptedCallNumbersList());
         state.calls.restoreSnapshot(snapshot);
         state.legLocations.restoreSnapshot(snapshot);
         state.creations.restoreSnapshot(snapshot);
@@ -77,6 +81,7 @@ public final class ShardState {
                 .setClockMicros(clockMicros)
                 .setLastEventIndex(backlog.getLastEventIndex())
                 .addAllGenerationStarts(generationStarts)
+                .addAllAdoptedCallNumbers(adoptedCallNumbers)
                 .addAllLocks(locks.values())
                 .addAllDecisions(decisions.values())
                 .addAllReleases(releases.values())
@@ -96,6 +101,18 @@ public final class ShardState {
     /** Returns the generation of the last recovery that has finished, or 0. */
     public int getGeneration() {
         return generation;
+    }
+
+    /** Returns whether a recovery may have lost the outcome of a command whose events the call has. */
+    public boolean mayLackOutcomes(long callNumber) {
+        return !adoptedCallNumbers.isEmpty() && adoptedCallNumbers.contains(callNumber);
+    }
+
+    /** Returns whether a recovery may have lost a creation whose request id has the time {@code idTimeMicros}. */
+    public boolean mayLackCreation(long idTimeMicros) {
+        return idTimeMicros != RequestIds.NO_TIME
+                && !generationStarts.isEmpty()
+                && idTimeMicros < generationStarts.getLast().getClockMicros();
     }
 
     public boolean isLocal(String callId) {
@@ -188,6 +205,7 @@ public final class ShardState {
         if (entry.hasAdoptedCallNumber()) {
             calls.adoptCall(entry.getAdoptedCallNumber());
             locks.remove(entry.getAdoptedCallNumber());
+            adoptedCallNumbers.add(entry.getAdoptedCallNumber());
         } else if (entry.hasAbandonedCallNumber()) {
             locks.remove(entry.getAbandonedCallNumber());
         } else if (entry.getStartedGeneration() > getGeneration()) {
@@ -198,6 +216,7 @@ public final class ShardState {
             startGeneration(GenerationStart.newBuilder()
                     .setGeneration(entry.getStartedGeneration())
                     .setPreviousCallNumber(previousNumber)
+                    .setClockMicros(clockMicros)
                     .setLastSkippedCallNumber(calls.getLastCallNumber())
                     .build());
         }
@@ -281,6 +300,7 @@ public final class ShardState {
         while (calls.getOldestClosedAtMicros() <= cutoffMicros) {
             legLocations.removeEndedLegs(calls.removeOldestClosedCall());
         }
+        adoptedCallNumbers.removeIf(number -> calls.findCall(number) == null);
         while (getOldestReleaseMicros() <= cutoffMicros) {
             releases.pollFirstEntry();
         }
