@@ -54,3 +54,5 @@ locks, and finds calls that a lost join superseded in healthy shards.
   test orders a leg's calls by directive version.
 - Under real load, the checker found a retried `unhold` that was answered 409 although it had taken effect, and a retried
   creation that ran twice. The random test never retried. Both now get 410, the creation only if its id is a UUIDv7.
+
+Before that last fix, seeds 1 to 800 of each of the four scenarios in `RandomRecoveryTest` passed.

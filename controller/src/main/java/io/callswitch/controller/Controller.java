@@ -6,7 +6,9 @@ import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Channel;
@@ -39,6 +41,11 @@ public final class Controller implements ClusterView {
     private List<ClusterNode> nodes = List.of();
     private Availability availability = Availability.getDefaultInstance();
     private boolean stopping;
+
+    /** The other gateways, if this node is one. */
+    private List<String> peerGatewayIds = List.of();
+
+    private boolean refusingStreams;
 
     public Controller(
             Environment environment,
@@ -129,6 +136,11 @@ public final class Controller implements ClusterView {
         return availability.getReady();
     }
 
+    /** Returns whether consumers belong on other gateways. A slow disk makes this node's copy of the feed lag. */
+    public boolean isRefusingStreams() {
+        return refusingStreams;
+    }
+
     /** Drains the node until its process ends, with no lasting mark. */
     public void startStopping() {
         stopping = true;
@@ -215,6 +227,15 @@ public final class Controller implements ClusterView {
             }
         }
         nodes = topology.getMembersList().stream().map(Member::getNode).toList();
+        List<String> gatewayIds = nodes.stream()
+                .filter(node -> node.getRolesList().contains(Role.GATEWAY))
+                .map(ClusterNode::getId)
+                .toList();
+        peerGatewayIds = gatewayIds.contains(environment.nodeId())
+                ? gatewayIds.stream()
+                        .filter(id -> !id.equals(environment.nodeId()))
+                        .toList()
+                : List.of();
         connectPeers(topology);
         reconciler.setTopology(topology);
         updateAvailability(environment.scheduler().getMonotonicMicros());
@@ -251,11 +272,16 @@ public final class Controller implements ClusterView {
                 .setOnline(SwitchMajority.isMajorityReachable(topology, replication::isReachable))
                 .setReady(!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas())
                 .build();
-        if (!availability.equals(previous)) {
+        boolean refusedStreams = refusingStreams;
+        refusingStreams = isDraining()
+                || (availability.getSlowDisk()
+                        && peerGatewayIds.stream()
+                                .anyMatch(id -> peers.isPeerStable(id) && peers.canPeerServe(id, Groups.FEED)));
+        if (!availability.equals(previous) || refusingStreams != refusedStreams) {
             replication.setAvoidLeadership(isDraining() || availability.getSlowDisk());
             changeListeners.forEach(Runnable::run);
         }
-        peers.announceAvailability(availability, nowMicros);
+        peers.announceAvailability(availability, peerGatewayIds, nowMicros);
         reconciler.reconcileGroups(availability);
     }
 }

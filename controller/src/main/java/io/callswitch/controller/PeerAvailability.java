@@ -8,10 +8,11 @@ import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Exchanges availability with the other voters of this node's groups, so that leaders hand off to suitable nodes. */
+/** Exchanges availability with the other voters of this node's groups and between gateways, for handoffs. */
 final class PeerAvailability {
     private static final int EXPIRY_INTERVAL_COUNT = 3;
 
@@ -32,7 +33,7 @@ final class PeerAvailability {
         return !availability.getDraining() && (availability.getOnline() || groupId == Groups.FEED);
     }
 
-    void announceAvailability(Availability availability, long nowMicros) {
+    void announceAvailability(Availability availability, List<String> gatewayIds, long nowMicros) {
         if (availability.equals(announced) && nowMicros < nextAnnouncementMicros) {
             return;
         }
@@ -42,17 +43,17 @@ final class PeerAvailability {
                 .values()
                 .removeIf(observation -> nowMicros - observation.lastMicros
                         > EXPIRY_INTERVAL_COUNT * settings.availabilityIntervalMicros());
-        Set<String> voterIds = new LinkedHashSet<>();
+        Set<String> peerIds = new LinkedHashSet<>(gatewayIds);
         for (ReplicatedLog log : replication.getLogs()) {
             for (ReplicatedLog.MemberStatus member : log.getMembers()) {
                 if (member.voter() && !member.nodeId().equals(environment.nodeId())) {
-                    voterIds.add(member.nodeId());
+                    peerIds.add(member.nodeId());
                 }
             }
         }
         ControllerMessage message =
                 ControllerMessage.newBuilder().setAvailability(availability).build();
-        voterIds.forEach(nodeId -> environment.network().send(nodeId, Controller.CHANNEL, message));
+        peerIds.forEach(nodeId -> environment.network().send(nodeId, Controller.CHANNEL, message));
     }
 
     void onAvailability(String nodeId, Availability availability) {

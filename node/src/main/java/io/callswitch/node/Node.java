@@ -97,7 +97,7 @@ public final class Node {
 
     private Gateway createGateway(FeedReplica feedReplica, List<Scheduler> deliverySchedulers) {
         Gateway created = new Gateway(environment, feedReplica, deliverySchedulers, settings.delivery());
-        controller.addChangeListener(() -> created.setDraining(controller.isDraining()));
+        controller.addChangeListener(() -> created.setDraining(controller.isRefusingStreams()));
         return created;
     }
 

@@ -3,6 +3,7 @@ package io.callswitch.node;
 import static io.callswitch.node.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.testkit.DelayRange;
 import java.util.List;
@@ -22,6 +23,7 @@ class SlowDiskTest {
         traffic.runActions(2_500);
         cluster.simulation.runFor(SECOND / 10);
 
+        assertThat(TestStream.openAfter(cluster, 0).errors).containsExactly(ErrorCode.UNAVAILABLE);
         for (int count = 0; count < 600; count++) {
             long startMicros = cluster.simulation.getNowMicros();
             long offset = cluster.getFeed("gateway-2").getEndOffset();

@@ -107,6 +107,7 @@ public final class TrunkClient {
     }
 
     private void handleMessage(String nodeId, TrunkMessage message) {
+        links.onMessageReceived(nodeId);
         message.getSwitchNodesList().forEach(node -> links.addNode(node.getId(), node.getPeerAddress()));
         message.getSignalAcksList().forEach(this::handleSignalAck);
         for (Directive directive : message.getDirectivesList()) {

@@ -21,12 +21,15 @@ final class TrunkLinks {
 
     private static final int MAX_SIGNALS_PER_MESSAGE = 128;
 
+    private static final int MAX_UNANSWERED_HEARTBEATS = 2;
+
     private final Scheduler scheduler;
     private final Network network;
     private final List<String> nodeIds;
     private final TrunkHeartbeat heartbeat;
     private final Map<Integer, Owner> ownersByShard = new HashMap<>();
     private final Map<String, TrunkMessage.Builder> batches = new LinkedHashMap<>();
+    private final Map<String, Integer> unansweredHeartbeats = new HashMap<>();
     private final CycleEndTask flushTask;
 
     TrunkLinks(Scheduler scheduler, Network network, Collection<String> nodeIds) {
@@ -50,7 +53,14 @@ final class TrunkLinks {
     }
 
     void sendHeartbeats() {
-        nodeIds.forEach(this::sendHeartbeat);
+        for (String nodeId : nodeIds) {
+            unansweredHeartbeats.merge(nodeId, 1, Integer::sum);
+            sendHeartbeat(nodeId);
+        }
+    }
+
+    void onMessageReceived(String nodeId) {
+        unansweredHeartbeats.remove(nodeId);
     }
 
     void sendHeartbeat(String nodeId) {
@@ -67,14 +77,14 @@ final class TrunkLinks {
     /** Returns the shard's owner if it is known and connected, and otherwise any node. */
     String selectOwner(int shard) {
         Owner owner = ownersByShard.get(shard);
-        return owner != null && network.isWritable(owner.nodeId) ? owner.nodeId : selectRandomNode();
+        return owner != null && isUsable(owner.nodeId) ? owner.nodeId : selectRandomNode();
     }
 
     String selectRandomNode() {
         int firstIndex = scheduler.getRandom().nextInt(nodeIds.size());
         for (int step = 0; step < nodeIds.size(); step++) {
             String nodeId = nodeIds.get((firstIndex + step) % nodeIds.size());
-            if (network.isWritable(nodeId)) {
+            if (isUsable(nodeId)) {
                 return nodeId;
             }
         }
@@ -93,6 +103,10 @@ final class TrunkLinks {
             }
         }
         return movedShards;
+    }
+
+    private boolean isUsable(String nodeId) {
+        return network.isWritable(nodeId) && unansweredHeartbeats.getOrDefault(nodeId, 0) <= MAX_UNANSWERED_HEARTBEATS;
     }
 
     private void flushBatches() {
