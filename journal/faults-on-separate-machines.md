@@ -45,9 +45,14 @@ The disks of a switch node and of the feed's leader were capped at 10 operations
 | It also closes its streams if another gateway is healthy | Under 70 ms after the first second |
 
 The wrong guess was that moving the leaderships would be enough. The simulated load was too light to make a gateway lag.
+The last run found 0 violations in 346,742 events but did not finish: after a later power loss, the nodes were left
+down past the generator's timeout.
 
 ## Recovery
 
 Two of the three switch nodes lost their disks under load. `recover --yes` restarted 192 shards and the controller, and
 returned after 7.5 s. Latency was normal 12 s later. No journal had a gap or a second hangup, 89 actions failed, such as those on
 calls that the recovery ended, and three retries got wrong answers, which [disaster-recovery.md](disaster-recovery.md) describes.
+
+Two of the three feed voters lost their disks while `tail` followed a subscription. After `recover`, it continued from offset
+346,757 to 10,000,000,346,758 by itself, starting with a call that was created during the outage.
