@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -238,7 +239,12 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private List<String> createNodeCommand(ClusterFile.Node node) {
-        return JvmCommands.createNodeCommand(node.roles(), getConfigFiles(node.id()), options.jvmOptions());
+        List<String> jvmOptions = new ArrayList<>(options.jvmOptions());
+        if (cluster.nodes().size() > Runtime.getRuntime().availableProcessors()) {
+            // With less than a core each, the nodes' optimizing compilers would take half of the machine for minutes.
+            jvmOptions.addFirst("-XX:TieredStopAtLevel=1");
+        }
+        return JvmCommands.createNodeCommand(node.roles(), getConfigFiles(node.id()), jvmOptions);
     }
 
     private List<Path> getConfigFiles(String nodeId) {

@@ -85,6 +85,7 @@ final class NodeServer {
             return new Node(
                     environment, roles, cluster.shardCount(), config.settings(), List.copyOf(deliverySchedulers));
         });
+        HeapSizer.start(core);
         network.listen(config.peer().listen());
         startHttpServer();
         LOGGER.info(

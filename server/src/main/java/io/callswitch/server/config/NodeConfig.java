@@ -71,7 +71,7 @@ public record NodeConfig(
                 "quotas",
                 new Quotas(10_000, 10_000),
                 "threads",
-                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), 500, 250),
+                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), 1000, 250),
                 "log_level",
                 Level.INFO,
                 "settings",
