@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.feed.EventBatch;
 import java.util.ArrayList;
@@ -50,9 +51,10 @@ final class RenderedPage extends EventPage {
         List<FeedEvent> rendered = events;
         if (rendered == null) {
             rendered = new ArrayList<>(getEventCount());
+            var renderer = new EventJson();
             for (int index = 0; index < getEventCount(); index++) {
                 FeedEvent event = decodeEvent(index);
-                event.getJson();
+                event.renderJson(renderer);
                 rendered.add(event);
             }
             events = rendered;

@@ -9,15 +9,20 @@ import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.RelatedCall;
 import java.util.List;
 
-/** Renders the public JSON of events. Thread-safe. */
+/** Renders the public JSON of events. An instance reuses its buffer, so it belongs to one thread. */
 public final class EventJson {
     private static final List<HangupCause> NAMED_CAUSES = List.of(HangupCause.values());
 
-    private EventJson() {}
+    private final JsonOutput reusedOutput = new JsonOutput();
 
     /** Returns UTF-8 with no line break, which starts with the property {@code offset} and ends with {@code data}. */
     public static byte[] renderEvent(long offset, Event event) {
-        return JsonOutput.renderObject(output -> {
+        return new EventJson().renderNextEvent(offset, event);
+    }
+
+    /** The same as {@link #renderEvent}, for a caller that renders many events. */
+    public byte[] renderNextEvent(long offset, Event event) {
+        return reusedOutput.renderNextObject(output -> {
             output.writeNumber("offset", offset);
             output.writeString("call_id", event.getCallId());
             output.writeNumber("sequence", event.getSequence());
