@@ -55,10 +55,8 @@ class ReferenceModelTest {
             newEvents.forEach(
                     event -> compareCall(model.calls.get(event.get("call_id").asString())));
         }
-        var restored = new LiveCalls();
-        restored.restoreSnapshot(actual.liveCalls.captureSnapshot().get());
-        assertThat(restored.copyCalls()).isEqualTo(actual.liveCalls.copyCalls());
-        assertThat(restored.copyCalls().stream().map(call -> call.getCall().getCallId()))
+        assertThat(actual.liveCalls.copyCalls().stream()
+                        .map(call -> call.getCall().getCallId()))
                 .isEqualTo(getActiveCalls().stream().map(call -> call.id).toList());
         model.calls.values().forEach(this::compareCall);
     }

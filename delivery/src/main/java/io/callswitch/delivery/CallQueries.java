@@ -3,6 +3,8 @@ package io.callswitch.delivery;
 import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.delivery.filter.EventMatcher;
+import io.callswitch.delivery.filter.Filters;
+import io.callswitch.feed.ComputedList;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
@@ -10,11 +12,13 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Snapshots of the live calls, and the journals of single calls. Both include every event that the feed had committed
@@ -58,12 +62,19 @@ public final class CallQueries {
     }
 
     private static Snapshot filterCalls(LiveCallsSnapshot snapshot, Filter filter, CallSearch search) {
+        List<LiveCall> calls = snapshot.calls();
+        if (Filters.isEmpty(filter) && search.matchesAll()) {
+            return new Snapshot(snapshot.offset(), calls);
+        }
         var matcher = new EventMatcher(filter, snapshot.descendants());
-        return new Snapshot(
-                snapshot.offset(),
-                snapshot.calls().stream()
-                        .filter(call -> matcher.matchesCall(call.getCall()) && search.matchesCall(call.getCall()))
-                        .toList());
+        // Only indexes are kept, because a slow client would hold the decoded calls.
+        int[] indexes = IntStream.range(0, calls.size())
+                .filter(index -> {
+                    CallState call = calls.get(index).getCall();
+                    return matcher.matchesCall(call) && search.matchesCall(call);
+                })
+                .toArray();
+        return new Snapshot(snapshot.offset(), new ComputedList<>(indexes.length, index -> calls.get(indexes[index])));
     }
 
     private static Journal decodeJournal(JournalPage page) {

@@ -49,7 +49,7 @@ public interface Feed {
      */
     void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback);
 
-    /** Reads every live call at one offset, which is at least the end offset at this call. */
+    /** Reads the live calls that may match {@code filter} at one offset, which is at least the end offset at this call. */
     void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback);
 
     Subscriptions getSubscriptions();

@@ -8,7 +8,7 @@ package io.callswitch.feed;
  * @param maxDiskPercent the same limit as a part of the disk's size; the lower of the two applies
  * @param segmentBytes the size at which a segment is sealed
  * @param blockBytes the size of the events that are compressed and read together
- * @param cacheBytes the size of the latest events that stay in memory, and the bound on those not yet written
+ * @param cacheBytes half of the bound on the events that are applied but not yet written
  * @param maxHoldbackBytes the size of the events that may wait for a join's source
  * @param maxSubscriptions the limit for the whole cluster
  * @param maxAckedOffsets the limit on one subscription's acknowledged offsets above its cursor

@@ -4,8 +4,9 @@ import io.callswitch.calls.proto.LiveCall;
 import java.util.List;
 
 /**
- * All live calls after the event at {@code offset}, oldest first.
+ * Live calls after the event at {@code offset}, oldest first.
  *
+ * @param calls all that match the requested filter, and possibly others; reading an element decodes it
  * @param descendants the calls that the requested filter follows at {@code offset}
  */
 public record LiveCallsSnapshot(long offset, List<LiveCall> calls, Descendants descendants) {}

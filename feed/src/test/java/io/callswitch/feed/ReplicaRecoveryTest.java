@@ -133,7 +133,10 @@ class ReplicaRecoveryTest {
         LiveCallsSnapshot snapshot =
                 cluster.awaitValue(callback -> cluster.getFeed("gateway-4").readLiveCalls(filter, callback));
         assertThat(snapshot.offset()).isEqualTo(cluster.script.getEvents().size());
-        assertThat(snapshot.calls())
+        LiveCallsSnapshot unfiltered = cluster.awaitValue(
+                callback -> cluster.getFeed("gateway-4").readLiveCalls(Filter.getDefaultInstance(), callback));
+        assertThat(snapshot.calls()).map(call -> call.getCall().getCallId()).contains(descendantId);
+        assertThat(unfiltered.calls())
                 .map(call -> call.getCall().getCallId())
                 .containsExactlyInAnyOrderElementsOf(cluster.script.getLiveCallIds());
         assertThat(snapshot.descendants().ofCallIds()).contains(descendantId);

@@ -16,11 +16,6 @@ public final class Messages {
         return parseInput(parser, input, content.size());
     }
 
-    /** Parses {@code content} into a message that does not keep its memory alive. */
-    public static <M> M parseCopy(Parser<M> parser, ByteString content) {
-        return parseInput(parser, content.newCodedInput(), content.size());
-    }
-
     /** Copies a field of a message from {@link #parseMessage}, so that it does not keep that message's memory alive. */
     public static ByteString copyField(ByteString field) {
         return ByteString.copyFrom(field.asReadOnlyByteBuffer());

@@ -15,6 +15,10 @@ public final class CallSearch {
         lowerCaseText = text.toLowerCase(Locale.ROOT);
     }
 
+    public boolean matchesAll() {
+        return lowerCaseText.isEmpty();
+    }
+
     public boolean matchesCall(CallState call) {
         if (matchesValue(call.getCallId())
                 || matchesValue(call.getInteractionId())

@@ -2,7 +2,10 @@ package io.callswitch.feed.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
+import io.callswitch.feed.proto.EventKeys;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
@@ -22,7 +25,14 @@ public record EventHeader(
         int typeNumber,
         List<RelatedCall> sources,
         List<RelatedCall> targets) {
-    /** Reads fields up to {@code type}, which is encoded after the id and sequence. Only a join or split is decoded in full. */
+    private static final Parser<EventKeys> KEYS_PARSER = DiscardUnknownFieldsParser.wrap(EventKeys.parser());
+
+    /** Parses the keys of an encoded event, and skips its payload. */
+    public static EventKeys parseKeys(ByteString event) {
+        return Messages.parseMessage(KEYS_PARSER, event);
+    }
+
+    /** Reads fields up to {@code type}, which is encoded after the id and sequence. Only a join or split is decoded further. */
     public static EventHeader parse(ByteString event) {
         CodedInputStream input = event.newCodedInput();
         String callId = "";
@@ -42,7 +52,7 @@ public record EventHeader(
             throw new IllegalStateException("An event of " + event.size() + " bytes is malformed", exception);
         }
         if (typeNumber == EventType.CALL_JOINED_VALUE || typeNumber == EventType.CALL_SPLIT_VALUE) {
-            Event decoded = Messages.parseMessage(Event.parser(), event);
+            EventKeys decoded = parseKeys(event);
             return new EventHeader(
                     callId,
                     sequence,

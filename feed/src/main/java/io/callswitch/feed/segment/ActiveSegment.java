@@ -1,14 +1,14 @@
 package io.callswitch.feed.segment;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.EventBlock;
+import io.callswitch.feed.proto.EventKeys;
 import io.callswitch.feed.proto.IndexPage;
 import io.callswitch.feed.proto.LineageState;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.SegmentSummary;
 import io.callswitch.feed.segment.SegmentFile.StoredRecord;
-import io.callswitch.protocol.proto.Event;
-import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -199,8 +199,8 @@ final class ActiveSegment implements Segment {
         blockPositions.add(position);
         lastOffset += events.size();
         for (ByteString encoded : events) {
-            Event event = Messages.parseCopy(Event.parser(), encoded);
-            projection.applyEvent(event);
+            EventKeys event = EventHeader.parseKeys(encoded);
+            projection.applyEvent(event, encoded);
             callIndex.addCall(event.getCallId(), blockNumber);
             for (int index = 0; index < event.getSourcesCount(); index++) {
                 callIndex.addCall(event.getSources(index).getCallId(), blockNumber);

@@ -1,10 +1,10 @@
 package io.callswitch.feed.segment;
 
 import io.callswitch.feed.Descendants;
+import io.callswitch.feed.proto.EventKeys;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LineageState;
 import io.callswitch.feed.proto.LineageState.Edge;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ final class Lineage {
         return new Descendants(ofCallIds, ofInteractionIds);
     }
 
-    void applyEvent(Event event) {
+    void applyEvent(EventKeys event) {
         if (event.getType() == EventType.CALL_ENDED) {
             liveTargetCallIds.remove(event.getCallId());
         } else if (event.getType() == EventType.CALL_JOINED || event.getType() == EventType.CALL_SPLIT) {

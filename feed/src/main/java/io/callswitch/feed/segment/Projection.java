@@ -1,17 +1,19 @@
 package io.callswitch.feed.segment;
 
-import io.callswitch.calls.LiveCalls;
+import com.google.protobuf.ByteString;
 import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.feed.Descendants;
 import io.callswitch.feed.proto.Checkpoint;
+import io.callswitch.feed.proto.EventKeys;
+import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LineageState;
-import io.callswitch.protocol.proto.Event;
 import java.util.List;
 
 /** What the stored events produce: the live calls and their lineage. Each segment begins with a checkpoint of it. */
 final class Projection {
     private static final int FORMAT_VERSION = 1;
 
-    private final LiveCalls liveCalls = new LiveCalls();
+    private final EncodedCalls liveCalls = new EncodedCalls();
     private Lineage lineage = new Lineage(LineageState.getDefaultInstance());
 
     static Projection restore(Checkpoint checkpoint) {
@@ -20,21 +22,18 @@ final class Projection {
                     + " has format version " + checkpoint.getFormatVersion() + ", expected " + FORMAT_VERSION);
         }
         var projection = new Projection();
-        projection.liveCalls.restoreSnapshot(checkpoint.getLiveCalls());
+        projection.liveCalls.restoreCalls(checkpoint.getLiveCalls());
         projection.lineage = new Lineage(checkpoint.getLineage());
         return projection;
     }
 
-    void applyEvent(Event event) {
-        // A call is unknown after its first event only if that event was lost on every replica.
-        if (event.getSequence() <= 1 || liveCalls.findCall(event.getCallId()) != null) {
-            liveCalls.applyEvent(event);
-        }
-        lineage.applyEvent(event);
+    void applyEvent(EventKeys keys, ByteString encoded) {
+        liveCalls.applyEvent(keys, encoded);
+        lineage.applyEvent(keys);
     }
 
-    List<LiveCall> copyLiveCalls() {
-        return liveCalls.copyCalls();
+    List<LiveCall> findLiveCalls(Filter filter, Descendants descendants) {
+        return liveCalls.findCandidates(filter, descendants);
     }
 
     List<LineageState.Edge> getLineageEdges() {
@@ -48,7 +47,7 @@ final class Projection {
         return Checkpoint.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setFirstOffset(firstOffset)
-                .setLiveCalls(liveCalls.captureSnapshot().get())
+                .setLiveCalls(liveCalls.encodeCalls())
                 .setLineage(ancestry)
                 .build();
     }

@@ -13,7 +13,7 @@ import net.jpountz.lz4.LZ4Factory;
  * checksum also covers the segment's first offset and the record's position, so it detects a misdirected write.
  */
 final class SegmentFile implements AutoCloseable {
-    private static final LZ4Factory LZ4 = LZ4Factory.safeInstance();
+    private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
     private final DiskFile file;

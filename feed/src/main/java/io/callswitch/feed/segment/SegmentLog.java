@@ -136,8 +136,9 @@ public final class SegmentLog {
     }
 
     public LiveCallsSnapshot copyLiveCalls(Filter filter) {
+        Descendants descendants = findDescendants(filter, getLastOffset());
         return new LiveCallsSnapshot(
-                getLastOffset(), getActive().getProjection().copyLiveCalls(), findDescendants(filter, getLastOffset()));
+                getLastOffset(), getActive().getProjection().findLiveCalls(filter, descendants), descendants);
     }
 
     public Checkpoint readFirstCheckpoint() {

@@ -35,6 +35,9 @@ public final class EventStore {
     /** Waking the worker costs more than writing a block, so each write takes several. */
     private static final int BLOCKS_PER_WRITE = 8;
 
+    /** Few written events stay cached: they would outlive young collections, and reading them again is cheap. */
+    private static final int CACHE_TO_WRITTEN_RATIO = 16;
+
     private final FeedSettings settings;
     private final Worker worker;
     private final Runnable statusListener;
@@ -279,7 +282,7 @@ public final class EventStore {
             queuedTaskCount--;
             opened = queuedRestartCount == 0;
             status = outcome.status();
-            cache.evictBatches(status.lastOffset(), settings.cacheBytes());
+            cache.evictBatches(status.lastOffset(), settings.cacheBytes() / CACHE_TO_WRITTEN_RATIO);
             updateContiguousOffset();
             callback.accept(outcome.result());
             writeIfDue();

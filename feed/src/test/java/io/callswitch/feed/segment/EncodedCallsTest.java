@@ -1,0 +1,119 @@
+package io.callswitch.feed.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.calls.Calls;
+import io.callswitch.calls.LiveCalls;
+import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.feed.Descendants;
+import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.proto.Attribute;
+import io.callswitch.protocol.proto.AttributeChanges;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.QueueStay;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class EncodedCallsTest {
+    private static final int CALL_COUNT = 200;
+    private static final Descendants NO_DESCENDANTS = new Descendants(Set.of(), Set.of());
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final EncodedCalls actual = new EncodedCalls();
+    private final LiveCalls expected = new LiveCalls();
+
+    @Test
+    void keepsEverySnapshotEqualToEagerlyAppliedEventsWhileLaterOnesArrive() {
+        List<List<LiveCall>> actualSnapshots = new ArrayList<>();
+        List<List<LiveCall>> expectedSnapshots = new ArrayList<>();
+        for (int round = 0; round < 20; round++) {
+            applyRandomEvents(random.nextInt(4000));
+            actualSnapshots.add(actual.findCandidates(Filter.getDefaultInstance(), NO_DESCENDANTS));
+            expectedSnapshots.add(expected.copyCalls());
+            if (random.nextBoolean()) {
+                assertThat(copyThroughCheckpoint().findCandidates(Filter.getDefaultInstance(), NO_DESCENDANTS))
+                        .isEqualTo(expected.copyCalls());
+            }
+        }
+
+        assertThat(actualSnapshots).isEqualTo(expectedSnapshots);
+    }
+
+    @Test
+    void findsEachCallByItsKeysAmongFewCandidates() {
+        applyRandomEvents(2000);
+
+        for (EncodedCalls calls : List.of(actual, copyThroughCheckpoint())) {
+            for (LiveCall call : expected.copyCalls()) {
+                List<Filter.Builder> filters = List.of(
+                        Filter.newBuilder().addQueues(call.getCall().getQueue()),
+                        Filter.newBuilder().addAllAgentIds(Calls.getAgentIds(call.getCall())),
+                        Filter.newBuilder().addInteractionIds(call.getCall().getInteractionId()));
+                for (Filter.Builder filter : filters) {
+                    assertThat(calls.findCandidates(filter.build(), NO_DESCENDANTS))
+                            .contains(call)
+                            .hasSizeLessThan(CALL_COUNT / 4);
+                }
+            }
+        }
+    }
+
+    private EncodedCalls copyThroughCheckpoint() {
+        var restored = new EncodedCalls();
+        restored.restoreCalls(actual.encodeCalls());
+        return restored;
+    }
+
+    private void applyRandomEvents(int count) {
+        for (int index = 0; index < count; index++) {
+            Event event = createEvent("c0-" + random.nextInt(CALL_COUNT))
+                    .setEpoch(index)
+                    .build();
+            expected.applyEvent(event);
+            actual.applyEvent(EventHeader.parseKeys(event.toByteString()), event.toByteString());
+        }
+    }
+
+    private Event.Builder createEvent(String callId) {
+        LiveCall previous = expected.findCall(callId);
+        String queue = "q" + random.nextInt(100);
+        var event = Event.newBuilder()
+                .setCallId(callId)
+                .setInteractionId("i" + callId)
+                .addAgentIds("a" + callId);
+        if (previous == null) {
+            var call = CallState.newBuilder()
+                    .setCallId(callId)
+                    .setSequence(1)
+                    .setQueue(queue)
+                    .setInteractionId(event.getInteractionId())
+                    .addLegs(Leg.newBuilder().setAgentId(event.getAgentIds(0)));
+            return event.setSequence(1)
+                    .setType(EventType.CALL_CREATED)
+                    .setQueue(queue)
+                    .setCall(call);
+        }
+        event.setSequence(previous.getCall().getSequence() + 1)
+                .setQueue(previous.getCall().getQueue());
+        var attribute = Attribute.newBuilder()
+                .setKey("k" + random.nextInt(3))
+                .setValueJson("1".repeat(1 << random.nextInt(13)));
+        return switch (random.nextInt(20)) {
+            case 0 -> event.setType(EventType.CALL_ENDED);
+            case 1 ->
+                event.setType(EventType.CALL_ENQUEUED)
+                        .setQueue(queue)
+                        .setQueueStay(QueueStay.newBuilder().setQueue(queue));
+            default ->
+                event.setType(EventType.CALL_ATTRIBUTES_CHANGED)
+                        .setAttributeChanges(AttributeChanges.newBuilder().addAttributes(attribute));
+        };
+    }
+}
