@@ -9,7 +9,7 @@ import java.util.Queue;
  * waits for at most that much work, however many readers there are. A reader whose consumer is slow is not here at all.
  */
 final class CatchUp {
-    private static final int RENDERED_CACHE_PAGES = 12;
+    private static final int RENDERED_CACHE_PAGES = 20;
 
     private final LoopContext context;
     private final PageLoader renderedLoader;
@@ -38,6 +38,8 @@ final class CatchUp {
     }
 
     private void serveReaders() {
+        renderedLoader.updateNearestPosition(findNearestReadyPosition(renderedLoader));
+        compactLoader.updateNearestPosition(findNearestReadyPosition(compactLoader));
         var budget = new ScanBudget(context.settings());
         while (!readyReaders.isEmpty() && !budget.isSpent()) {
             serveReader(readyReaders.remove(), budget);
@@ -47,9 +49,21 @@ final class CatchUp {
         }
     }
 
+    private long findNearestReadyPosition(PageLoader loader) {
+        return readyReaders.stream()
+                .filter(reader -> selectLoader(reader).equals(loader))
+                .mapToLong(BacklogReader::getPosition)
+                .max()
+                .orElse(0);
+    }
+
+    private PageLoader selectLoader(BacklogReader reader) {
+        return reader.needsAllJson() ? renderedLoader : compactLoader;
+    }
+
     /** A turn spans pages, because recent pages are small and new ones would outpace a reader that got one a turn. */
     private void serveReader(BacklogReader reader, ScanBudget budget) {
-        PageLoader loader = reader.needsAllJson() ? renderedLoader : compactLoader;
+        PageLoader loader = selectLoader(reader);
         while (reader.continueReading()) {
             if (budget.isSpent()) {
                 readyReaders.add(reader);

@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -9,8 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
  * stay cached for a short time, so that consumers that reconnect together share their common backlog.
  */
 final class PageLoader {
-    private static final int MAX_CONCURRENT_LOADS = 4;
+    private static final int MAX_CONCURRENT_LOADS = 8;
     private static final int WORKER_COUNT = 2;
     private static final long CACHE_IDLE_MICROS = 2_000_000;
 
-    private static final int READ_AHEAD_PAGES = 3;
+    private static final int READ_AHEAD_PAGES = 7;
 
-    /** With more waiting readers, their own reads keep the workers busy, and pages read ahead would be evicted. */
-    private static final int MAX_READERS_FOR_READ_AHEAD = 2;
+    /** A read crosses four threads and must finish before the next can start, so one page a read is too slow. */
+    private static final int PAGES_PER_READ_AHEAD = 4;
 
     private final LoopContext context;
     private final LiveFanOut fanOut;
@@ -45,9 +45,31 @@ final class PageLoader {
     private Scheduler.Timer clearTimer = () -> {};
 
     /** The readers whose next page is not loaded, longest wait first. */
-    private final Queue<BacklogReader> waitingReaders = new ArrayDeque<>();
+    private final Deque<BacklogReader> waitingReaders = new ArrayDeque<>();
 
-    private boolean prefersNearestReader;
+    private long nearestPosition;
+
+    /** The pages that are being read or prepared, for the nearest reader and for the others. */
+    private final Lane nearestLane = new Lane(PAGES_PER_READ_AHEAD, READ_AHEAD_PAGES);
+
+    private final Lane sharedLane = new Lane(PAGES_PER_READ_AHEAD / 2, 0);
+
+    private static final class Lane {
+
+        final int pagesPerRead;
+        final int readAheadPages;
+        int loadCount;
+
+        Lane(int pagesPerRead, int readAheadPages) {
+
+            this.pagesPerRead = pagesPerRead;
+            this.readAheadPages = readAheadPages;
+        }
+
+        boolean hasCapacity() {
+            return loadCount < MAX_CONCURRENT_LOADS;
+        }
+    }
 
     PageLoader(
             LoopContext context,
@@ -72,9 +94,19 @@ final class PageLoader {
         requestPages(reader);
     }
 
+    /** Finds the reader that is nearest to live, given the highest position of those that are not waiting. */
+    void updateNearestPosition(long readyPosition) {
+        nearestPosition = readyPosition;
+        waitingReaders.forEach(reader -> nearestPosition = Math.max(nearestPosition, reader.getPosition()));
+    }
+
+    /**
+     * The reader that is nearest to live has its own capacity and reads ahead. With equal shares only, enough readers
+     * would all read more slowly than the feed grows, and none would ever leave.
+     */
     void requestPages(BacklogReader reader) {
-        requestPagesAfter(
-                reader.getPosition(), waitingReaders.size() <= MAX_READERS_FOR_READ_AHEAD ? 1 + READ_AHEAD_PAGES : 1);
+        Lane lane = reader.getPosition() >= nearestPosition ? nearestLane : sharedLane;
+        requestPagesAfter(reader.getPosition(), 1 + lane.readAheadPages, lane);
     }
 
     void evictPage(EventPage page) {
@@ -89,32 +121,20 @@ final class PageLoader {
     }
 
     /** Loads whichever of the {@code pageCount} pages after {@code afterOffset} are missing, while it has capacity. */
-    private void requestPagesAfter(long afterOffset, int pageCount) {
-        if (!hasCapacity()) {
+    private void requestPagesAfter(long afterOffset, int pageCount, Lane lane) {
+        if (!lane.hasCapacity()) {
             return;
         }
         EventPage page = findLoadedOrDecodingPage(afterOffset + 1);
         if (page != null) {
-            readAhead(page, pageCount - 1);
+            readAhead(page, pageCount - 1, lane);
         } else if (readingAfterOffsets.add(afterOffset)) {
-            readPage(afterOffset, pageCount - 1);
+            readPages(afterOffset, pageCount, lane);
         }
     }
 
-    private boolean hasCapacity() {
-        return readingAfterOffsets.size() + decodingPages.size() < MAX_CONCURRENT_LOADS;
-    }
-
-    /**
-     * Every other load goes to the reader that is nearest to live. With equal shares only, enough readers would all read
-     * more slowly than the feed grows, and none would ever leave.
-     */
     private void requestMissingPages() {
-        prefersNearestReader = !prefersNearestReader;
-        if (prefersNearestReader && !waitingReaders.isEmpty()) {
-            requestPages(Collections.max(waitingReaders, Comparator.comparingLong(BacklogReader::getPosition)));
-        }
-        for (Iterator<BacklogReader> readers = waitingReaders.iterator(); readers.hasNext() && hasCapacity(); ) {
+        for (Iterator<BacklogReader> readers = waitingReaders.iterator(); readers.hasNext(); ) {
             BacklogReader reader = readers.next();
             if (findLoadedPage(reader.getPosition() + 1) == null) {
                 requestPages(reader);
@@ -141,15 +161,17 @@ final class PageLoader {
         return findLoadedPage(offset);
     }
 
-    private void readAhead(EventPage page, int pageCount) {
+    private void readAhead(EventPage page, int pageCount, Lane lane) {
         if (pageCount > 0 && page.getLastOffset() < fanOut.getOffset()) {
-            requestPagesAfter(page.getLastOffset(), pageCount);
+            requestPagesAfter(page.getLastOffset(), pageCount, lane);
         }
     }
 
-    private void readPage(long afterOffset, int readAheadCount) {
+    private void readPages(long afterOffset, int pageCount, Lane lane) {
         context.metrics().pageReads.increment();
+        lane.loadCount++;
         Consumer<Problem> onFailure = problem -> {
+            lane.loadCount--;
             readingAfterOffsets.remove(afterOffset);
             removeWaitingReaders(reader -> reader.getPosition() == afterOffset)
                     .forEach(reader -> reader.onReadFailed(problem));
@@ -166,24 +188,40 @@ final class PageLoader {
                         "A read after offset " + afterOffset + " started at offset " + batch.firstOffset());
             }
             readingAfterOffsets.remove(afterOffset);
-            EventPage page = pageFactory.apply(batch);
-            decodePage(page);
-            readAhead(page, readAheadCount);
+            List<EventPage> pages = splitBatch(batch);
+            lane.loadCount += pages.size() - 1;
+            pages.forEach(page -> decodePage(page, lane));
+            readAhead(pages.getLast(), pageCount - pages.size(), lane);
         };
         context.feedClient()
                 .callFeed(
-                        (feed, callback) ->
-                                feed.readEvents(afterOffset, context.settings().pageBytes(), callback),
+                        (feed, callback) -> feed.readEvents(
+                                afterOffset,
+                                lane.pagesPerRead * context.settings().pageBytes(),
+                                callback),
                         onSuccess,
                         onFailure);
     }
 
-    private void decodePage(EventPage page) {
+    private List<EventPage> splitBatch(EventBatch batch) {
+        int eventCount = batch.events().size();
+        int pageCount = Math.clamp(batch.countBytes() / context.settings().pageBytes(), 1, eventCount);
+        int eventsPerPage = Math.ceilDiv(eventCount, pageCount);
+        List<EventPage> pages = new ArrayList<>();
+        for (int start = 0; start < eventCount; start += eventsPerPage) {
+            List<ByteString> events = batch.events().subList(start, Math.min(start + eventsPerPage, eventCount));
+            pages.add(pageFactory.apply(new EventBatch(batch.firstOffset() + start, events)));
+        }
+        return pages;
+    }
+
+    private void decodePage(EventPage page, Lane lane) {
         Worker worker = workers.size() < WORKER_COUNT ? context.scheduler().createWorker("catch-up") : workers.remove();
         workers.add(worker);
         decodingPages.add(page);
         worker.execute(page::prepare, () -> {
             decodingPages.remove(page);
+            lane.loadCount--;
             cache.addPage(page);
             reportCacheSize();
             clearTimer.cancel();
