@@ -39,8 +39,8 @@ public record DeliverySettings(
         return new DeliverySettings(
                 /* maxStreams= */ 20_000,
                 /* maxStartingStreams= */ 2048,
-                /* writesPerSecond= */ 60_000,
-                /* maxRoundIntervalMicros= */ 8000,
+                /* writesPerSecond= */ 10_000,
+                /* maxRoundIntervalMicros= */ 5000,
                 /* roundBytes= */ 128 << 10,
                 /* maxPendingBytes= */ 16 << 20,
                 /* recentBytes= */ 512 << 10,
