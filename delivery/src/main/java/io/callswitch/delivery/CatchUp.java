@@ -2,7 +2,8 @@ package io.callswitch.delivery;
 
 import io.callswitch.runtime.CycleEndTask;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
+import java.util.List;
 
 /**
  * Schedules the readers of stored events on one loop. They take turns within a small budget per cycle, so a live round
@@ -15,7 +16,8 @@ final class CatchUp {
     private final PageLoader renderedLoader;
     private final PageLoader compactLoader;
     private final CycleEndTask readTask;
-    private final Queue<BacklogReader> readyReaders = new ArrayDeque<>();
+    private final DecodedEventCache decodedEvents = new DecodedEventCache();
+    private final Deque<BacklogReader> readyReaders = new ArrayDeque<>();
 
     CatchUp(LoopContext context, LiveFanOut fanOut) {
         this.context = context;
@@ -23,7 +25,8 @@ final class CatchUp {
         var renderedCache = new PageCache((long) RENDERED_CACHE_PAGES * settings.pageBytes());
         var compactCache = new PageCache(context.divideLimit(settings.pageCacheBytes()));
         renderedLoader = new PageLoader(context, fanOut, renderedCache, RenderedPage::new, this::addReader);
-        compactLoader = new PageLoader(context, fanOut, compactCache, CompactPage::new, this::addReader);
+        compactLoader = new PageLoader(
+                context, fanOut, compactCache, batch -> new CompactPage(batch, decodedEvents), this::addReader);
         readTask = new CycleEndTask(context.scheduler(), this::serveReaders);
     }
 
@@ -38,35 +41,43 @@ final class CatchUp {
     }
 
     private void serveReaders() {
-        renderedLoader.updateNearestPosition(findNearestReadyPosition(renderedLoader));
-        compactLoader.updateNearestPosition(findNearestReadyPosition(compactLoader));
+        renderedLoader.selectPriorityReader(findReadyReaders(renderedLoader));
+        compactLoader.selectPriorityReader(findReadyReaders(compactLoader));
         var budget = new ScanBudget(context.settings());
         while (!readyReaders.isEmpty() && !budget.isSpent()) {
             serveReader(readyReaders.remove(), budget);
         }
         if (!readyReaders.isEmpty()) {
             context.scheduler().execute(readTask::requestRun);
+        } else if (getReaderCount() == 0) {
+            decodedEvents.clear();
         }
     }
 
-    private long findNearestReadyPosition(PageLoader loader) {
+    private List<BacklogReader> findReadyReaders(PageLoader loader) {
         return readyReaders.stream()
                 .filter(reader -> selectLoader(reader).equals(loader))
-                .mapToLong(BacklogReader::getPosition)
-                .max()
-                .orElse(0);
+                .toList();
     }
 
     private PageLoader selectLoader(BacklogReader reader) {
         return reader.needsAllJson() ? renderedLoader : compactLoader;
     }
 
-    /** A turn spans pages, because recent pages are small and new ones would outpace a reader that got one a turn. */
+    /**
+     * A turn is one stored page, so that readers that start together stay together and share decoded events. It takes
+     * any number of recent pages, which are so small that new ones would outpace a reader that got one a turn.
+     */
     private void serveReader(BacklogReader reader, ScanBudget budget) {
         PageLoader loader = selectLoader(reader);
+        boolean turnFinished = false;
         while (reader.continueReading()) {
-            if (budget.isSpent()) {
-                readyReaders.add(reader);
+            if (turnFinished || budget.isSpent()) {
+                if (turnFinished || loader.isRecent(reader.getPosition() + 1)) {
+                    readyReaders.addLast(reader);
+                } else {
+                    readyReaders.addFirst(reader);
+                }
                 loader.requestPages(reader);
                 return;
             }
@@ -76,7 +87,8 @@ final class CatchUp {
                 return;
             }
             reader.readPage(page, budget);
-            if (reader.getPosition() == page.getLastOffset() && getReaderCount() == 0) {
+            turnFinished = reader.getPosition() == page.getLastOffset() && !loader.isRecent(reader.getPosition());
+            if (turnFinished && getReaderCount() == 0) {
                 // No other reader needs it, and the garbage collector would copy it while it stayed cached.
                 renderedLoader.evictPage(page);
             }

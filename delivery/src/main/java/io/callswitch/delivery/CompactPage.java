@@ -6,7 +6,7 @@ import io.callswitch.protocol.proto.Event;
 import java.util.List;
 
 /**
- * A page that keeps its events encoded, with their signatures, and decodes a candidate for each reader. Decoded events
+ * A page that keeps its events encoded, with their signatures, and decodes only its readers' candidates. Decoded events
  * are dozens of objects each, so a large cache of them would lengthen every garbage collection.
  */
 final class CompactPage extends EventPage {
@@ -16,9 +16,11 @@ final class CompactPage extends EventPage {
     private static final List<IndexedField> FIELDS = List.of(IndexedField.values());
 
     private final long[][] signatures;
+    private final DecodedEventCache decodedEvents;
 
-    CompactPage(EventBatch batch) {
+    CompactPage(EventBatch batch, DecodedEventCache decodedEvents) {
         super(batch);
+        this.decodedEvents = decodedEvents;
         signatures = new long[FIELDS.size()][getEventCount()];
     }
 
@@ -35,8 +37,13 @@ final class CompactPage extends EventPage {
 
     @Override
     FeedEvent getEvent(int index, ScanBudget budget) {
-        budget.chargeScan(MATCHES_PER_DECODE, 0);
-        return decodeEvent(index);
+        FeedEvent event = decodedEvents.findEvent(getFirstOffset() + index);
+        if (event == null) {
+            budget.chargeScan(MATCHES_PER_DECODE, 0);
+            event = decodeEvent(index);
+            decodedEvents.addEvent(event);
+        }
+        return event;
     }
 
     @Override

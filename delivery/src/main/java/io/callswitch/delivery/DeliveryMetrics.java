@@ -36,7 +36,7 @@ final class DeliveryMetrics {
         writes = createCounter(metrics, "writes", "Batches of events sent to consumers.");
         rounds = createCounter(metrics, "rounds", "Rounds of live writes.");
         liveOverflows = createCounter(metrics, "live_overflows", "Times that a delivery loop fell behind the feed.");
-        pageReads = createCounter(metrics, "page_reads", "Catch-up reads from the feed.");
+        pageReads = createCounter(metrics, "page_reads", "Catch-up pages read from the feed.");
         blocks = createCounter(metrics, "blocks", "Times that a stream found its consumer's buffer full.");
         ackPauses = createCounter(metrics, "ack_pauses", "Pauses at the limit of single acknowledgments.");
         supersededStreams = createCounter(metrics, "superseded_streams", "Streams that lost their subscription.");

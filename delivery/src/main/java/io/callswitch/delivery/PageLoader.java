@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class PageLoader {
     private static final int MAX_CONCURRENT_LOADS = 8;
     private static final int WORKER_COUNT = 2;
+    private static final int MIN_DISTANCE_EVENTS = 256;
     private static final long CACHE_IDLE_MICROS = 2_000_000;
 
     private static final int READ_AHEAD_PAGES = 7;
@@ -47,10 +49,10 @@ final class PageLoader {
     /** The readers whose next page is not loaded, longest wait first. */
     private final Deque<BacklogReader> waitingReaders = new ArrayDeque<>();
 
-    private long nearestPosition;
+    private @Nullable BacklogReader priorityReader;
 
-    /** The pages that are being read or prepared, for the nearest reader and for the others. */
-    private final Lane nearestLane = new Lane(PAGES_PER_READ_AHEAD, READ_AHEAD_PAGES);
+    /** The pages that are being read or prepared, for the priority reader and for the others. */
+    private final Lane priorityLane = new Lane(PAGES_PER_READ_AHEAD, READ_AHEAD_PAGES);
 
     private final Lane sharedLane = new Lane(PAGES_PER_READ_AHEAD / 2, 0);
 
@@ -94,19 +96,43 @@ final class PageLoader {
         requestPages(reader);
     }
 
-    /** Finds the reader that is nearest to live, given the highest position of those that are not waiting. */
-    void updateNearestPosition(long readyPosition) {
-        nearestPosition = readyPosition;
-        waitingReaders.forEach(reader -> nearestPosition = Math.max(nearestPosition, reader.getPosition()));
+    /**
+     * Selects the reader whose scan to the live offset finishes the most readers soonest, since it takes along those that
+     * it reaches. The count is squared, so that evenly spread readers share one scan from the oldest position.
+     */
+    void selectPriorityReader(List<BacklogReader> readyReaders) {
+        List<BacklogReader> readers = new ArrayList<>(readyReaders);
+        readers.addAll(waitingReaders);
+        readers.sort(Comparator.comparingLong(BacklogReader::getPosition));
+        priorityReader = null;
+        double bestScore = 0;
+        for (int index = 0; index < readers.size(); index++) {
+            double count = readers.size() - index;
+            double score = count
+                    * count
+                    / Math.max(
+                            MIN_DISTANCE_EVENTS,
+                            fanOut.getOffset() - readers.get(index).getPosition());
+            if (score > bestScore) {
+                bestScore = score;
+                priorityReader = readers.get(index);
+            }
+        }
     }
 
     /**
-     * The reader that is nearest to live has its own capacity and reads ahead. With equal shares only, enough readers
+     * The priority reader has its own capacity and reads ahead. With equal shares only, enough readers
      * would all read more slowly than the feed grows, and none would ever leave.
      */
     void requestPages(BacklogReader reader) {
-        Lane lane = reader.getPosition() >= nearestPosition ? nearestLane : sharedLane;
+        Lane lane = priorityReader != null && reader.getPosition() == priorityReader.getPosition()
+                ? priorityLane
+                : sharedLane;
         requestPagesAfter(reader.getPosition(), 1 + lane.readAheadPages, lane);
+    }
+
+    boolean isRecent(long offset) {
+        return fanOut.findRecentPage(offset) != null;
     }
 
     void evictPage(EventPage page) {
@@ -168,7 +194,7 @@ final class PageLoader {
     }
 
     private void readPages(long afterOffset, int pageCount, Lane lane) {
-        context.metrics().pageReads.increment();
+
         lane.loadCount++;
         Consumer<Problem> onFailure = problem -> {
             lane.loadCount--;
@@ -190,6 +216,7 @@ final class PageLoader {
             readingAfterOffsets.remove(afterOffset);
             List<EventPage> pages = splitBatch(batch);
             lane.loadCount += pages.size() - 1;
+            context.metrics().pageReads.add(pages.size());
             pages.forEach(page -> decodePage(page, lane));
             readAhead(pages.getLast(), pageCount - pages.size(), lane);
         };

@@ -68,7 +68,7 @@ class LoadTest {
     }
 
     @Test
-    void letsTheNearestReadersCatchUpWhenEqualSharesWouldBeSlowerThanTheFeed() {
+    void letsReadersCatchUpWhenEqualSharesWouldBeSlowerThanTheFeed() {
         node.publishEvents("support", 30_000);
         for (int index = 0; index < 30; index++) {
             node.startStream(
@@ -95,6 +95,22 @@ class LoadTest {
         assertThat(sinks).filteredOn(sink -> !sink.ready).allMatch(sink -> sink.refusal.code() == ErrorCode.OVERLOADED);
         assertThat(node.getMetric("page_reads")).isLessThanOrEqualTo(2.0 * pageCount);
         assertThat(node.streamEvents(ALL, 0).offsets).hasSize(300);
+    }
+
+    @Test
+    void mergesReadersThatAreSpreadOverABacklogIntoOneScan() {
+        node.publishEvents("support", 30_000);
+        long pageCount =
+                node.feed.events.stream().mapToLong(Event::getSerializedSize).sum() / SETTINGS.pageBytes();
+        for (int index = 0; index < 30; index++) {
+            node.startStream(
+                    new StreamRequest(new StreamRequest.Ephemeral(SALES), OptionalLong.of(index * 1000L)),
+                    Long.MAX_VALUE);
+        }
+        node.runUntil(() -> node.getMetric("live_streams") == 30);
+
+        // Separate scans would read the backlog 7.5 times on each of the two loops.
+        assertThat(node.getMetric("page_reads") / 2 / pageCount).isLessThan(3);
     }
 
     @Test

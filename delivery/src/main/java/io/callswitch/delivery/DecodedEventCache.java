@@ -1,0 +1,25 @@
+package io.callswitch.delivery;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The latest events that one loop decoded from compact pages. In a storm, several readers need each of them. */
+final class DecodedEventCache {
+    private static final int CAPACITY = 8192;
+
+    private final @Nullable FeedEvent[] events = new FeedEvent[CAPACITY];
+
+    @Nullable
+    FeedEvent findEvent(long offset) {
+        FeedEvent event = events[Math.floorMod(offset, CAPACITY)];
+        return event != null && event.getOffset() == offset ? event : null;
+    }
+
+    void addEvent(FeedEvent event) {
+        events[Math.floorMod(event.getOffset(), CAPACITY)] = event;
+    }
+
+    void clear() {
+        Arrays.fill(events, null);
+    }
+}
