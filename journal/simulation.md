@@ -34,6 +34,7 @@ flat: no method is above 5%.
 | 4070 | A filtered stream stayed paused with everything acknowledged | The gateway saved the last acknowledgment, but failed in the second step, which moves the cursor over filtered-out offsets | A paused stream repeats that step with each heartbeat |
 | 4936 | A command that took effect got `request_expired`, which claims no effect | The entry node resent it after the outcome of its own first attempt had expired | That case is `outcome_unknown` |
 | 14559 | `cursor_expired` with nothing lost | Acknowledgments moved the cursor past a slow stream, and retention removed the acknowledged events that the stream had yet to skip | The stream asks the consumer to reconnect at the cursor |
+| 55355 | A node never started again in a healthy cluster | It had stored four voters during a move, and two of them were removed, so its witness check could never reach a majority | Half of the stored voters suffice if one of them leads the group |
 
 Most appeared only as missing progress after healing.
 

@@ -138,14 +138,15 @@ public final class WitnessCheck {
 
     private boolean hasEnoughAnswers(Voters voters) {
         List<String> nodeIds = voters.nodeIds();
-        if (!nodeIds.contains(localNodeId)
-                || nodeIds.stream().filter(answeredNodeIds::contains).count() > nodeIds.size() / 2) {
+        long answerCount = nodeIds.stream().filter(answeredNodeIds::contains).count();
+        if (!nodeIds.contains(localNodeId) || answerCount > nodeIds.size() / 2) {
             return true;
         }
         // The group has moved to other nodes, and the stored voters may no longer exist.
+        // A node that stopped during a move has stored four voters, of which two may be left.
         return peers.getPeers().stream()
                 .anyMatch(peer -> peer.leadsGroup(voters.groupId(), 1)
                         && answeredNodeIds.contains(peer.getNodeId())
-                        && !nodeIds.contains(peer.getNodeId()));
+                        && (!nodeIds.contains(peer.getNodeId()) || 2 * answerCount == nodeIds.size()));
     }
 }
