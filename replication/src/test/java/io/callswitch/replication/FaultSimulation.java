@@ -62,19 +62,19 @@ final class FaultSimulation {
     }
 
     private void runRound() {
-        SimulatedMachine victim = cluster.getMachine(drawNodeId());
-        SimulatedDisk.Backup backup = victim.getDisk().createBackup();
-        scenario.restartNode(victim.getId());
+        SimulatedMachine faultTarget = cluster.getMachine(drawNodeId());
+        SimulatedDisk.Backup backup = faultTarget.getDisk().createBackup();
+        scenario.restartNode(faultTarget.getId());
         simulation.runFor(SECOND);
         int diskFaultStep = random.nextInt(FAULTS_PER_ROUND * 4 / 3);
         for (int step = 0; step < FAULTS_PER_ROUND; step++) {
             if (step == diskFaultStep) {
-                injectDiskFault(victim, backup);
+                injectDiskFault(faultTarget, backup);
             }
             injectFault(cluster.getMachine(drawNodeId()));
             simulation.runFor(random.nextLong(random.nextBoolean() ? 10_000 : SECOND));
         }
-        healAllExcept(victim.getId());
+        healAllExcept(faultTarget.getId());
         for (int groupId : GROUP_IDS) {
             long index = scenario.invariants.getHighestAppliedIndex(groupId);
             waitUntil(

@@ -181,11 +181,11 @@ class JoinTest {
             if (!hasBody(envelope, type) || findMessages(type).size() > 1) {
                 return false;
             }
-            SimulatedMachine victim = cluster.getMachine(senderDies ? envelope.senderId() : envelope.receiverId());
+            SimulatedMachine faultTarget = cluster.getMachine(senderDies ? envelope.senderId() : envelope.receiverId());
             if (afterDelivery) {
-                cluster.simulation.schedule(700, victim::losePower);
+                cluster.simulation.schedule(700, faultTarget::losePower);
             } else {
-                victim.losePower();
+                faultTarget.losePower();
             }
             return !afterDelivery;
         };

@@ -61,6 +61,7 @@ class WorkloadsTest {
             {extends: steady, consumers: {unfiltered: {count: 0}}} | needs an unfiltered consumer
             {extends: steady, faults: [{type: flood, target: switch-1}]} | type: expected one of
             {extends: steady, faults: [{type: pause_consumers, target: crm}]} | names the consumer group crm
+            {extends: steady, activities: {a: {steps: [{command: dequeue}]}}} | activities.a.weight: is required
             {extends: custom.yaml} | extends itself
             {agents: 5} | phases: is required
             """)

@@ -155,16 +155,24 @@ public final class ConfigFiles {
         return new ConfigException(file + ": " + key + ": " + describeError(exception), exception);
     }
 
-    /** Returns the last file that has {@code key}, or the list around it, since a list is replaced as a whole. */
+    /** Returns the last file that defines {@code key} or, if the key is missing, its nearest section. */
     private static Path findDefiningFile(JsonPointer key, SequencedMap<Path, ObjectNode> treesByFile) {
-        return treesByFile.reversed().entrySet().stream()
-                .filter(entry -> !entry.getValue().at(key).isMissingNode()
-                        || Stream.iterate(key, pointer -> !pointer.matches(), JsonPointer::head)
-                                .anyMatch(
-                                        pointer -> entry.getValue().at(pointer).isArray()))
+        return streamKeyAndSections(key)
+                .flatMap(pointer -> treesByFile.reversed().entrySet().stream()
+                        .filter(entry -> definesKey(entry.getValue(), pointer)))
                 .findFirst()
                 .orElse(treesByFile.firstEntry())
                 .getKey();
+    }
+
+    /** A list is replaced as a whole, so it defines every key inside it. */
+    private static boolean definesKey(ObjectNode tree, JsonPointer key) {
+        return !tree.at(key).isMissingNode()
+                || streamKeyAndSections(key).map(tree::at).anyMatch(JsonNode::isArray);
+    }
+
+    private static Stream<JsonPointer> streamKeyAndSections(JsonPointer key) {
+        return Stream.iterate(key, pointer -> !pointer.matches(), JsonPointer::head);
     }
 
     private static String describeError(JacksonException exception) {
