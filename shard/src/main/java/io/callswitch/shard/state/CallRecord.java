@@ -116,8 +116,8 @@ public final class CallRecord {
 
     /** Returns an active call with the same outcomes and an empty state. */
     CallRecord copyWithoutState() {
-        var copy = new CallRecord(number, firstParent, secondParent, importedOutcomes);
-        copy.outcomes = outcomes;
+        var copy = new CallRecord(number, firstParent, secondParent, importedOutcomes.copyLog());
+        copy.outcomes = outcomes.copyLog();
         return copy;
     }
 

@@ -119,8 +119,9 @@ public final class CallTable {
             call.addOutcome(outcome);
         } else {
             Conference conference = conferences.get(conferenceNumber);
+            outcomeBytes -= conference.outcomes().getSizeBytes();
             OutcomeLog outcomes = conference.outcomes().appendOutcome(outcome);
-            outcomeBytes += outcomes.getSizeBytes() - conference.outcomes().getSizeBytes();
+            outcomeBytes += outcomes.getSizeBytes();
             conferences.put(conferenceNumber, new Conference(conferenceNumber, conference.callNumber(), outcomes));
             if (!outcome.rejected()) {
                 call.addImportedOutcome(outcome);
@@ -153,17 +154,18 @@ public final class CallTable {
         var calls = new ArrayList<CallRecord>(activeCalls.size() + closedCalls.size());
         activeCalls.values().forEach(call -> calls.add(call.copyRecord()));
         calls.addAll(closedCalls.values());
-        List<Conference> capturedConferences = List.copyOf(conferences.values());
+        List<StoredConference> capturedConferences = conferences.values().stream()
+                .map(conference -> StoredConference.newBuilder()
+                        .setNumber(conference.number())
+                        .setCallNumber(conference.callNumber())
+                        .setOutcomes(conference.outcomes().encodeLog())
+                        .build())
+                .toList();
         long capturedCallNumber = lastCallNumber;
         return snapshot -> {
             snapshot.setLastCallNumber(capturedCallNumber);
             calls.forEach(call -> snapshot.addCalls(call.toStoredCall()));
-            for (Conference conference : capturedConferences) {
-                snapshot.addConferences(StoredConference.newBuilder()
-                        .setNumber(conference.number())
-                        .setCallNumber(conference.callNumber())
-                        .setOutcomes(conference.outcomes().encodeLog()));
-            }
+            snapshot.addAllConferences(capturedConferences);
         };
     }
 

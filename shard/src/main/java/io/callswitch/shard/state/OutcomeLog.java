@@ -11,14 +11,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcomes of one request-id scope, packed in one array at about 20 bytes each. An instance is an immutable view of
- * a prefix of that array, so a snapshot shares it with no copy. Only the newest view may be appended to.
+ * The outcomes of one request-id scope, packed in one array at about 20 bytes each. The array is only appended to,
+ * so a snapshot shares it with no copy.
  */
 public final class OutcomeLog {
     public static final OutcomeLog EMPTY = new OutcomeLog(new byte[0], 0, null);
 
     /** The size above which a search uses an index. */
     static final int MAX_SCANNED_BYTES = 4096;
+
+    private static final int INITIAL_CAPACITY_BYTES = 116;
 
     // A record is the key, the fingerprint, the time, the body's length with the rejection flag, and the body.
     private static final int FINGERPRINT_OFFSET = 8;
@@ -31,8 +33,8 @@ public final class OutcomeLog {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private final byte[] bytes;
-    private final int size;
+    private byte[] bytes;
+    private int size;
 
     /** The first offset of each key. Only a search of a long log builds it, so followers have none. */
     private @Nullable Long2IntOpenHashMap offsetsByKey;
@@ -84,22 +86,36 @@ public final class OutcomeLog {
         }
     }
 
+    /** Appends in place and returns this log, unless it is empty. An empty log is shared, so a new one replaces it. */
     OutcomeLog appendOutcome(Outcome outcome) {
+        OutcomeLog log = size == 0 ? new OutcomeLog(new byte[INITIAL_CAPACITY_BYTES], 0, null) : this;
+        log.writeOutcome(outcome);
+        return log;
+    }
+
+    private void writeOutcome(Outcome outcome) {
         int bodySize = outcome.body().size();
         if (bodySize >= REJECTED_FLAG) {
             throw new IllegalArgumentException("An outcome of " + bodySize + " bytes exceeds " + (REJECTED_FLAG - 1));
         }
         int newSize = size + HEADER_BYTES + bodySize;
-        byte[] target = newSize <= bytes.length ? bytes : Arrays.copyOf(bytes, newSize + newSize / 2);
-        LONGS.set(target, size, outcome.key());
-        INTS.set(target, size + FINGERPRINT_OFFSET, outcome.fingerprint());
-        INTS.set(target, size + TIME_OFFSET, (int) outcome.timeSeconds());
-        CHARS.set(target, size + LENGTH_OFFSET, (char) (bodySize | (outcome.rejected() ? REJECTED_FLAG : 0)));
-        outcome.body().copyTo(target, size + HEADER_BYTES);
+        if (newSize > bytes.length) {
+            bytes = Arrays.copyOf(bytes, newSize + newSize / 2);
+        }
+        LONGS.set(bytes, size, outcome.key());
+        INTS.set(bytes, size + FINGERPRINT_OFFSET, outcome.fingerprint());
+        INTS.set(bytes, size + TIME_OFFSET, (int) outcome.timeSeconds());
+        CHARS.set(bytes, size + LENGTH_OFFSET, (char) (bodySize | (outcome.rejected() ? REJECTED_FLAG : 0)));
+        outcome.body().copyTo(bytes, size + HEADER_BYTES);
         if (offsetsByKey != null) {
             offsetsByKey.putIfAbsent(outcome.key(), size);
         }
-        return new OutcomeLog(target, newSize, offsetsByKey);
+        size = newSize;
+    }
+
+    /** Returns a log of the current outcomes that shares the array. Only one of the two may be changed or searched. */
+    OutcomeLog copyLog() {
+        return size == 0 ? EMPTY : new OutcomeLog(bytes, size, offsetsByKey);
     }
 
     /** Returns the same outcomes without spare capacity. */
