@@ -11,7 +11,7 @@ import java.util.Arrays;
 
 /**
  * One call with its request ids. The state stays encoded and is patched in place, so an event leaves no long-lived
- * object. A closed call is replaced instead of changed, so a snapshot can share it.
+ * object.
  */
 public final class CallRecord {
     private static final int SPARE_BYTES = 64;
@@ -109,9 +109,6 @@ public final class CallRecord {
 
     void closeCall(long clockMicros) {
         closedAtMicros = clockMicros;
-        stateBytes = Arrays.copyOf(stateBytes, stateSize);
-        outcomes = outcomes.trimCapacity();
-        importedOutcomes = importedOutcomes.trimCapacity();
     }
 
     /** Returns an active call with the same outcomes and an empty state. */

@@ -1,5 +1,6 @@
 package io.callswitch.shard.state;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.shard.proto.ShardSnapshot;
@@ -15,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** A shard's calls and conferences with their outcomes. A closed call stays until its retention ends. */
 public final class CallTable {
     private final Long2ObjectLinkedOpenHashMap<CallRecord> activeCalls = new Long2ObjectLinkedOpenHashMap<>();
-    private final Long2ObjectLinkedOpenHashMap<CallRecord> closedCalls = new Long2ObjectLinkedOpenHashMap<>();
+    private final ClosedCalls closedCalls = new ClosedCalls();
     private final Long2ObjectLinkedOpenHashMap<Conference> conferences = new Long2ObjectLinkedOpenHashMap<>();
     private long lastCallNumber;
     private long outcomeBytes;
 
     public @Nullable CallRecord findCall(long number) {
         CallRecord call = activeCalls.get(number);
-        return call != null ? call : closedCalls.get(number);
+        return call != null ? call : closedCalls.findCall(number);
     }
 
     public @Nullable Conference findConference(long number) {
@@ -65,8 +66,8 @@ public final class CallTable {
         return call;
     }
 
-    Collection<CallRecord> getClosedCalls() {
-        return closedCalls.values();
+    ClosedCalls getClosedCalls() {
+        return closedCalls;
     }
 
     void addCall(CallRecord call) {
@@ -90,8 +91,7 @@ public final class CallTable {
     /** Makes a call active with an empty state, whether it is active, closed or not stored. */
     void adoptCall(long number) {
         CallRecord stored = findCall(number);
-        closedCalls.remove(number);
-        putCall(stored == null ? new CallRecord(number, 0, 0, OutcomeLog.EMPTY) : stored.copyWithoutState());
+        putActiveCall(stored == null ? new CallRecord(number, 0, 0, OutcomeLog.EMPTY) : stored.copyWithoutState());
     }
 
     void skipCallNumbers(long lastSkippedNumber) {
@@ -101,7 +101,7 @@ public final class CallTable {
     void closeCall(CallRecord call, long clockMicros) {
         call.closeCall(clockMicros);
         activeCalls.remove(call.getNumber());
-        putCall(call);
+        closedCalls.addCall(call);
     }
 
     /** Stores an outcome, unless its call expired between the command's validation and this entry. */
@@ -111,8 +111,8 @@ public final class CallTable {
             return;
         }
         if (!call.isActive()) {
+            // A snapshot may share the closed call.
             call = call.copyRecord();
-            putCall(call);
         }
         int previousBytes = call.getOutcomeBytes();
         if (conferenceNumber == 0) {
@@ -128,18 +128,17 @@ public final class CallTable {
             }
         }
         outcomeBytes += call.getOutcomeBytes() - previousBytes;
+        if (!call.isActive()) {
+            closedCalls.replaceCall(call);
+        }
     }
 
-    /** Returns when the oldest closed call was closed, or {@link Long#MAX_VALUE}. */
-    long getOldestClosedAtMicros() {
-        return closedCalls.isEmpty()
-                ? Long.MAX_VALUE
-                : closedCalls.get(closedCalls.firstLongKey()).getClosedAtMicros();
+    /** The same as {@link ClosedCalls#expireCalls}. It also removes the conferences that ended with those calls. */
+    long expireCalls(long cutoffMicros, Consumer<CallState> consumer) {
+        return closedCalls.expireCalls(cutoffMicros, call -> consumer.accept(releaseCall(call)));
     }
 
-    /** Removes the oldest closed call, and its conference if that ended with it. */
-    CallState removeOldestClosedCall() {
-        CallRecord call = closedCalls.removeFirst();
+    private CallState releaseCall(CallRecord call) {
         CallState state = call.decodeState();
         outcomeBytes -= call.getOutcomeBytes();
         Conference conference = conferences.get(CallIds.parseCallNumber(state.getConferenceId()));
@@ -151,9 +150,10 @@ public final class CallTable {
     }
 
     Consumer<ShardSnapshot.Builder> captureSnapshot() {
-        var calls = new ArrayList<CallRecord>(activeCalls.size() + closedCalls.size());
+        var calls = new ArrayList<CallRecord>(activeCalls.size());
         activeCalls.values().forEach(call -> calls.add(call.copyRecord()));
-        calls.addAll(closedCalls.values());
+        calls.addAll(closedCalls.getUnpackedCalls());
+        ByteString closedRecords = closedCalls.encodeRecords();
         List<StoredConference> capturedConferences = conferences.values().stream()
                 .map(conference -> StoredConference.newBuilder()
                         .setNumber(conference.number())
@@ -163,7 +163,7 @@ public final class CallTable {
                 .toList();
         long capturedCallNumber = lastCallNumber;
         return snapshot -> {
-            snapshot.setLastCallNumber(capturedCallNumber);
+            snapshot.setLastCallNumber(capturedCallNumber).setClosedCalls(closedRecords);
             calls.forEach(call -> snapshot.addCalls(call.toStoredCall()));
             snapshot.addAllConferences(capturedConferences);
         };
@@ -171,11 +171,17 @@ public final class CallTable {
 
     void restoreSnapshot(ShardSnapshot snapshot) {
         lastCallNumber = snapshot.getLastCallNumber();
+        closedCalls.restoreRecords(snapshot.getClosedCalls());
         for (StoredCall stored : snapshot.getCallsList()) {
             CallRecord call = CallRecord.restoreRecord(stored);
-            outcomeBytes += call.getOutcomeBytes();
-            putCall(call);
+            if (call.isActive()) {
+                outcomeBytes += call.getOutcomeBytes();
+                putActiveCall(call);
+            } else {
+                closedCalls.replaceCall(call);
+            }
         }
+        closedCalls.forEachCall(call -> outcomeBytes += call.getOutcomeBytes());
         for (StoredConference stored : snapshot.getConferencesList()) {
             outcomeBytes += stored.getOutcomes().size();
             conferences.put(
@@ -185,8 +191,9 @@ public final class CallTable {
         }
     }
 
-    private void putCall(CallRecord call) {
-        (call.isActive() ? activeCalls : closedCalls).put(call.getNumber(), call);
+    private void putActiveCall(CallRecord call) {
+        closedCalls.removeCall(call.getNumber());
+        activeCalls.put(call.getNumber(), call);
     }
 
     /**

@@ -57,7 +57,7 @@ public final class InheritedOutcomes {
         if (filter == null && lineage.size() > MAX_UNFILTERED_LINEAGE_SIZE) {
             filter = new IntOpenHashSet();
             filterCreatedAtMicros = clockMicros;
-            calls.getClosedCalls().forEach(this::addAncestor);
+            calls.getClosedCalls().forEachCall(this::addAncestor);
         }
         for (int index = 1; outcome == null && index < lineage.size(); index++) {
             outcome = findInCall(lineage.get(index), key, fingerprint);

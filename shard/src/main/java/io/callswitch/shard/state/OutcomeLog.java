@@ -118,11 +118,6 @@ public final class OutcomeLog {
         return size == 0 ? EMPTY : new OutcomeLog(bytes, size, offsetsByKey);
     }
 
-    /** Returns the same outcomes without spare capacity. */
-    OutcomeLog trimCapacity() {
-        return size == bytes.length ? this : new OutcomeLog(Arrays.copyOf(bytes, size), size, null);
-    }
-
     private int getSearchStart(long key) {
         if (size <= MAX_SCANNED_BYTES) {
             return 0;

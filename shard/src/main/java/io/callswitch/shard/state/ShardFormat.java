@@ -7,7 +7,7 @@ import io.callswitch.shard.proto.ShardEntry;
 /** Checks the format version of a shard's stored data. */
 public final class ShardFormat {
     /** The version of entries and snapshots. */
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
 
     private ShardFormat() {}
 

@@ -297,14 +297,14 @@ public final class ShardState {
         if (oldestRecordMicros > cutoffMicros) {
             return;
         }
-        while (calls.getOldestClosedAtMicros() <= cutoffMicros) {
-            legLocations.removeEndedLegs(calls.removeOldestClosedCall());
-        }
-        adoptedCallNumbers.removeIf(number -> calls.findCall(number) == null);
+        long oldestCallMicros = calls.expireCalls(cutoffMicros, call -> {
+            legLocations.removeEndedLegs(call);
+            adoptedCallNumbers.remove(CallIds.parseCallNumber(call.getCallId()));
+        });
         while (getOldestReleaseMicros() <= cutoffMicros) {
             releases.pollFirstEntry();
         }
-        oldestRecordMicros = Math.min(calls.getOldestClosedAtMicros(), getOldestReleaseMicros());
+        oldestRecordMicros = Math.min(oldestCallMicros, getOldestReleaseMicros());
     }
 
     private long getOldestReleaseMicros() {
