@@ -9,17 +9,20 @@ import io.callswitch.protocol.proto.Leg;
 import io.callswitch.replication.ReplicationSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class TrunkRelayTest {
-    private final TestCluster cluster = new TestCluster(1, 3, ReplicationSettings.createDefault());
-    private final TestTraffic traffic = new TestTraffic(cluster);
-
-    @Test
-    void keepsAndSetsUpCallsWhileTrunkReachesOneSwitchNode() {
+    @ParameterizedTest
+    @MethodSource("io.callswitch.node.RandomRecoveryTest#listSeeds")
+    void keepsAndSetsUpCallsWhileTrunkReachesOneSwitchNode(long seed) {
+        var cluster = new TestCluster(seed, 3, ReplicationSettings.createDefault());
+        var traffic = new TestTraffic(cluster);
         traffic.runActions(100);
         cluster.simulation.getNetwork().partition(List.of(TestCluster.PHONES_ID), List.of("switch-1", "switch-2"));
         cluster.simulation.runFor(90 * SECOND);
         traffic.runActions(200);
+        traffic.createCall();
         cluster.simulation.runFor(5 * SECOND);
 
         assertThat(cluster.readLiveCalls("gateway-1"))
@@ -32,6 +35,8 @@ class TrunkRelayTest {
 
     @Test
     void endsLegsOnceTrunkReachesNoSwitchNode() {
+        var cluster = new TestCluster(1, 3, ReplicationSettings.createDefault());
+        var traffic = new TestTraffic(cluster);
         traffic.runActions(100);
         cluster.simulation.getNetwork().isolate(TestCluster.PHONES_ID);
         cluster.simulation.runFor(55 * SECOND);

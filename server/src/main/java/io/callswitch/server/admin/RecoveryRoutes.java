@@ -12,12 +12,11 @@ import java.util.List;
 
 /** The recovery of groups that have lost a majority of their disks. Every node serves it. */
 public record RecoveryRoutes(Scheduler core, ClusterRecovery recovery) {
-    private static final String PATH = "/v1/recovery";
     private static final String PLAN_ID = "plan_id";
 
     public void register(Router router) {
-        router.addRoute(HttpMethod.GET, PATH, Scope.ADMIN, this::readPlan);
-        router.addRoute(HttpMethod.POST, PATH, Scope.ADMIN, this::executePlan);
+        router.addRoute(HttpMethod.GET, "/v1/recovery", Scope.ADMIN, this::readPlan);
+        router.addRoute(HttpMethod.POST, "/v1/recovery", Scope.ADMIN, this::executePlan);
     }
 
     private void readPlan(Exchange exchange) {
@@ -26,7 +25,7 @@ public record RecoveryRoutes(Scheduler core, ClusterRecovery recovery) {
 
     private void executePlan(Exchange exchange) {
         String planId = new RequestFields(exchange.readJsonObject(), List.of(PLAN_ID))
-                .requireString(PLAN_ID, "[0-9a-f]{16}", "the plan_id of GET " + PATH);
+                .requireString(PLAN_ID, "[0-9a-f]{16}", "the plan_id of GET /v1/recovery");
         core.execute(
                 () -> recovery.executePlan(planId, result -> exchange.respond(result.map(RecoveryRoutes::renderPlan))));
     }
