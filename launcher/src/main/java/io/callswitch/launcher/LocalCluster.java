@@ -23,6 +23,9 @@ import tools.jackson.databind.node.ObjectNode;
  * faults block until the fault has taken effect, and may be called from any thread.
  */
 public final class LocalCluster implements AutoCloseable {
+    /** A node sizes its thread pools for this many times its equal share of the cores. */
+    private static final long CORE_OVERSUBSCRIPTION = 3;
+
     private final ClusterDirectory directory;
     private final ClusterFile cluster;
     private final Options options;
@@ -240,7 +243,11 @@ public final class LocalCluster implements AutoCloseable {
 
     private List<String> createNodeCommand(ClusterFile.Node node) {
         List<String> jvmOptions = new ArrayList<>(options.jvmOptions());
-        if (cluster.nodes().size() > Runtime.getRuntime().availableProcessors()) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        int coresPerNode =
+                Math.clamp(CORE_OVERSUBSCRIPTION * coreCount / cluster.nodes().size(), 1, coreCount);
+        jvmOptions.addFirst("-XX:ActiveProcessorCount=" + coresPerNode);
+        if (cluster.nodes().size() > coreCount) {
             // With less than a core each, the nodes' optimizing compilers would take half of the machine for minutes.
             jvmOptions.addFirst("-XX:TieredStopAtLevel=1");
         }
