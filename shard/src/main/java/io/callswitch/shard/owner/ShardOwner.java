@@ -17,6 +17,7 @@ import io.callswitch.shard.publication.ShardPublisher;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.state.EntryEffect;
 import io.callswitch.shard.state.ShardState;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Everything that a shard's leader does during one epoch. None of its state outlives that epoch. */
@@ -69,8 +70,9 @@ public final class ShardOwner {
         legProbeAtMicros =
                 node.getMonotonicMicros() + node.scheduler().getRandom().nextLong(getLegProbeIntervalMicros());
 
-        state.getCalls().getActiveCalls().forEach(call -> timers.updateDeadline(call.decodeState()));
-        trunkLegs.reconcileLegs(_ -> true);
+        List<CallState> activeCalls = state.getCalls().decodeActiveCalls();
+        activeCalls.forEach(timers::updateDeadline);
+        trunkLegs.reconcileLegs(activeCalls, _ -> true);
         participant.sendInquiries(0);
         publisher.requestProgress();
     }

@@ -15,6 +15,7 @@ import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.EntryEffect;
 import io.callswitch.shard.state.ShardState;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -42,12 +43,16 @@ public final class TrunkLegs {
 
     /** Sends the directive of every live leg, and every unacknowledged release, to the trunks that match. */
     public void reconcileLegs(Predicate<String> trunkFilter) {
+        reconcileLegs(state.getCalls().decodeActiveCalls(), trunkFilter);
+    }
+
+    void reconcileLegs(List<CallState> activeCalls, Predicate<String> trunkFilter) {
         Directives.Sink filteredSink = (trunk, directive) -> {
             if (trunkFilter.test(trunk)) {
                 sendDirective(trunk, directive);
             }
         };
-        state.getCalls().getActiveCalls().forEach(call -> Directives.collectAll(call.decodeState(), filteredSink));
+        activeCalls.forEach(call -> Directives.collectAll(call, filteredSink));
         state.getReleasesByLegId()
                 .values()
                 .forEach(release -> filteredSink.addDirective(release.getTrunk(), release.getDirective()));

@@ -49,6 +49,10 @@ public final class CallTable {
         return activeCalls.values();
     }
 
+    public List<CallState> decodeActiveCalls() {
+        return activeCalls.values().stream().map(CallRecord::decodeState).toList();
+    }
+
     public long getLastCallNumber() {
         return lastCallNumber;
     }
