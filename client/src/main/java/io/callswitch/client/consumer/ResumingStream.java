@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,8 @@ final class ResumingStream implements MessageConnection.Listener {
     private static final long IDLE_TIMEOUT_MILLIS = 5_000;
     private static final long MAX_BACKOFF_MILLIS = 1_000;
     private static final int WARNING_FAILURE_COUNT = 15;
+    private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final AtomicLong NEXT_WARNING_NANOS = new AtomicLong(System.nanoTime());
 
     private final EventLoop loop;
     private final Requests requests;
@@ -193,7 +196,7 @@ final class ResumingStream implements MessageConnection.Listener {
             sink.onFatalError(failure);
             return;
         }
-        LOGGER.atLevel(failureCount == WARNING_FAILURE_COUNT ? Level.WARN : Level.DEBUG)
+        LOGGER.atLevel(failureCount >= WARNING_FAILURE_COUNT && tryAcquireWarningPermit() ? Level.WARN : Level.DEBUG)
                 .log("Reconnecting the event stream after {}", failure.getMessage());
         Endpoint failed = Objects.requireNonNull(gateway);
         requests.reportFailure(failed, failureNanos);
@@ -204,6 +207,14 @@ final class ResumingStream implements MessageConnection.Listener {
         setTimer(Math.max(minDelayMillis, Backoff.getDelayMillis(failureCount, MAX_BACKOFF_MILLIS)), this::connect);
         sink.onReadComplete();
         options.listener().onDisconnected(failure);
+    }
+
+    /** Limits the warnings of all consumers together, since an outage affects thousands of them at once. */
+    private static boolean tryAcquireWarningPermit() {
+        long nextNanos = NEXT_WARNING_NANOS.get();
+        long nowNanos = System.nanoTime();
+        return nowNanos - nextNanos >= 0
+                && NEXT_WARNING_NANOS.compareAndSet(nextNanos, nowNanos + WARNING_INTERVAL_NANOS);
     }
 
     private void handleControlMessage(JsonNode message) {
