@@ -32,6 +32,30 @@ One unfiltered reader, 90 s behind, took 16 s in attempt 1. In attempt 3 it took
 alone and 10 s beside a storm. The 8.6 s run cost about 0.8 core more than the live load, or 2.7 µs an event, and raised the live p99 from 7 to
 17 ms. The goal of 5 s needs about 1.3 cores, which the two workers and the read-ahead are meant to use on an idle machine.
 
+## On real gateways
+
+The setup of [gateway CPU](gateway-cpu.md) showed that attempt 3 was not enough. The storm is 150 streams, 1 s behind, on one gateway at 25,000
+events/s. Each row is one run. The first had 300 other streams in the cluster and the others 12; the last used G1 and the others Shenandoah.
+
+| | Change and cause | Storm | One unfiltered reader |
+| --- | --- | --- | --- |
+| 3 | | 114 still behind after 15 s | About 75,000 events/s |
+| 4 | Signatures hold 16-bit hashes. A filter of 58 agents had set every bit of the Bloom signature. | All behind after 10 s | 150,000 |
+| 5 | One reader gets its own capacity and reads ahead, 1 MiB at a time. Readers at one position had shared one page per round trip, which is about the feed's rate. | 9.7 s | 280,000 |
+| 6 | A turn is one page, and decoded events are shared. The preferred reader is the one that takes the most others along. | 3.6 s | 450,000 |
+
+Preferring the nearest reader was another wrong guess: after a feed outage of 35 s it pulled 300 readers apart, and only 68 were live three
+minutes later.
+
+The checked workloads at `--scale 0.2`, once each, all with 0 violations:
+
+| Workload | Result |
+| --- | --- |
+| `reconnect-storm` | All 300 resumed in 1.33 s; commands' p99 59 ms |
+| `slow-consumer` | Caught up in 5.8 s; the others' p99 63 ms |
+| `desktops` | p99 43 ms |
+| `broadcast` | p99 65 ms, but 16 s in the first minute after a cold start |
+
 ## Cursors
 
 - An `after_offset` that looks invalid locally is checked before the connect is committed. Checking only afterwards would let a mistyped request

@@ -13,7 +13,7 @@ each cost more than a core.
 | What is shared | Streams with equal filters form a group. It is matched once and framed once per format and loop, and each socket gets a reference to that buffer. No filter is just one more group. | One slice per event for filtered streams: a slice and an I/O vector should cost more than copying 400 bytes. |
 | Filters that follow lineage | One matcher per stream, indexed by the calls that it follows now | Sharing it, since its state depends on the stream's position |
 | A full socket | The stream leaves its group, keeps its position and [catches up](catch-up.md). | A queue per consumer |
-| Pacing | Each round of writes delays the next by its write count divided by a budget, up to 8 ms. | A fixed interval, which delays a quiet cluster and is too short for a broadcast |
+| Pacing | Each round of writes delays the next by its write count divided by a budget, up to a limit. | A fixed interval, which delays a quiet cluster and is too short for a broadcast |
 
 Writability is checked before a round's write, not after it. Sockets are flushed at the end of a cycle, so after one large round every stream
 would look full, and all of them would leave the shared path at the worst moment.
@@ -33,8 +33,8 @@ A third of the shift change (25,000 events/s, 3 unfiltered and 97 filtered strea
 | None | 0.9, 2.7, 0.4 | 9.2, 395, 6.0 | 0.34, 0.35, 0.47 |
 
 The first guess of 30,000 was wrong. It added more than a millisecond in two of three pairs and saved no CPU that could be told from noise. A
-filtered stream gets an event only every 2.3 ms, so a 2 ms round merges few writes. The default is now 60,000, which this load should not reach.
-It remains as a bound for broadcasts and for a gateway that holds every consumer; that value was calculated, not measured.
+filtered stream gets an event only every 2.3 ms, so a 2 ms round merges few writes. The default became 60,000, which this load should not reach.
+It remained as a bound for broadcasts and for a gateway that holds every consumer; that value was calculated, not measured.
 
 Single runs with the budget at 30,000:
 
@@ -42,3 +42,5 @@ Single runs with the budget at 30,000:
 | --- | --- | --- | --- |
 | The same, plus 2,333 agent streams | 4.8 | 39 | 0.57 |
 | 100 unfiltered streams at 5,000 events/s | 2.1 | 7.2 | 0.36 |
+
+On an idle machine, a much lower budget did save CPU, and the default is now 10,000; see [gateway CPU](gateway-cpu.md).
