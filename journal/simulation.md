@@ -35,6 +35,7 @@ flat: no method is above 5%.
 | 4936 | A command that took effect got `request_expired`, which claims no effect | The entry node resent it after the outcome of its own first attempt had expired | That case is `outcome_unknown` |
 | 14559 | `cursor_expired` with nothing lost | Acknowledgments moved the cursor past a slow stream, and retention removed the acknowledged events that the stream had yet to skip | The stream asks the consumer to reconnect at the cursor |
 | 55355 | A node never started again in a healthy cluster | It had stored four voters during a move, and two of them were removed, so its witness check could never reach a majority | Half of the stored voters suffice if one of them leads the group |
+| 21028 | The feed stopped with 2 of 3 voters up, again | A follower had a snapshot without its events, and refused entries. The new leader had those events in its log, but could not apply them without that follower | A leader adopts a follower's commit index for earlier terms |
 
 Most appeared only as missing progress after healing.
 

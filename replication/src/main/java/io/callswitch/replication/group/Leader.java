@@ -110,6 +110,9 @@ final class Leader {
         if (replicator == null) {
             membership.handleNonMemberMessage(sender, message);
         } else if (message.hasAppendReply()) {
+            // An elected leader holds every entry that a follower knows to be committed. A follower that has only a
+            // snapshot of them may need their applied effects before it can acknowledge an entry of this term.
+            log.commitThrough(Math.min(message.getAppendReply().getCommitIndex(), firstIndex - 1));
             replicator.handleReply(message.getAppendReply());
             advanceCommitIndex();
         } else if (message.hasSnapshotReply()) {
