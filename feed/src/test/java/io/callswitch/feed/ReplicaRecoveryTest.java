@@ -9,6 +9,7 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.replication.ReplicationCluster;
 import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +113,33 @@ class ReplicaRecoveryTest {
         assertThat(cluster.getMetric("gateway-2", "feed_copied_events")).isGreaterThan(2000);
         assertThat(cluster.getMetric("gateway-2", "feed_missing_events")).isZero();
         cluster.assertRetainedEvents("gateway-2");
+    }
+
+    @Test
+    void emptyReplicaCopiesWholeSegmentsExceptADamagedOne() {
+        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS);
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(1_000_000);
+        cluster.getMachine("gateway-4").crash();
+        cluster.getMachine("gateway-4").getDisk().wipe();
+        List<String> segmentSourceIds = new ArrayList<>();
+        cluster.simulation.getNetwork().addInterceptor(envelope -> {
+            if (envelope.message() instanceof FeedMessage message
+                    && message.getCopyReply().getSegmentChunk().getLast()) {
+                segmentSourceIds.add(envelope.senderId());
+            }
+            return true;
+        });
+        cluster.nodes.startNodes();
+        cluster.runUntil(() -> !segmentSourceIds.isEmpty());
+        corruptSegment(cluster, segmentSourceIds.getFirst(), 3);
+
+        cluster.simulation.runFor(10_000_000);
+        cluster.assertRetainedEvents("gateway-4");
+        assertThat(segmentSourceIds).hasSizeGreaterThan(5);
+        assertThat(cluster.getMetric("gateway-4", "feed_damaged_segments")).isZero();
+        assertThat(cluster.getMetric(segmentSourceIds.getFirst(), "feed_damaged_segments"))
+                .isEqualTo(1);
     }
 
     @Test

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 final class SegmentDirectory {
     private static final String PATH = "events";
     private static final String QUARANTINE_PATH = PATH + "/quarantine";
-    private static final String TEMPORARY_PATH = PATH + "/segment.tmp";
+    private static final String NEW_SEGMENT_NAME = "segment";
     private static final String RESTART_PREFIX = "restart-";
     private static final int NAME_DIGITS = 18;
     private static final Pattern NAME = Pattern.compile("[0-9]{" + NAME_DIGITS + "}\\.segment");
@@ -65,14 +65,23 @@ final class SegmentDirectory {
 
     /** Atomically and durably creates or replaces a segment with its first record, and opens it. */
     SegmentFile createSegment(long firstOffset, SegmentRecord.Builder checkpoint) {
-        try (var file = new SegmentFile(disk.openFile(TEMPORARY_PATH), firstOffset)) {
+        try (var file = new SegmentFile(openTemporaryFile(NEW_SEGMENT_NAME), firstOffset)) {
             file.truncate(0);
             file.appendRecord(checkpoint);
             file.sync();
         }
-        disk.rename(TEMPORARY_PATH, getPath(firstOffset));
-        sync();
+        installTemporaryFile(NEW_SEGMENT_NAME, firstOffset);
         return openSegment(firstOffset);
+    }
+
+    DiskFile openTemporaryFile(String name) {
+        return disk.openFile(getTemporaryPath(name));
+    }
+
+    /** Atomically and durably makes a synced temporary file the segment at {@code firstOffset}. */
+    void installTemporaryFile(String name, long firstOffset) {
+        disk.rename(getTemporaryPath(name), getPath(firstOffset));
+        sync();
     }
 
     SegmentFile.StoredRecord readRecord(long firstOffset, long position) {
@@ -121,6 +130,10 @@ final class SegmentDirectory {
                 return path;
             }
         }
+    }
+
+    private static String getTemporaryPath(String name) {
+        return PATH + "/" + name + ".tmp";
     }
 
     private static String getPath(long firstOffset) {

@@ -52,15 +52,27 @@ final class SegmentFile implements AutoCloseable {
                 .content();
     }
 
-    StoredRecord readRecord(long position) {
-        ByteBuffer header = ByteBuffer.wrap(readBytes(position, HEADER_BYTES));
-        int compressedBytes = header.getInt(Integer.BYTES);
-        byte[] encoded = readBytes(position, HEADER_BYTES + Integer.toUnsignedLong(compressedBytes));
-        if (compressedBytes == 0 || header.getInt(0) != computeChecksum(position, encoded, encoded.length)) {
+    /** Returns the size of the record at {@code position}, with its header, and does not verify it. */
+    long readRecordSize(long position) {
+        return HEADER_BYTES
+                + Integer.toUnsignedLong(
+                        ByteBuffer.wrap(readBytes(position, HEADER_BYTES)).getInt(Integer.BYTES));
+    }
+
+    /** Returns the record at {@code position} as it is stored, after verifying its checksum. */
+    byte[] readEncodedRecord(long position) {
+        byte[] encoded = readBytes(position, readRecordSize(position));
+        if (encoded.length == HEADER_BYTES
+                || ByteBuffer.wrap(encoded).getInt(0) != computeChecksum(position, encoded, encoded.length)) {
             throw new CorruptSegmentException(firstOffset, position);
         }
-        byte[] content = new byte[header.getInt(2 * Integer.BYTES)];
-        LZ4.safeDecompressor().decompress(encoded, HEADER_BYTES, compressedBytes, content, 0);
+        return encoded;
+    }
+
+    StoredRecord readRecord(long position) {
+        byte[] encoded = readEncodedRecord(position);
+        byte[] content = new byte[ByteBuffer.wrap(encoded).getInt(2 * Integer.BYTES)];
+        LZ4.safeDecompressor().decompress(encoded, HEADER_BYTES, encoded.length - HEADER_BYTES, content, 0);
         return new StoredRecord(
                 Messages.parseMessage(SegmentRecord.parser(), UnsafeByteOperations.unsafeWrap(content)),
                 position + encoded.length);

@@ -6,6 +6,7 @@ import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.Checkpoint;
+import io.callswitch.feed.proto.CopyReply.SegmentChunk;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.feed.proto.FeedRestart;
 import io.callswitch.feed.proto.Filter;
@@ -29,6 +30,7 @@ public final class SegmentLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
 
     private final SegmentDirectory directory;
+    private final SegmentTransfer transfer;
     private final FeedSettings settings;
     private final TreeMap<Long, SealedSegment> sealedByFirstOffset = new TreeMap<>();
     private @Nullable ActiveSegment active;
@@ -41,6 +43,7 @@ public final class SegmentLog {
 
     public SegmentLog(Disk disk, FeedSettings settings) {
         directory = new SegmentDirectory(disk);
+        transfer = new SegmentTransfer(directory);
         this.settings = settings;
     }
 
@@ -143,6 +146,35 @@ public final class SegmentLog {
 
     public Checkpoint readFirstCheckpoint() {
         return directory.readRecord(getFirstOffset(), 0).content().getCheckpoint();
+    }
+
+    /** Returns the last offset of the segment that holds {@code offset}. */
+    public long findSegmentEnd(long offset) {
+        return findSegment(offset).getLastOffset();
+    }
+
+    /** Returns null unless a sealed segment begins at {@code firstOffset}. */
+    public @Nullable SegmentChunk readSegmentChunk(long firstOffset, long position, int maxBytes) {
+        SealedSegment segment = sealedByFirstOffset.get(firstOffset);
+        return segment == null ? null : transfer.readChunk(segment, position, maxBytes);
+    }
+
+    /** Saves a chunk. After the last one, appends the segment if it is intact and fits before any detached one. */
+    public void addSegmentChunk(long firstOffset, SegmentChunk chunk) {
+        transfer.writeChunk(chunk);
+        SealedSegment segment =
+                chunk.getLast() && firstOffset == getLastOffset() + 1 ? transfer.verifyFiles(firstOffset) : null;
+        if (segment == null || segment.getLastOffset() + 1 >= detachedOffset) {
+            return;
+        }
+        if (getActive().getFirstOffset() < firstOffset) {
+            addSealed(getActive().seal());
+        } else {
+            getActive().syncAndClose();
+        }
+        transfer.installFiles(segment);
+        addSealed(segment);
+        active = ActiveSegment.recover(directory, segment.getLastOffset() + 1, this::recordDamage);
     }
 
     /** Deletes the segments that end at or before {@code floorOffset}. */

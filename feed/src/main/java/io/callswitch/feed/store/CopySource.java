@@ -26,7 +26,15 @@ final class CopySource {
         if (request.getAfterOffset() + 1 < log.getFirstOffset()) {
             reply.setCheckpointChunk(readCheckpointChunk(log, request.getCheckpointPosition()));
         } else if (request.getAfterOffset() < log.getLastOffset()) {
-            EventBatch batch = log.readEvents(request.getAfterOffset(), log.getLastOffset(), chunkBytes);
+            CopyReply.SegmentChunk chunk = request.hasSegmentPosition()
+                    ? log.readSegmentChunk(request.getAfterOffset() + 1, request.getSegmentPosition(), chunkBytes)
+                    : null;
+            if (chunk != null) {
+                return reply.setSegmentChunk(chunk).build();
+            }
+            // Ending at a segment's boundary lets the next request take a whole file.
+            EventBatch batch = log.readEvents(
+                    request.getAfterOffset(), log.findSegmentEnd(request.getAfterOffset() + 1), chunkBytes);
             reply.setEvents(CopyReply.Events.newBuilder().addAllEvents(batch.events()));
         }
         return reply.build();

@@ -40,6 +40,11 @@ public final class EventCopier {
     private int sourceNumber;
     private ByteString checkpoint = ByteString.EMPTY;
     private long checkpointOffset;
+    private long segmentPosition;
+
+    /** The gap at which a copied segment could not be installed, so that its events are copied instead. */
+    private long rejectedSegmentGapOffset = -1;
+
     private long copiedEventCount;
     private long copiedCheckpointCount;
     private long abandonedGapCount;
@@ -97,10 +102,10 @@ public final class EventCopier {
             case EVENTS -> {
                 var batch = new EventBatch(gapOffset + 1, reply.getEvents().getEventsList());
                 copiedEventCount += batch.events().size();
-                checkpoint = ByteString.EMPTY;
                 store.update(log -> log.appendEvents(List.of(batch)), this::finishChunk);
             }
             case CHECKPOINT_CHUNK -> handleCheckpointChunk(senderId, reply.getCheckpointChunk());
+            case SEGMENT_CHUNK -> handleSegmentChunk(senderId, reply.getSegmentChunk());
             case MISSING -> {
                 peersWithSameGap.add(senderId);
                 changeSource();
@@ -117,7 +122,6 @@ public final class EventCopier {
         checkpointOffset = chunk.getFirstOffset();
         ByteString received = checkpoint.concat(chunk.getContent());
         if (chunk.getLast()) {
-            checkpoint = ByteString.EMPTY;
             copiedCheckpointCount++;
             store.update(
                     log -> log.installCheckpoint(Messages.parseMessage(Checkpoint.parser(), received)),
@@ -128,14 +132,31 @@ public final class EventCopier {
         }
     }
 
+    private void handleSegmentChunk(String senderId, CopyReply.SegmentChunk chunk) {
+        segmentPosition += chunk.getContent().size();
+        long firstOffset = gapOffset + 1;
+        store.update(log -> log.addSegmentChunk(firstOffset, chunk), () -> {
+            if (!chunk.getLast()) {
+                sendRequest(senderId);
+                return;
+            }
+            copiedEventCount += Math.max(0, store.getContiguousOffset() - gapOffset);
+            rejectedSegmentGapOffset = store.getContiguousOffset() == gapOffset ? gapOffset : -1;
+            finishChunk();
+        });
+    }
+
     private void sendRequest(String sourceId) {
         long requestId = scheduler.getRandom().nextLong();
         busy = true;
-        request = CopyRequest.newBuilder()
+        var builder = CopyRequest.newBuilder()
                 .setRequestId(requestId)
                 .setAfterOffset(gapOffset)
-                .setCheckpointPosition(checkpoint.size())
-                .build();
+                .setCheckpointPosition(checkpoint.size());
+        if (gapOffset != rejectedSegmentGapOffset) {
+            builder.setSegmentPosition(segmentPosition);
+        }
+        request = builder.build();
         sendMessage.accept(
                 sourceId, FeedMessage.newBuilder().setCopyRequest(request).build());
         scheduler.schedule(REPLY_TIMEOUT_MICROS, () -> {
@@ -156,7 +177,7 @@ public final class EventCopier {
 
     private void changeSource() {
         sourceNumber++;
-        checkpoint = ByteString.EMPTY;
+        discardPartialCopy();
         scheduler.schedule(RETRY_DELAY_MICROS, () -> {
             busy = false;
             copyMissingEvents();
@@ -166,5 +187,11 @@ public final class EventCopier {
     private void finishChunk() {
         busy = false;
         peersWithSameGap.clear();
+        discardPartialCopy();
+    }
+
+    private void discardPartialCopy() {
+        checkpoint = ByteString.EMPTY;
+        segmentPosition = 0;
     }
 }
