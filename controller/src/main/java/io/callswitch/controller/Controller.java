@@ -269,6 +269,7 @@ public final class Controller implements ClusterView {
         availability = Availability.newBuilder()
                 .setDraining(stopping || (!nodes.isEmpty() && Topologies.isDrained(topology, environment.nodeId())))
                 .setSlowDisk(disk.isSlow(nowMicros))
+                .setFeedUnreachable(replication.getLeaderId(Groups.FEED) == null)
                 .setOnline(SwitchMajority.isMajorityReachable(topology, replication::isReachable))
                 .setReady(!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas())
                 .build();
@@ -282,6 +283,6 @@ public final class Controller implements ClusterView {
             changeListeners.forEach(Runnable::run);
         }
         peers.announceAvailability(availability, peerGatewayIds, nowMicros);
-        reconciler.reconcileGroups(availability);
+        reconciler.reconcileGroups(availability, nowMicros);
     }
 }

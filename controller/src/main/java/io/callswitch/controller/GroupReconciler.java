@@ -18,12 +18,16 @@ final class GroupReconciler {
     /** Returns leaderships gradually, so that a restarted node compiles its hot paths under a fraction of its load. */
     private static final int MAX_BALANCING_TRANSFERS_PER_TICK = 2;
 
+    /** By then the peers have also noticed a failure of the feed's leader, which no handoff would remedy. */
+    private static final long FEED_UNREACHABLE_TIMEOUT_MICROS = 1_000_000;
+
     private final String nodeId;
     private final Replication replication;
     private final PeerAvailability peers;
     private final ControllerSettings settings;
     private final Map<Integer, Goal> goals = new HashMap<>();
     private boolean replicasComplete;
+    private long feedReachedMicros;
 
     GroupReconciler(String nodeId, Replication replication, PeerAvailability peers, ControllerSettings settings) {
         this.nodeId = nodeId;
@@ -40,7 +44,11 @@ final class GroupReconciler {
         }
     }
 
-    void reconcileGroups(Availability availability) {
+    void reconcileGroups(Availability availability, long nowMicros) {
+        if (!availability.getFeedUnreachable()) {
+            feedReachedMicros = nowMicros;
+        }
+        boolean cutOffFromFeed = nowMicros - feedReachedMicros >= FEED_UNREACHABLE_TIMEOUT_MICROS;
         ReplicatedLog controllerLog = replication.getLog(Groups.CONTROLLER);
         boolean placementCurrent = controllerLog != null && controllerLog.isCaughtUp();
         int moveCount = 0;
@@ -53,6 +61,12 @@ final class GroupReconciler {
             boolean mayMove = moveCount < settings.maxConcurrentMoves() || !Groups.isShard(log.getGroupId());
             if ((placementCurrent || log.getGroupId() == Groups.CONTROLLER) && mayMove && moveMembers(log, goal)) {
                 moveCount++;
+            }
+            if (cutOffFromFeed && Groups.isShard(log.getGroupId())) {
+                findSuccessors(log, goal).stream()
+                        .filter(peers::canPeerPublish)
+                        .filter(peers::isPeerStable)
+                        .forEach(log::transferLeadership);
             }
             if (!PeerAvailability.canServe(availability, log.getGroupId())) {
                 // The log takes the first target that has not recently failed, and ignores the others.

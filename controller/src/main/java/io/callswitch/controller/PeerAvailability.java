@@ -80,7 +80,14 @@ final class PeerAvailability {
         return observation != null
                 && observation.availability.getReady()
                 && !observation.availability.getSlowDisk()
+                && (canPeerPublish(nodeId) || announced.getFeedUnreachable())
                 && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
+    }
+
+    /** Returns whether the peer reaches a leader of the feed. */
+    boolean canPeerPublish(String nodeId) {
+        Observation observation = observations.get(nodeId);
+        return observation != null && !observation.availability.getFeedUnreachable();
     }
 
     private record Observation(Availability availability, long firstMicros, long lastMicros) {}
