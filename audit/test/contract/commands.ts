@@ -127,6 +127,11 @@ export function registerCommandTests(api: Application): void {
       const { status, successors } = await api.readCall(call_id);
       assert.deepEqual([status, successors, reply.body.successors], ["superseded", [joined.call_id], [joined.call_id]]);
     }
+    const lateJoin = await api.sendCommand((await api.createCall()).call_id, {
+      type: "bridge",
+      other_call_id: second.call_id,
+    });
+    assert.deepEqual([lateJoin.body.call_id, lateJoin.body.successors], [second.call_id, [joined.call_id]]);
     await api.sendSignal(second, 2, "hangup");
     assert.deepEqual(getTypes(await api.waitForJournal(joined.call_id, "call.ended")), [
       "call.joined",

@@ -81,7 +81,7 @@ export function registerOperationTests(api: Application): void {
     for (const [index, digit] of [...cardNumber].entries()) await api.sendSignal(call, index + 2, "dtmf", { digit });
     const journal = await api.waitForJournal(call.call_id, "gather.finished");
     assert.equal(journal.map((event) => event.data.digit ?? event.data.digits).join(""), "X".repeat(32));
-    await cluster.stop();
+    await cluster.stop("SIGINT");
     assert.deepEqual(
       cluster.file.nodes.filter((node) => isRunning(node.pid)),
       [],

@@ -52,19 +52,22 @@ export class Cluster {
       String(await findBasePort()),
     ];
     rmSync(this.filePath, { force: true });
-    const launcher = spawn(LAUNCHER_PATH, ["up", ...options], { stdio: ["ignore", "ignore", "inherit"] });
+    // The launcher starts as a script's background job does, with SIGINT ignored.
+    const launcher = spawn("bash", ["-c", 'trap "" INT; exec "$0" up "$@"', LAUNCHER_PATH, ...options], {
+      stdio: ["ignore", "ignore", "inherit"],
+    });
     this.processes.push(launcher);
     await waitUntil("cluster.json", () => existsSync(this.filePath) || launcher.exitCode !== null, 300_000);
     this.file = JSON.parse(readFileSync(this.filePath, "utf8")) as ClusterFile;
   }
 
-  async stop(): Promise<void> {
-    const running = this.processes.splice(0).filter((child) => child.kill("SIGTERM"));
+  async stop(signal: NodeJS.Signals): Promise<void> {
+    const running = this.processes.splice(0).filter((child) => child.kill(signal));
     await Promise.all(running.map((child) => once(child, "exit")));
   }
 
   async remove(): Promise<void> {
-    await this.stop();
+    await this.stop("SIGTERM");
     rmSync(this.directory, { recursive: true });
   }
 
@@ -87,10 +90,11 @@ export class Cluster {
   }
 
   async restartNode(node: ClusterNode): Promise<void> {
-    const child = spawn(node.command[0]!, node.command.slice(1), { stdio: "ignore" });
+    const child = spawn(node.command[0]!, node.command.slice(1), { stdio: ["ignore", "ignore", "inherit"] });
     this.processes.push(child);
     node.pid = child.pid!;
     await waitUntil(`the readiness of ${node.id}`, async () => {
+      if (child.exitCode !== null) throw new Error(`${node.id} exited with status ${child.exitCode}`);
       const reply = await sendRequest("GET", `${node.url}/readyz`, {}).catch(() => undefined);
       return reply?.status === 200;
     });

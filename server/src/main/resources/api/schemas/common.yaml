@@ -26,6 +26,7 @@ Problem:
     detail: {type: string}
     code: {$ref: '#/components/schemas/ErrorCode'}
     outcome: {$ref: '#/components/schemas/Outcome'}
+    call_id: {type: string, description: 'The call that has ended or is superseded. In a join it may be `other_call_id`.'}
     successors: {$ref: '#/components/schemas/Names'}
 ErrorCode:
   type: string

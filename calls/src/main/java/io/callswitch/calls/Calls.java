@@ -24,12 +24,13 @@ public final class Calls {
     /** Throws {@code call_ended} or {@code call_superseded} unless {@code call} is active. */
     public static void requireActive(CallState call) {
         if (call.getStatus() == CallState.Status.ENDED) {
-            throw new ProblemException(ErrorCode.CALL_ENDED, "Call " + call.getCallId() + " has ended.");
+            throw new ProblemException(new Problem(
+                    ErrorCode.CALL_ENDED, "Call " + call.getCallId() + " has ended.", call.getCallId(), List.of()));
         }
         if (call.getStatus() == CallState.Status.SUPERSEDED) {
             List<String> successorIds = getSuccessorIds(call);
             String detail = "Call " + call.getCallId() + " was superseded by " + String.join(", ", successorIds) + ".";
-            throw new ProblemException(new Problem(ErrorCode.CALL_SUPERSEDED, detail, successorIds));
+            throw new ProblemException(new Problem(ErrorCode.CALL_SUPERSEDED, detail, call.getCallId(), successorIds));
         }
     }
 

@@ -73,7 +73,9 @@ final class Signals {
                 Digits.isReceivable(signal.getDigit())
                         ? createEvent(EventType.DTMF_RECEIVED).setText(Digits.maskDigit(leg, signal.getDigit()))
                         : null;
-            case SPEECH -> createEvent(EventType.SPEECH_TRANSCRIBED).setText(signal.getText());
+            case SPEECH ->
+                createEvent(EventType.SPEECH_TRANSCRIBED)
+                        .setText(leg.getGather().getSensitive() ? Digits.MASK : signal.getText());
             case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal);
             case HANGUP -> {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;

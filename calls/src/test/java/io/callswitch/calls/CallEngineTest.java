@@ -59,6 +59,16 @@ class CallEngineTest {
     }
 
     @Test
+    void masksSpeechDuringSensitiveGather() {
+        node.sendCommand(call, "{'type':'gather','leg_id':'" + callerLeg + "','max_digits':1,'sensitive':true}");
+        sendSignal(callerLeg, 1, "'speech','text':'four nine 29'");
+        sendSignal(callerLeg, 2, "'dtmf','digit':'4'");
+        sendSignal(callerLeg, 3, "'speech','text':'done'");
+
+        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X", "done");
+    }
+
+    @Test
     void masksDigitsOfSensitiveGatherEvenIfTrunkDoesNot() {
         node.sendCommand(
                 call,

@@ -25,6 +25,9 @@ public final class ProblemJson {
         generator.writeStringProperty("detail", problem.detail());
         generator.writeStringProperty("code", Json.formatEnum(problem.code()));
         generator.writeStringProperty("outcome", Json.formatEnum(problem.code().getOutcome()));
+        if (!problem.callId().isEmpty()) {
+            generator.writeStringProperty("call_id", problem.callId());
+        }
         if (!problem.successors().isEmpty()) {
             Json.writeStrings(generator, "successors", problem.successors());
         }

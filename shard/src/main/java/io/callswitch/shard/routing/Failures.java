@@ -25,13 +25,17 @@ public final class Failures {
         return Failure.newBuilder()
                 .setCode(problem.code().name())
                 .setDetail(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)))
+                .setCallId(problem.callId())
                 .addAllSuccessors(problem.successors())
                 .build();
     }
 
     public static Problem toProblem(Failure failure) {
         return new Problem(
-                ErrorCode.valueOf(failure.getCode()), failure.getDetail(), List.copyOf(failure.getSuccessorsList()));
+                ErrorCode.valueOf(failure.getCode()),
+                failure.getDetail(),
+                failure.getCallId(),
+                List.copyOf(failure.getSuccessorsList()));
     }
 
     /** Returns whether {@code failure} concerns one attempt only, so that a retry may succeed. */
