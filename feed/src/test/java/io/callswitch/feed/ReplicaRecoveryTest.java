@@ -11,6 +11,7 @@ import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,6 +141,27 @@ class ReplicaRecoveryTest {
         assertThat(cluster.getMetric("gateway-4", "feed_damaged_segments")).isZero();
         assertThat(cluster.getMetric(segmentSourceIds.getFirst(), "feed_damaged_segments"))
                 .isEqualTo(1);
+    }
+
+    @Test
+    void copyFinishesAlthoughEverySegmentLosesAReply() {
+        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS);
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(1_000_000);
+        cluster.getMachine("gateway-4").crash();
+        cluster.getMachine("gateway-4").getDisk().wipe();
+        var chunkCount = new AtomicInteger();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(envelope -> !(envelope.message() instanceof FeedMessage message
+                        && message.getCopyReply().hasSegmentChunk()
+                        && chunkCount.incrementAndGet() % 2 == 0));
+        cluster.nodes.startNodes();
+
+        cluster.simulation.runFor(120_000_000);
+        assertThat(chunkCount).hasValueGreaterThan(10);
+        assertThat(cluster.getMetric("gateway-4", "feed_missing_events")).isZero();
+        cluster.assertRetainedEvents("gateway-4");
     }
 
     @Test

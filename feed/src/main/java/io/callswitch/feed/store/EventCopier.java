@@ -25,6 +25,9 @@ public final class EventCopier {
     private static final long REPLY_TIMEOUT_MICROS = 1_000_000;
     private static final long RETRY_DELAY_MICROS = 20_000;
 
+    /** Another source has different files, so a change of source discards a partly copied segment. */
+    private static final int MAX_ATTEMPTS_PER_SEGMENT_CHUNK = 5;
+
     private final Scheduler scheduler;
     private final EventStore store;
     private final Supplier<List<String>> peerIds;
@@ -89,7 +92,7 @@ public final class EventCopier {
             abandonedGapCount++;
             store.abandonGap(this::finishChunk);
         } else if (!reachablePeers.isEmpty()) {
-            sendRequest(reachablePeers.get(Math.floorMod(sourceNumber, reachablePeers.size())));
+            sendRequest(reachablePeers.get(Math.floorMod(sourceNumber, reachablePeers.size())), 1);
         }
     }
 
@@ -128,7 +131,7 @@ public final class EventCopier {
                     this::finishChunk);
         } else {
             checkpoint = received;
-            sendRequest(senderId);
+            sendRequest(senderId, 1);
         }
     }
 
@@ -137,7 +140,7 @@ public final class EventCopier {
         long firstOffset = gapOffset + 1;
         store.update(log -> log.addSegmentChunk(firstOffset, chunk), () -> {
             if (!chunk.getLast()) {
-                sendRequest(senderId);
+                sendRequest(senderId, MAX_ATTEMPTS_PER_SEGMENT_CHUNK);
                 return;
             }
             copiedEventCount += Math.max(0, store.getContiguousOffset() - gapOffset);
@@ -146,7 +149,7 @@ public final class EventCopier {
         });
     }
 
-    private void sendRequest(String sourceId) {
+    private void sendRequest(String sourceId, int maxAttempts) {
         long requestId = scheduler.getRandom().nextLong();
         busy = true;
         var builder = CopyRequest.newBuilder()
@@ -160,7 +163,12 @@ public final class EventCopier {
         sendMessage.accept(
                 sourceId, FeedMessage.newBuilder().setCopyRequest(request).build());
         scheduler.schedule(REPLY_TIMEOUT_MICROS, () -> {
-            if (closeRequest(requestId)) {
+            if (!closeRequest(requestId)) {
+                return;
+            }
+            if (maxAttempts > 1 && isReachable.test(sourceId)) {
+                sendRequest(sourceId, maxAttempts - 1);
+            } else {
                 changeSource();
             }
         });
