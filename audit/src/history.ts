@@ -4,6 +4,9 @@ import { pipeline } from "node:stream/promises";
 import { createGunzip, createGzip } from "node:zlib";
 import type { Command, Control, Filter, Reply, Signal } from "./client/model.js";
 
+/** Distinguishes the audit's calls from background load. */
+export const INTERACTION_PREFIX = "audit-";
+
 /** One attempt. `reply` is absent after a connection error or a timeout. Times are Unix milliseconds. */
 export interface Attempt {
   url: string;

@@ -1,8 +1,8 @@
 import { readFileSync } from "node:fs";
 import { parseArgs } from "node:util";
-import { Checker } from "./checker/checker.js";
+import { checkHistory } from "./checker/checker.js";
 import type { ClusterFile } from "./client/model.js";
-import { HistoryWriter, readHistory } from "./history.js";
+import { HistoryWriter } from "./history.js";
 import { recordHistory } from "./recorder/recording.js";
 
 const USAGE = `Usage: --history FILE [--cluster CLUSTER_JSON [--duration SECONDS] [--flows N] [--seed N]]
@@ -22,28 +22,20 @@ if (values.history === undefined || !(Number(values.duration) > 0 && Number(valu
   process.exit(2);
 }
 
-const checker = new Checker();
-if (values.cluster === undefined) {
-  await readHistory(values.history, (record) => checker.addRecord(record));
-} else {
+if (values.cluster !== undefined) {
   const writer = new HistoryWriter(values.history);
   const controller = new AbortController();
   process.once("SIGINT", () => controller.abort());
   setTimeout(() => controller.abort(), Number(values.duration) * 1000).unref();
-  setInterval(() => console.error(new Date().toISOString(), JSON.stringify(checker.getProgress())), 5000).unref();
   await recordHistory({
     cluster: JSON.parse(readFileSync(values.cluster, "utf8")) as ClusterFile,
     seed: values.seed,
     concurrentFlowCount: Number(values.flows),
     stopSignal: controller.signal,
-    hasAllEvents: () => checker.hasAllEvents(),
-    addRecord(record) {
-      writer.writeRecord(record);
-      checker.addRecord(record);
-    },
+    addRecord: (record) => writer.writeRecord(record),
   });
   await writer.close();
 }
-const verdict = checker.finishCheck();
+const verdict = await checkHistory(values.history);
 console.log(JSON.stringify(verdict, null, 2));
 process.exitCode = verdict.examples.length === 0 ? 0 : 1;

@@ -2,8 +2,8 @@ import assert from "node:assert/strict";
 import { cpSync, renameSync, rmSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { Checker } from "../src/checker/checker.js";
-import { HistoryWriter, readHistory } from "../src/history.js";
+import { checkHistory } from "../src/checker/checker.js";
+import { HistoryWriter } from "../src/history.js";
 import { recordHistory } from "../src/recorder/recording.js";
 import { waitUntil } from "../src/wait.js";
 import { Cluster } from "./support/cluster.js";
@@ -13,7 +13,7 @@ test("a history recorded through crashes and old disks has no violation", async 
   const controller = new AbortController();
   context.after(() => cluster.remove());
   await cluster.start();
-  const checker = new Checker();
+  let eventCount = 0;
   const historyPath = join(cluster.directory, "history.gz");
   const writer = new HistoryWriter(historyPath);
   const recording = recordHistory({
@@ -21,16 +21,15 @@ test("a history recorded through crashes and old disks has no violation", async 
     seed: "1",
     concurrentFlowCount: 4,
     stopSignal: controller.signal,
-    hasAllEvents: () => checker.hasAllEvents(),
     addRecord(record) {
       writer.writeRecord(record);
-      checker.addRecord(record);
+      if (record.kind === "event") eventCount++;
     },
   });
 
   async function restartNodes(changeDirectory: (path: string) => void): Promise<void> {
-    const expectedEventCount = checker.getProgress().events + 300;
-    await waitUntil(`${expectedEventCount} events`, () => checker.getProgress().events >= expectedEventCount);
+    const expectedEventCount = eventCount + 300;
+    await waitUntil(`${expectedEventCount} events`, () => eventCount >= expectedEventCount);
     await Promise.all(
       ["switch-1", "gateway-1"].map(async (nodeId) => {
         const node = cluster.getNode(nodeId);
@@ -53,10 +52,7 @@ test("a history recorded through crashes and old disks has no violation", async 
     await writer.close();
   }
 
-  const verdict = checker.finishCheck();
+  const verdict = await checkHistory(historyPath);
   assert.deepEqual(verdict.examples, []);
   assert.ok(verdict.joins > 0 && verdict.queries > 1 && verdict.deliveries > verdict.events);
-  const replayChecker = new Checker();
-  await readHistory(historyPath, (record) => replayChecker.addRecord(record));
-  assert.deepEqual(replayChecker.finishCheck(), verdict);
 });

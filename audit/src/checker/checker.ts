@@ -1,16 +1,11 @@
 import { crc32 } from "node:zlib";
 import type { CallEvent } from "../client/model.js";
-import type { HistoryRecord } from "../history.js";
+import { type HistoryRecord, INTERACTION_PREFIX, readHistory } from "../history.js";
 import { ActionRules } from "./action-rules.js";
 import { ConsumerRules } from "./consumer-rules.js";
 import { FeedRules } from "./feed-rules.js";
 import { formatTimeline } from "./latency.js";
 import { Violations } from "./violations.js";
-
-/** Distinguishes the audit's calls from background load. */
-export const INTERACTION_PREFIX = "audit-";
-
-export type Verdict = ReturnType<Checker["finishCheck"]>;
 
 /** Judges a history in which the client has hung up all its calls and every consumer has caught up. */
 export class Checker {
@@ -47,15 +42,6 @@ export class Checker {
     }
   }
 
-  /** Whether the feed has closed every call that a reply or an event has named. */
-  hasAllEvents(): boolean {
-    return [...this.actions.observations.keys()].reverse().every((callId) => this.feed.isClosed(callId));
-  }
-
-  getProgress() {
-    return { violations: this.violations.counts, events: this.feed.lastOffset, replies: this.actions.replyCounts };
-  }
-
   finishCheck() {
     const consumers = [...this.consumers.values()];
     this.actions.checkResults(this.feed);
@@ -63,7 +49,9 @@ export class Checker {
     for (const consumer of consumers) consumer.checkDeliveries(this.checksums);
     this.checkQueries();
     return {
-      ...this.getProgress(),
+      violations: this.violations.counts,
+      events: this.feed.lastOffset,
+      replies: this.actions.replyCounts,
       examples: this.violations.examples,
       joins: this.feed.joinCount,
       actions: this.actions.operations.size,
@@ -94,4 +82,10 @@ export class Checker {
       if (actual !== expected) this.violations.add(query.kind, `${JSON.stringify(query)}, expected ${expected}`);
     }
   }
+}
+
+export async function checkHistory(path: string) {
+  const checker = new Checker();
+  await readHistory(path, (record) => checker.addRecord(record));
+  return checker.finishCheck();
 }

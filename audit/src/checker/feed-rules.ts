@@ -43,10 +43,6 @@ export class FeedRules {
     return this.calls.get(callId)?.sequence ?? 0;
   }
 
-  isClosed(callId: string): boolean {
-    return this.calls.get(callId)?.isClosed ?? false;
-  }
-
   checkEvent(event: CallEvent): void {
     if (event.offset !== this.lastOffset + 1)
       this.addViolation("offset_order", event, `follows offset ${this.lastOffset}`);
@@ -72,7 +68,7 @@ export class FeedRules {
   /** Requires that the calls, which the client has hung up, have ended with all their activities. */
   checkEnded(callIds: ReadonlySet<string>): void {
     for (const callId of callIds) {
-      if (!this.isClosed(callId)) this.violations.add("one_hangup", `${callId} never ended`);
+      if (!this.calls.get(callId)?.isClosed) this.violations.add("one_hangup", `${callId} never ended`);
     }
     for (const [activity, callId] of this.openActivities) {
       if (callIds.has(callId)) this.violations.add("one_closing_event", `${activity} of ${callId} never closed`);

@@ -1,7 +1,6 @@
 import { randomUUID } from "node:crypto";
-import { INTERACTION_PREFIX } from "../checker/checker.js";
 import type { CallReply, Command, Reply } from "../client/model.js";
-import type { Action } from "../history.js";
+import { type Action, INTERACTION_PREFIX } from "../history.js";
 import type { ActionSender } from "./action-sender.js";
 import type { Random } from "./random.js";
 

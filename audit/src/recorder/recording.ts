@@ -1,12 +1,12 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { INTERACTION_PREFIX } from "../checker/checker.js";
 import { sendRequest } from "../client/http.js";
 import { type CallEvent, type ClusterFile, getNodeUrls, type Snapshot } from "../client/model.js";
-import type { Recorder } from "../history.js";
+import { INTERACTION_PREFIX, type Recorder } from "../history.js";
 import { waitUntil } from "../wait.js";
 import { ActionSender } from "./action-sender.js";
 import { CallDriver } from "./call-driver.js";
 import { CALL_FLOWS } from "./call-flows.js";
+import { CallTracker } from "./call-tracker.js";
 import { Consumer, type ConsumerPlan } from "./consumer.js";
 import { Random } from "./random.js";
 
@@ -17,8 +17,6 @@ export interface RecordingOptions {
   /** No call flow starts after this signal. */
   stopSignal: AbortSignal;
   addRecord: Recorder;
-  /** Whether the recorded feed has the end of every call that the client has been told of. */
-  hasAllEvents: () => boolean;
 }
 
 const SUBSCRIPTION_PLANS: ConsumerPlan[] = [
@@ -38,7 +36,12 @@ const MAX_FLOW_PAUSE_MS = 500;
 
 /** Runs call flows, consumers and queries until `stopSignal`, and then until every consumer has caught up. */
 export async function recordHistory(options: RecordingOptions): Promise<void> {
-  const { cluster, addRecord, stopSignal } = options;
+  const { cluster, stopSignal } = options;
+  const calls = new CallTracker();
+  const addRecord: Recorder = (record) => {
+    calls.addRecord(record);
+    options.addRecord(record);
+  };
   const random = new Random(options.seed);
   const sender = new ActionSender(cluster, random, addRecord);
   const recordFailure = (error: unknown) => addRecord({ kind: "failure", detail: String(error) });
@@ -82,7 +85,7 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
   sender.close();
   await waitUntil(
     "the end of every call",
-    () => feedConsumer.position >= snapshotOffset && options.hasAllEvents(),
+    () => feedConsumer.position >= snapshotOffset && !calls.hasOpenCalls(),
   ).catch(recordFailure);
   feedConsumer.stop();
   await feedStopped;
