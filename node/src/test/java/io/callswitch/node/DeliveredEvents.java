@@ -70,6 +70,7 @@ final class DeliveredEvents implements FeedListener {
         Map<String, String> callIdsByLiveLeg = new TreeMap<>();
         Map<String, Long> versionsByLeg = new HashMap<>();
         Set<String> incompleteCallIds = new HashSet<>();
+        Set<String> legIdsWithLostEvents = new HashSet<>();
         for (Event event : events) {
             String callId = event.getCallId();
             if (event.getType() == EventType.CALL_RESYNCHRONIZED) {
@@ -77,17 +78,24 @@ final class DeliveredEvents implements FeedListener {
                 continue;
             }
             assertThat(event.getSequence()).as(callId).isEqualTo(sequences.merge(callId, 1L, Long::sum));
-            event.getSourcesList().stream()
-                    .filter(source -> sequences.getOrDefault(source.getCallId(), 0L) < source.getLastSequence())
-                    .forEach(source -> incompleteCallIds.add(source.getCallId()));
+            for (RelatedCall source : event.getSourcesList()) {
+                if (sequences.getOrDefault(source.getCallId(), 0L) < source.getLastSequence()) {
+                    incompleteCallIds.add(source.getCallId());
+                    legIdsWithLostEvents.addAll(Calls.getLegIds(event.getCall()));
+                }
+            }
             for (String legId : Calls.getLegIds(event.getCall())) {
                 // Two calls of a leg can arrive in either order if the events between them are lost.
                 long version = Directives.getVersion(event.getCall());
                 if (versionsByLeg.merge(legId, version, Math::max) == version) {
                     callIdsByLiveLeg.put(legId, callId);
+                } else {
+                    assertThat(legIdsWithLostEvents).as("late call %s", callId).contains(legId);
                 }
             }
-            if (event.getType() == EventType.LEG_CREATED && !versionsByLeg.containsKey(event.getLegId())) {
+            if (event.getType() == EventType.LEG_CREATED && versionsByLeg.containsKey(event.getLegId())) {
+                assertThat(legIdsWithLostEvents).as("late leg in %s", callId).contains(event.getLegId());
+            } else if (event.getType() == EventType.LEG_CREATED) {
                 callIdsByLiveLeg.put(event.getLegId(), callId);
             } else if (event.getType() == EventType.LEG_HANGUP) {
                 assertThat(callIdsByLiveLeg.remove(event.getLegId()))
