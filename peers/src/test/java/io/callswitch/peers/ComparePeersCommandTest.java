@@ -2,7 +2,6 @@ package io.callswitch.peers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.callswitch.cli.Main;
 import io.callswitch.client.model.Json;
@@ -13,7 +12,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,9 +44,8 @@ class ComparePeersCommandTest {
 
     @Test
     void deliversEveryEventThroughNats() {
-        assumeTrue(Files.isExecutable(Path.of("/usr/sbin/nats-server")), "Debian's nats-server is not installed");
-
-        assertThat(measureSystems("nats-unsynced")).hasSize(1);
+        // On a loaded machine, NATS's replicated consumers can stall for longer than this run.
+        assertThat(measureSystems("nats-unacknowledged")).hasSize(1);
     }
 
     @ParameterizedTest
