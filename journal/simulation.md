@@ -45,3 +45,19 @@ In seed 1281, a node crashed while its groups had four voters. One of the four w
 healing cut off another. The node could not reach a majority of the voters that it knew, so it did not pass its witness check,
 and its shards stayed offline. Counting the newer voters would restore progress, but a node that joined during the outage has
 never seen that disk and cannot tell whether it is old. Waiting is the safe choice, so the fault model now names this case.
+
+## Large runs
+
+Nine 8-core machines ran each range in about 6 minutes or less, at about 0.2 CPU-seconds a seed. Other changes landed between
+the rows, so the same seed numbers were different runs each time.
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| 7a14294 | 1 to 45,000 | 4936, 8502, 14559 |
+| d99b2ef | 1 to 100,000 | 55355 |
+| f56ad5d | 1 to 100,000 | 21028 |
+| c7ed610 | 1 to 100,000 | None |
+
+Since any change reshuffles the seeds, each of these fixes was confirmed by compiling only the changed class against the failing
+build and replaying the seed. The last two bugs each appeared once in 100,000 seeds, so one clean run does not exclude others
+that are as rare.
