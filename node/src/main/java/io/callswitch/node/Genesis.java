@@ -20,6 +20,9 @@ import java.util.random.RandomGenerator;
 
 /** Creates a cluster by writing the first record of every group into its members' empty data directories. */
 public final class Genesis {
+    /** The boot count of a data directory after {@link #writeNode}. */
+    static final long BOOT_COUNT = 1;
+
     private final ControllerGenesis controller;
     private final RandomGenerator random;
     private final Map<String, Long> storageIds = new HashMap<>();

@@ -26,6 +26,7 @@ public final class Node {
 
     private final Environment environment;
     private final NodeSettings settings;
+    private final boolean firstStartOfCluster;
     private final Replication replication;
     private final Controller controller;
     private final CallRequests callRequests;
@@ -43,6 +44,7 @@ public final class Node {
         this.environment = environment;
         this.settings = settings;
         Storage storage = WalStorage.open(environment, settings.storage());
+        firstStartOfCluster = storage.getRecoveredPosition().bootCount() == Genesis.BOOT_COUNT;
         replication = new RaftReplication(environment, storage, settings.replication());
         controller = new Controller(environment, storage, replication, settings.controller(), shardCount);
         callRequests = new CallRequests(environment, replication, controller, settings.shard());
@@ -55,6 +57,11 @@ public final class Node {
         gateway = feed != null && roles.contains(Role.GATEWAY) ? createGateway(feed, deliverySchedulers) : null;
         controller.start(new RoleActivity(shards, feed, gateway));
         replication.start(this::createStateMachine);
+    }
+
+    /** Returns whether no process has used the data directory since {@link Genesis} wrote it. */
+    public boolean isFirstStartOfCluster() {
+        return firstStartOfCluster;
     }
 
     public CallRequests getCallRequests() {

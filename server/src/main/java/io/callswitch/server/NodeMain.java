@@ -24,6 +24,7 @@ public final class NodeMain {
         NodeConfig config = NodeConfig.read(configFiles);
         Logging.startJsonLog(config.nodeId(), config.logLevel());
         NodeServer server = new NodeServer(config, ProcessLifecycle::haltAfterFatalError);
+        server.startServing();
         ProcessLifecycle.runUntilTerminated(server::handOffAndWait);
     }
 }

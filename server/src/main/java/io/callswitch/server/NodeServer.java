@@ -32,18 +32,20 @@ import io.callswitch.transport.peer.NetworkSettings;
 import io.callswitch.transport.peer.PeerCredentials;
 import io.callswitch.transport.peer.PeerNetwork;
 import io.netty.handler.ssl.ClientAuth;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link Node} on real threads, sockets and files, and serves its API. */
-final class NodeServer {
+final class NodeServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
 
     /** Added to the node's own handoff timeout, in case the core thread is blocked. */
@@ -54,12 +56,22 @@ final class NodeServer {
     private final List<EventLoopScheduler> deliverySchedulers = new ArrayList<>();
     private final PrometheusMetrics metrics = new PrometheusMetrics("callswitch_");
     private final LatencyHistogram commandLatency = new LatencyHistogram();
+    private final FileDisk disk;
+    private final PeerNetwork network;
     private final Node node;
+    private volatile boolean warm;
+    private volatile boolean closing;
 
-    /** Recovers the data directory and opens both listeners. */
-    NodeServer(NodeConfig config, Consumer<Throwable> fatalErrorHandler) {
+    /** Recovers the data directory. */
+    NodeServer(NodeConfig config, Consumer<Throwable> onFatalError) {
+        Consumer<Throwable> fatalErrorHandler = error -> {
+            // A scheduler's last cycle can still submit tasks to its closed workers.
+            if (!(closing && error instanceof RejectedExecutionException)) {
+                onFatalError.accept(error);
+            }
+        };
         this.config = config;
-        FileDisk disk = FileDisk.open(config.dataDir());
+        disk = FileDisk.open(config.dataDir());
         NodeConfig.Threads threads = config.threads();
         core = EventLoopScheduler.start("core", threads.coreCycleIntervalMicros(), fatalErrorHandler);
         if (config.roles().contains(NodeRole.GATEWAY)) {
@@ -71,7 +83,7 @@ final class NodeServer {
         NodeConfig.Cluster cluster = config.cluster();
         var credentials = new PeerCredentials(
                 config.nodeId(), cluster.id(), cluster.secret(), cluster.trunkSecret(), config.tls());
-        var network = new PeerNetwork(
+        network = new PeerNetwork(
                 core,
                 credentials,
                 NetworkSettings.createDefault(),
@@ -85,6 +97,10 @@ final class NodeServer {
             return new Node(
                     environment, roles, cluster.shardCount(), config.settings(), List.copyOf(deliverySchedulers));
         });
+    }
+
+    /** Opens both listeners and starts the warm-up, which readiness waits for. */
+    void startServing() {
         HeapSizer.start(core);
         network.listen(config.peer().listen());
         startHttpServer();
@@ -92,9 +108,27 @@ final class NodeServer {
                 "Listening on {} for applications and on {} for peers",
                 config.http().listen(),
                 config.peer().listen());
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> core.runGuarded(this::warmUpProcess));
     }
 
-    /** Hands off what the node leads, and returns when that has finished or timed out. */
+    private void warmUpProcess() {
+        // A new cluster has no live call that a cold node could stall.
+        if (!node.isFirstStartOfCluster() && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
+            LOGGER.info("Finished the warm-up");
+        }
+        warm = true;
+    }
+
+    /** Stops every thread with no handoff. */
+    @Override
+    public void close() {
+        closing = true;
+        deliverySchedulers.forEach(EventLoopScheduler::close);
+        core.close();
+        disk.close();
+    }
+
+    /** Hands off what the node leads, closes its sockets, and returns when that has finished or timed out. */
     void handOffAndWait() {
         LOGGER.info("Handing off before stopping");
         var finished = new CompletableFuture<Boolean>();
@@ -104,9 +138,14 @@ final class NodeServer {
                 .join()) {
             LOGGER.warn("Stopping with no handoff, because the core thread is blocked");
         }
+        // The JVM's exit takes over 300 ms, during which open sockets would accept requests and answer none.
+        CompletableFuture.runAsync(this::close)
+                .completeOnTimeout(null, HANDOFF_MARGIN_MICROS, TimeUnit.MICROSECONDS)
+                .join();
     }
 
-    private void startHttpServer() {
+    /** Returns the bound port. */
+    int startHttpServer() {
         var tokens = new TokenAuthenticator(node.getController().getTokens());
         var access = new AccessControl(
                 tokens,
@@ -122,7 +161,7 @@ final class NodeServer {
         List<EventLoopScheduler> schedulers = deliverySchedulers.isEmpty() ? List.of(core) : deliverySchedulers;
         var server = new HttpServer(options, schedulers, createRouter(access), access);
         core.execute(() -> registerMetrics(server));
-        server.listen(config.http().listen());
+        return server.listen(config.http().listen());
     }
 
     private Router createRouter(AccessControl access) {
@@ -139,7 +178,7 @@ final class NodeServer {
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
         new TicketRoutes(access.tickets()).register(router);
-        new MonitoringRoutes(core, metrics, node::isReady).register(router);
+        new MonitoringRoutes(core, metrics, () -> warm && node.isReady()).register(router);
         ApiDocumentRoutes.register(router);
         return router;
     }

@@ -1,0 +1,105 @@
+package io.callswitch.server;
+
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.ClientBuilder;
+import io.callswitch.controller.TokenRegistry;
+import io.callswitch.node.Genesis;
+import io.callswitch.node.NodeSettings;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.server.auth.Principal;
+import io.callswitch.server.auth.Secrets;
+import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.NodeRole;
+import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.HostPort;
+import io.callswitch.transport.Sockets;
+import io.callswitch.transport.disk.FileDisk;
+import io.callswitch.transport.disk.FileOperations;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads and compiles the code of commands and streams before real traffic needs it, by running calls through a temporary
+ * one-node cluster in this process. That cluster shares no file, secret or port with the real node. See
+ * journal/stalls.md.
+ */
+final class WarmUp {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+    private static final String NAME = "warm-up";
+    private static final int SHARD_COUNT = 4;
+    private static final HostPort ANY_LOOPBACK_PORT = new HostPort("127.0.0.1", 0);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private WarmUp() {}
+
+    /** Returns whether the warm-up succeeded. A failure costs only latency, so it is logged and the node continues. */
+    static boolean tryWarmUp(NodeConfig realConfig, Path parentDirectory) {
+        try {
+            Path directory = Files.createTempDirectory(parentDirectory, "callswitch-warm-up-");
+            try {
+                runCluster(createConfig(realConfig, directory));
+            } finally {
+                FileOperations.deleteRecursively(directory);
+            }
+            return true;
+        } catch (IOException | RuntimeException exception) {
+            logFailure(exception);
+            return false;
+        }
+    }
+
+    private static void runCluster(NodeConfig config) {
+        String token = Secrets.generateToken();
+        ClusterNode member = ClusterNode.newBuilder()
+                .setId(NAME)
+                .addAllRoles(config.roles().stream().map(NodeRole::toRole).toList())
+                .setPeerAddress(ANY_LOOPBACK_PORT.toString())
+                .setUrl("http://" + ANY_LOOPBACK_PORT)
+                .setFailureDomain(NAME)
+                .build();
+        var tokens = List.of(TokenRegistry.createRecord(token, NAME, Principal.ALL_SCOPES, 0));
+        try (FileDisk disk = FileDisk.open(config.dataDir())) {
+            new Genesis(List.of(member), SHARD_COUNT, tokens, new SecureRandom())
+                    .writeNode(NAME, disk, config.settings().storage());
+        }
+        try (var server = new NodeServer(config, WarmUp::logFailure);
+                EventLoopScheduler scheduler = EventLoopScheduler.start(NAME, 0, WarmUp::logFailure)) {
+            ClientBuilder clients = CallswitchClient.builder()
+                    .nodeUrls("http://" + new HostPort(ANY_LOOPBACK_PORT.host(), server.startHttpServer()))
+                    .token(token)
+                    .requestTimeout(TIMEOUT)
+                    .failoverTimeout(TIMEOUT)
+                    .eventLoops(scheduler.getEventLoop(), Sockets.getChannelClass());
+            WarmUpTraffic.sendTraffic(clients, config.roles().contains(NodeRole.GATEWAY));
+        }
+    }
+
+    private static NodeConfig createConfig(NodeConfig realConfig, Path directory) {
+        return new NodeConfig(
+                NAME,
+                realConfig.roles().contains(NodeRole.GATEWAY)
+                        ? List.of(NodeRole.values())
+                        : List.of(NodeRole.SWITCH, NodeRole.SEQUENCER),
+                directory,
+                new NodeConfig.Cluster(NAME, Secrets.generateSecret(), Secrets.generateSecret(), SHARD_COUNT, Map.of()),
+                new NodeConfig.Http(ANY_LOOPBACK_PORT, List.of(), TIMEOUT.toMillis(), 100),
+                new NodeConfig.Peer(ANY_LOOPBACK_PORT, Map.of()),
+                /* tls= */ null,
+                /* allowPlaintext= */ false,
+                new NodeConfig.Quotas(100, 100_000),
+                new NodeConfig.Threads(1, 0, 0),
+                realConfig.logLevel(),
+                NodeSettings.createDefault());
+    }
+
+    private static void logFailure(Throwable failure) {
+        LOGGER.warn("The warm-up failed, so this node's first requests may be slow", failure);
+    }
+}

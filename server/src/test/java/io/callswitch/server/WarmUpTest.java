@@ -1,0 +1,43 @@
+package io.callswitch.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.server.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WarmUpTest {
+    @TempDir
+    Path nodeDirectory;
+
+    @TempDir
+    Path temporaryDirectory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"switch", "gateway"})
+    void runsEveryCommandAndLeavesNoFile(String role) throws IOException {
+        NodeConfig config = createConfig(role);
+        assertThat(WarmUp.tryWarmUp(config, temporaryDirectory)).isTrue();
+        assertThat(temporaryDirectory).isEmptyDirectory();
+        assertThat(config.dataDir()).doesNotExist();
+    }
+
+    @Test
+    void reportsAnUnusableTemporaryDirectoryWithoutThrowing() throws IOException {
+        assertThat(WarmUp.tryWarmUp(createConfig("switch"), temporaryDirectory.resolve("missing")))
+                .isFalse();
+    }
+
+    private NodeConfig createConfig(String role) throws IOException {
+        String yaml =
+                "{node_id: node-1, roles: [%s], data_dir: data, cluster: {id: test, secret: %s, trunk_secret: %s, shard_count: 4}}"
+                        .formatted(role, "a".repeat(32), "b".repeat(32));
+        return NodeConfig.read(List.of(Files.writeString(nodeDirectory.resolve("node.yaml"), yaml)));
+    }
+}
