@@ -85,10 +85,21 @@ final class JoinParticipant {
 
     /** Asks the coordinator about each lock that has lasted {@code minAgeMicros}. */
     void sendInquiries(long minAgeMicros) {
-        locks.forEachLock(minAgeMicros, lock -> {
-            node.incrementCounter(Name.JOIN_INQUIRIES);
-            node.joins().sendToOwner(createMessage(lock.getTransaction()).setInquiry(true));
+        locks.forEachLock(minAgeMicros, this::sendInquiry);
+    }
+
+    /** Asks about each lock that {@code shard} coordinates, because a new leader sends no abort by itself. */
+    void sendInquiriesToShard(int shard) {
+        locks.forEachLock(0, lock -> {
+            if (lock.getTransaction().getShard() == shard) {
+                sendInquiry(lock);
+            }
         });
+    }
+
+    private void sendInquiry(Lock lock) {
+        node.incrementCounter(Name.JOIN_INQUIRIES);
+        node.joins().sendToOwner(createMessage(lock.getTransaction()).setInquiry(true));
     }
 
     private void releaseLock(TransactionId transaction, String successorId) {

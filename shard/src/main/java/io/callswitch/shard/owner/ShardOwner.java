@@ -132,6 +132,7 @@ public final class ShardOwner {
             publisher.requestProgress();
         } else {
             coordinator.resendMessages(groupId);
+            participant.sendInquiriesToShard(groupId);
         }
     }
 
