@@ -23,6 +23,10 @@ import java.util.List;
 public final class Controller implements ClusterView {
     static final Channel<ControllerMessage> CHANNEL = new Channel<>(Channel.Id.CONTROLLER, ControllerMessage.parser());
 
+    private static final long HANDOFF_INTERVAL_MICROS = 10_000;
+    /** After this time, a draining node stops serving and hands off its remaining groups at once. */
+    private static final long HANDOFF_TIMEOUT_MICROS = 1_500_000;
+
     private final Environment environment;
     private final Replication replication;
     private final ControllerSettings settings;
@@ -41,6 +45,7 @@ public final class Controller implements ClusterView {
     private List<ClusterNode> nodes = List.of();
     private Availability availability = Availability.getDefaultInstance();
     private boolean stopping;
+    private boolean handingOff;
 
     /** The other gateways, if this node is one. */
     private List<String> peerGatewayIds = List.of();
@@ -173,6 +178,11 @@ public final class Controller implements ClusterView {
     }
 
     @Override
+    public boolean isHandingOff() {
+        return handingOff;
+    }
+
+    @Override
     public void addChangeListener(Runnable listener) {
         changeListeners.add(listener);
     }
@@ -273,6 +283,10 @@ public final class Controller implements ClusterView {
                 .setOnline(SwitchMajority.isMajorityReachable(topology, replication::isReachable))
                 .setReady(!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas())
                 .build();
+        if (isDraining() && !previous.getDraining() && !handingOff) {
+            handingOff = true;
+            scheduleHandoff(nowMicros + HANDOFF_TIMEOUT_MICROS);
+        }
         boolean refusedStreams = refusingStreams;
         refusingStreams = isDraining()
                 || (availability.getSlowDisk()
@@ -283,6 +297,19 @@ public final class Controller implements ClusterView {
             changeListeners.forEach(Runnable::run);
         }
         peers.announceAvailability(availability, peerGatewayIds, nowMicros);
-        reconciler.reconcileGroups(availability, nowMicros);
+        reconciler.reconcileGroups(availability, handingOff, nowMicros);
+    }
+
+    private void scheduleHandoff(long deadlineMicros) {
+        environment.scheduler().schedule(HANDOFF_INTERVAL_MICROS, () -> {
+            long nowMicros = environment.scheduler().getMonotonicMicros();
+            handingOff = isDraining() && nowMicros < deadlineMicros && hasTransferableLeadership();
+            if (handingOff) {
+                scheduleHandoff(deadlineMicros);
+            } else {
+                changeListeners.forEach(Runnable::run);
+            }
+            reconciler.reconcileGroups(availability, handingOff, nowMicros);
+        });
     }
 }

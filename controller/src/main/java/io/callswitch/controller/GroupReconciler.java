@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupReconciler {
     /** Returns leaderships gradually, so that a restarted node compiles its hot paths under a fraction of its load. */
     private static final int MAX_BALANCING_TRANSFERS_PER_TICK = 2;
+    /** A new owner decodes every call and resends its directives, which delays its other shards. */
+    private static final int MAX_CONCURRENT_HANDOFFS = 2;
 
     /** By then the peers have also noticed a failure of the feed's leader, which no handoff would remedy. */
     private static final long FEED_UNREACHABLE_TIMEOUT_MICROS = 1_000_000;
@@ -44,7 +46,8 @@ final class GroupReconciler {
         }
     }
 
-    void reconcileGroups(Availability availability, long nowMicros) {
+    /** While {@code handingOff}, the node still serves its shards, so they can move a few at a time. */
+    void reconcileGroups(Availability availability, boolean handingOff, long nowMicros) {
         if (!availability.getFeedUnreachable()) {
             feedReachedMicros = nowMicros;
         }
@@ -53,6 +56,7 @@ final class GroupReconciler {
         boolean placementCurrent = controllerLog != null && controllerLog.isCaughtUp();
         int moveCount = 0;
         int transferCount = 0;
+        int remainingHandoffs = handingOff && availability.getOnline() ? MAX_CONCURRENT_HANDOFFS : Integer.MAX_VALUE;
         for (ReplicatedLog log : List.copyOf(replication.getLogs())) {
             Goal goal = log.isLeader() ? goals.get(log.getGroupId()) : null;
             if (goal == null) {
@@ -69,8 +73,10 @@ final class GroupReconciler {
                         .forEach(log::transferLeadership);
             }
             if (!PeerAvailability.canServe(availability, log.getGroupId())) {
+                List<String> successorIds = remainingHandoffs > 0 ? findSuccessors(log, goal) : List.of();
+                remainingHandoffs -= successorIds.isEmpty() ? 0 : 1;
                 // The log takes the first target that has not recently failed, and ignores the others.
-                findSuccessors(log, goal).forEach(log::transferLeadership);
+                successorIds.forEach(log::transferLeadership);
             } else if (availability.getSlowDisk()) {
                 findSuccessors(log, goal).stream().filter(peers::isPeerStable).forEach(log::transferLeadership);
             } else if (transferCount < MAX_BALANCING_TRANSFERS_PER_TICK
@@ -130,6 +136,10 @@ final class GroupReconciler {
     }
 
     private @Nullable String findPreferredLeader(ReplicatedLog log, Goal goal) {
+        if (log.getGroupId() == Groups.FEED && goal.voterIds.contains(nodeId)) {
+            // Moving the only feed balances nothing, and pauses all delivery.
+            return null;
+        }
         for (String voterId : goal.voterIds) {
             if (voterId.equals(nodeId)) {
                 break;

@@ -29,6 +29,7 @@ final class ControllerCluster {
 
     final Simulation simulation = new Simulation(11);
     final Map<Integer, SimulatedMachine> machines = new HashMap<>();
+    final Map<Integer, RaftReplication> replications = new HashMap<>();
     final Map<Integer, Controller> controllers = new HashMap<>();
 
     ControllerCluster(int nodeCount) {
@@ -57,6 +58,7 @@ final class ControllerCluster {
         controllers.put(number, getMachine(number).start(environment -> {
             var storage = WalStorage.open(environment, StorageSettings.createSmall());
             var replication = new RaftReplication(environment, storage, ReplicationSettings.createSmall());
+            replications.put(number, replication);
             var settings = ControllerSettings.createDefault().withLostNodeTimeoutMicros(20_000_000);
             var controller = new Controller(environment, storage, replication, settings, SHARD_COUNT);
             controller.start(new IdleRole());

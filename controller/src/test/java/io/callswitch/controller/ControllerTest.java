@@ -6,6 +6,7 @@ import io.callswitch.controller.ClusterStatus.State;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
+import io.callswitch.replication.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +32,36 @@ class ControllerTest {
 
         assertSuccess(callback -> cluster.getAdmin(3).undrainNode("switch-1", callback));
         cluster.waitForStatus(1, ControllerCluster::isBalanced);
+    }
+
+    @Test
+    void handsOffAFewGroupsAtATimeAndServesMeanwhile() {
+        cluster = new ControllerCluster(3);
+        Controller stopping = cluster.controllers.get(1);
+        stopping.startStopping();
+        cluster.simulation.runUntil(
+                () -> {
+                    assertThat(countLedGroups(1) + countLedGroups(2) + countLedGroups(3))
+                            .isGreaterThanOrEqualTo(ControllerCluster.SHARD_COUNT + 1 - 4);
+                    assertThat(stopping.isHandingOff() || countLedGroups(1) == 0)
+                            .isTrue();
+                    return !stopping.isHandingOff();
+                },
+                1_000_000);
+    }
+
+    @Test
+    void stopsServingWhenNoNodeCanTakeOver() {
+        cluster = new ControllerCluster(3);
+        cluster.controllers.values().forEach(Controller::startStopping);
+        cluster.simulation.runFor(100_000);
+        assertThat(cluster.controllers.values()).noneMatch(Controller::isHandingOff);
+    }
+
+    private long countLedGroups(int number) {
+        return cluster.replications.get(number).getLogs().stream()
+                .filter(ReplicatedLog::isLeader)
+                .count();
     }
 
     @Test

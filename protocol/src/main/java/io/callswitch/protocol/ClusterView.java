@@ -14,8 +14,13 @@ public interface ClusterView {
     /** Returns whether this node hears from a majority of the cluster's switch nodes. Takes constant time. */
     boolean isOnline();
 
-    /** Returns whether this node is drained or stopping, so that it hands off its shards and proposes no call entry. */
+    /** Returns whether this node is drained or stopping, so that it hands off its shards and then serves none. */
     boolean isDraining();
+
+    /** Returns whether a drain has just started, during which each shard is still served until its own handoff. */
+    default boolean isHandingOff() {
+        return false;
+    }
 
     /** Adds a listener that runs after any of these values has changed. */
     void addChangeListener(Runnable listener);

@@ -21,7 +21,7 @@ public record NodeContext(
 
     /** Returns whether this node may propose call entries and answer reads. */
     public boolean isServing() {
-        return cluster.isOnline() && !cluster.isDraining();
+        return cluster.isOnline() && (!cluster.isDraining() || cluster.isHandingOff());
     }
 
     long getMonotonicMicros() {
