@@ -21,6 +21,8 @@ uses up its number without effect.
 The state is an immutable protobuf message. That gives the codec for free, a proposed state shares its legs and attributes
 with the applied one, and a snapshot is a copy of references.
 
+Shards later changed to encoded states and patches; see `switch-cpu.md`.
+
 A directive's version is the call's base plus its sequence. A counter in each leg would have meant rewriting 250 legs when
 a recording starts.
 

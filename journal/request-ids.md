@@ -54,5 +54,5 @@ are thread CPU time in two consecutive warm rounds, on an overloaded machine, wi
 
 The profile is flat. Its top frames are first reads of a call's objects, which suggests cache misses.
 
-A closed call with 16 outcomes and its creation id takes 675 to 723 bytes a replica, of which 320 are the outcomes. Packing
-each closed call into one array is the next saving, and has not been tried. Capturing a snapshot of 1,248 calls takes 0.17 ms.
+A closed call with 16 outcomes and its creation id takes 675 to 723 bytes a replica, of which 320 are the outcomes. Closed
+calls were packed later; see `switch-cpu.md`. Capturing a snapshot of 1,248 calls takes 0.17 ms.

@@ -10,9 +10,6 @@ public interface CallContext {
     /** Returns the owner's node id. */
     String getOwner();
 
-    /**
-     * Returns the shard's next call id. It is called only after validation, so each id gets an event with sequence 1,
-     * from which a follower derives the shard's counter.
-     */
+    /** Returns the shard's next call id. It is called only after validation, so each id gets an event with sequence 1. */
     String allocateCallId();
 }

@@ -8,7 +8,7 @@ import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.RelatedCall;
 import org.jspecify.annotations.Nullable;
 
-/** Derives a call's state from its events. Owners, followers and gateways all use it, so their states agree. */
+/** Derives a call's state from its events. Owners and gateways both use it, so their states agree. */
 public final class CallReducer {
     private static final int RETAINED_SENT_DIGIT_COUNT = 256;
 

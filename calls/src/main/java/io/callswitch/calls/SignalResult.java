@@ -10,7 +10,7 @@ public sealed interface SignalResult {
     /**
      * The signal has no event but consumes its number. Save that, then confirm the signal.
      *
-     * @param call the new state, which a follower derives with {@link CallReducer#skipSignal}
+     * @param call the new state
      */
     record Skipped(CallState call) implements SignalResult {}
 
