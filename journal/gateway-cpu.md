@@ -29,7 +29,7 @@ Single runs, in cores for the three gateways.
 | Change | Gain | Cost | Adopted |
 | --- | --- | --- | --- |
 | A write budget of 8,000/s instead of 60,000 | Delivery threads 1.87 to 1.42 | p50 5.3 to 8.8 ms | As 10,000/s, with rounds of at most 5 ms |
-| JSON written directly into a reused array; no second match after an index hit | **None measured**: delivery threads 1.42 to 1.44 | A hand-written writer | Yes, but it has not earned its code |
+| JSON written directly into a reused array; no second match after an index hit | **None measured**: delivery threads 1.42 to 1.44 | A hand-written writer | The writer (commit `6589d6f`) was replaced by Jackson again |
 | Native LZ4; 1 MiB of written events cached instead of 16 | None in the store's total, 0.92 to 0.93 | | Yes |
 | One delivery thread instead of two | 1.44 to 1.08 | Half the capacity for a storm or broadcast | No; `threads.delivery_count` |
 | Live calls kept encoded | G1: total 3.44 to 2.92, collector 0.55 to 0.13. Generational Shenandoah: 4.04 to 3.34. | See below | Yes |

@@ -6,7 +6,7 @@ import io.callswitch.calls.json.EventJson;
 import io.callswitch.protocol.proto.Event;
 import org.jspecify.annotations.Nullable;
 
-/** A decoded event with its offset. It may be shared between threads only once its JSON is rendered. */
+/** A decoded event with its offset. It may be shared between threads only after {@link #getJson} was called. */
 public final class FeedEvent {
     private final long offset;
     private final Event event;
@@ -31,10 +31,6 @@ public final class FeedEvent {
 
     public Event getEvent() {
         return event;
-    }
-
-    void renderJson(EventJson renderer) {
-        json = renderer.renderNextEvent(offset, event);
     }
 
     /** Returns the public JSON, which is rendered once. The caller must not modify it. */

@@ -1,6 +1,5 @@
 package io.callswitch.delivery;
 
-import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.feed.EventBatch;
 import java.util.ArrayList;
@@ -51,10 +50,9 @@ final class RenderedPage extends EventPage {
         List<FeedEvent> rendered = events;
         if (rendered == null) {
             rendered = new ArrayList<>(getEventCount());
-            var renderer = new EventJson();
             for (int index = 0; index < getEventCount(); index++) {
                 FeedEvent event = decodeEvent(index);
-                event.renderJson(renderer);
+                event.getJson();
                 rendered.add(event);
             }
             events = rendered;

@@ -9,20 +9,15 @@ import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.RelatedCall;
 import java.util.List;
 
-/** Renders the public JSON of events. An instance reuses its buffer, so it belongs to one thread. */
+/** Renders the public JSON of events. Thread-safe. */
 public final class EventJson {
     private static final List<HangupCause> NAMED_CAUSES = List.of(HangupCause.values());
 
-    private final JsonOutput reusedOutput = new JsonOutput();
+    private EventJson() {}
 
     /** Returns UTF-8 with no line break, which starts with the property {@code offset} and ends with {@code data}. */
     public static byte[] renderEvent(long offset, Event event) {
-        return new EventJson().renderNextEvent(offset, event);
-    }
-
-    /** The same as {@link #renderEvent}, for a caller that renders many events. */
-    public byte[] renderNextEvent(long offset, Event event) {
-        return reusedOutput.renderNextObject(output -> {
+        return JsonOutput.renderObject(output -> {
             output.writeNumber("offset", offset);
             output.writeString("call_id", event.getCallId());
             output.writeNumber("sequence", event.getSequence());
