@@ -40,6 +40,16 @@ select_jdk() {
   export JAVA_HOME=$installed_jdk
 }
 
+# Prints a load generator's JVM options. Its collector pauses would count as the cluster's latency.
+print_generator_options() {
+  local collector=ShenandoahGC
+  if [[ $(<"$JAVA_HOME/release") == *'IMPLEMENTOR="Oracle'* ]]; then
+    collector=ZGC # Oracle's builds have no Shenandoah.
+  fi
+  echo "-XX:+Use$collector -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders" \
+    "-XX:InitialRAMPercentage=12 -Dio.netty.leakDetection.level=disabled"
+}
+
 run_maven() {
   local maven=$toolchain_directory/maven/bin/mvn
   if command -v mvn >/dev/null; then
