@@ -178,7 +178,10 @@ public final class TrunkClient {
             listener.onSignalConfirmed(leg.unconfirmedSignals.remove());
         }
         if (leg.unconfirmedSignals.isEmpty()) {
-            unconfirmedLegs.remove(leg);
+            if (unconfirmedLegs.remove(leg)
+                    && scheduler.getMonotonicMicros() - leg.lastSendMicros < settings.resendIntervalMicros()) {
+                resendBudget.recordSuccess();
+            }
             finishLegIfDone(leg);
         }
     }

@@ -10,6 +10,11 @@ public final class ResendBudget {
 
     private final TokenBucket bucket = new TokenBucket(BURST_RESEND_COUNT, MICROS_PER_RESEND);
 
+    /** Allows one more resend, so that a backlog drains as fast as the receiver confirms it. */
+    public void recordSuccess() {
+        bucket.addToken();
+    }
+
     /** Returns whether one more resend is allowed at the monotonic time {@code nowMicros}, and counts it if so. */
     public boolean tryAcquire(long nowMicros) {
         return bucket.tryAcquire(nowMicros);

@@ -30,6 +30,11 @@ public final class TokenBucket {
         return Math.max(0, emptyTime - now);
     }
 
+    /** Adds one token, unless the bucket is full. */
+    public void addToken() {
+        emptyTime = Math.max(emptyTime, Long.MIN_VALUE + refillInterval) - refillInterval;
+    }
+
     private long getNextEmptyTime(long now) {
         return Math.max(emptyTime, now - burstDuration) + refillInterval;
     }

@@ -15,6 +15,14 @@ class ResendBudgetTest {
         assertThat(countAllowedResends(60_000_000)).isEqualTo(1000);
     }
 
+    @Test
+    void allowsOneMoreResendPerSuccess() {
+        budget.recordSuccess();
+        assertThat(countAllowedResends(0)).isEqualTo(1000);
+        budget.recordSuccess();
+        assertThat(countAllowedResends(0)).isEqualTo(1);
+    }
+
     private long countAllowedResends(long nowMicros) {
         return IntStream.range(0, 5000)
                 .filter(_ -> budget.tryAcquire(nowMicros))

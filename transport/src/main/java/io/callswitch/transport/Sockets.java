@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -65,6 +66,16 @@ public final class Sockets {
         if (USE_EPOLL) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
         }
+    }
+
+    /**
+     * Reads at most 64 KiB from {@code channel} in one cycle. A flood of requests then waits in its socket, and does not
+     * delay the heartbeats and replication that share the thread.
+     */
+    public static void limitReadsPerCycle(Channel channel) {
+        channel.config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(1);
     }
 
     public static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

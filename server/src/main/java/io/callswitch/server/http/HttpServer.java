@@ -75,6 +75,7 @@ public final class HttpServer {
             return;
         }
         channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS).setOption(ChannelOption.SO_KEEPALIVE, true);
+        Sockets.limitReadsPerCycle(channel);
         Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
         ChannelPipeline pipeline = channel.pipeline();
         if (options.sslContext() != null) {

@@ -2,7 +2,9 @@ package io.callswitch.transport.peer;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -134,6 +136,9 @@ final class PeerConnection extends ByteToMessageDecoder {
             authenticated = handshake.handleFrame(payload.nioBuffer(), this::sendControlFrame);
             if (authenticated) {
                 silentIntervals = 0;
+                if (Trunks.isTrunk(getPeerId())) {
+                    Sockets.limitReadsPerCycle(socket);
+                }
                 scheduler.runGuarded(() -> listener.onAuthenticated(this));
             }
         } else if (channelNumber != Frames.CONTROL_CHANNEL) {
