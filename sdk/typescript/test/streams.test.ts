@@ -115,8 +115,11 @@ for (const concurrency of [1, 4]) {
   test(`a blocked handler stops reading but keeps its connection, with concurrency ${concurrency}`, async (context) => {
     const eventCount = 100_000;
     let sentCount = 0;
+    let connectionCount = 0;
     function* generateMessages() {
       while (sentCount < eventCount) yield formatMessages(createEvent(++sentCount, "x".repeat(1000)));
+      // The stream ends here, and the consumer then reconnects.
+      connectionCount ||= requests.length;
     }
     const { client, requests } = await startMockNode(context, (response, request) => {
       startStream(response, request);
@@ -135,7 +138,7 @@ for (const concurrency of [1, 4]) {
     await waitUntil("every event is handled", () => consumer.processedOffset === eventCount);
 
     assert.ok(bufferedCount < eventCount / 2, `The consumer and its socket buffered ${bufferedCount} events`);
-    assert.equal(requests.length, 1);
+    assert.equal(connectionCount, 1);
   });
 }
 
