@@ -99,10 +99,16 @@ public final class ConsumerFleet implements AutoCloseable {
                         .filter(specification -> !specification.group().ephemeral())
                         .toList(),
                 this::createCursor);
+        // Otherwise the unfiltered consumers of every partition would start at the same gateway.
+        int firstPlacementIndex = (plan.partition().number() - 1)
+                * (int) specifications.stream()
+                        .filter(Specification::canSupplyHistory)
+                        .count();
         runInBatches(
                 specifications,
                 specification -> startConsumer(
                                 specification,
+                                firstPlacementIndex,
                                 startOffsetsBySubscription.getOrDefault(specification.name(), historyOffset))
                         .getReadiness());
     }
@@ -222,8 +228,9 @@ public final class ConsumerFleet implements AutoCloseable {
                 });
     }
 
-    private EventConsumer startConsumer(Specification specification, long afterOffset) {
+    private EventConsumer startConsumer(Specification specification, int firstPlacementIndex, long afterOffset) {
         int index = consumers.size();
+        int placementIndex = firstPlacementIndex + index;
         ConsumerThread thread = threads.get(index % threads.size());
         ConsumerGroup group = specification.group();
         Filter filter = specification.filter();
@@ -233,9 +240,11 @@ public final class ConsumerFleet implements AutoCloseable {
                         : thread.client().consumeSubscription(specification.name()))
                 .afterOffset(afterOffset)
                 .ackInterval(Duration.ofMillis(group.ackIntervalMs()))
-                .preferredGateway(gatewayUrls.get(index % gatewayUrls.size()))
+                .preferredGateway(gatewayUrls.get(placementIndex % gatewayUrls.size()))
                 .transport(group.transports()
-                        .get(index / gatewayUrls.size() % group.transports().size()));
+                        .get(placementIndex
+                                / gatewayUrls.size()
+                                % group.transports().size()));
         DeliveryStatistics.Group statistics =
                 thread.scheduler().callAndWait(() -> thread.statistics().addConsumer(specification.groupName()));
         var eventFilter = new EventFilter(
