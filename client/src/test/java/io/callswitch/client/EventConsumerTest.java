@@ -222,6 +222,27 @@ class EventConsumerTest extends ScriptedCluster {
         }
     }
 
+    @Test
+    void returnsToInitialGatewayAfterItRecovers() throws Exception {
+        try (var client = configureClient().build()) {
+            var consumer = configureStream(client).start(this::recordEvent);
+            first.takeRequest().startStream(0, 0).sendMessages("{'type':'closing','code':'unavailable'}");
+            Exchange temporary = second.takeRequest().startStream(0, 0);
+            temporary.sendMessages(formatEvent(1));
+
+            waitUntil(() -> {
+                temporary.sendMessages("{'type':'heartbeat','scanned_offset':1}");
+                return !first.listWaitingRequests().isEmpty();
+            });
+            Exchange resumed = first.takeRequest();
+            resumed.startStream(0, 1).sendMessages(formatEvent(2));
+            waitUntil(() -> consumer.getProcessedOffset() == 2);
+
+            assertThat(resumed.getParameter("after_offset")).containsExactly("1");
+            assertThat(handledOffsets).containsExactly(1L, 2L);
+        }
+    }
+
     private CallswitchClient createSingleGatewayClient() {
         return configureClient().gatewayUrls(List.of(first.getUrl())).build();
     }

@@ -41,6 +41,7 @@ final class ResumingStream implements MessageConnection.Listener {
     private final EndpointGroup gateways;
     private final ConsumerOptions options;
     private final Sink sink;
+    private final Failback failback;
     private final String instanceId = RequestIds.generateId();
     private @Nullable MessageConnection connection;
     private volatile @Nullable Endpoint gateway;
@@ -78,7 +79,10 @@ final class ResumingStream implements MessageConnection.Listener {
     ResumingStream(EventLoop loop, Requests requests, EndpointGroup gateways, ConsumerOptions options, Sink sink) {
         this.loop = loop;
         this.requests = requests;
-        this.gateways = gateways;
+        int initialIndex = Math.floorMod(
+                gateways.selector().getAsInt(), gateways.endpoints().size());
+        this.gateways = new EndpointGroup(gateways.endpoints(), () -> initialIndex);
+        this.failback = new Failback(gateways.endpoints().get(initialIndex));
         this.options = options;
         this.sink = sink;
         this.receivedOffset = options.afterOffset();
@@ -262,10 +266,23 @@ final class ResumingStream implements MessageConnection.Listener {
     private void checkIdleness() {
         if (reading && !readSinceIdleCheck) {
             abortConnection("sent no heartbeat in " + IDLE_TIMEOUT_MILLIS + " ms");
+        } else if (reading && failback.recordCheck(Objects.requireNonNull(gateway))) {
+            returnToInitialGateway();
         } else {
             readSinceIdleCheck = false;
             setTimer(IDLE_TIMEOUT_MILLIS, this::checkIdleness);
         }
+    }
+
+    private void returnToInitialGateway() {
+        close();
+        setTimer(0, this::connect);
+        options.listener()
+                .onDisconnected(CallswitchException.createLocal(
+                        "unavailable",
+                        Outcome.REFUSED,
+                        "The stream left gateway " + gateway + " for its initial gateway",
+                        null));
     }
 
     private void failPermanently(String code, String detail) {

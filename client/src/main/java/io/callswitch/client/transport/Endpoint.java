@@ -37,7 +37,7 @@ public final class Endpoint {
         return url.getPort() >= 0 ? url.getPort() : usesTls() ? 443 : 80;
     }
 
-    boolean isHealthy() {
+    public boolean isHealthy() {
         return healthy;
     }
 
