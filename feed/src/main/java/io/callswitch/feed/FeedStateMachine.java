@@ -2,6 +2,7 @@ package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.codec.FeedEntries;
 import io.callswitch.feed.proto.FeedEntry;
 import io.callswitch.feed.proto.FeedRestart;
 import io.callswitch.feed.proto.FeedSnapshot;
@@ -15,7 +16,6 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Environment;
-import io.callswitch.runtime.Messages;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -86,7 +86,7 @@ final class FeedStateMachine implements StateMachine {
 
     @Override
     public void applyEntry(long index, long term, ByteString payload) {
-        FeedEntry entry = Messages.parseMessage(FeedEntry.parser(), payload);
+        FeedEntry entry = FeedEntries.decodeEntry(payload);
         state.setClock(entry.getTimeMicros());
         if (state.isBehindGenerationOf(term)) {
             state.startGeneration(Generations.getGeneration(term));

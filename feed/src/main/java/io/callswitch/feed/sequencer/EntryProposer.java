@@ -1,5 +1,6 @@
 package io.callswitch.feed.sequencer;
 
+import io.callswitch.feed.codec.FeedEntries;
 import io.callswitch.feed.proto.FeedEntry;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
@@ -113,7 +114,7 @@ public final class EntryProposer {
                 entry.setRetention(retention);
                 retention = null;
             }
-            log.propose(entry.build().toByteString());
+            log.propose(FeedEntries.encodeEntry(entry.build()));
         }
     }
 
