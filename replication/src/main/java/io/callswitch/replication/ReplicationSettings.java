@@ -11,7 +11,7 @@ public record ReplicationSettings(Timing timing, Flow flow, Snapshots snapshots)
     public static ReplicationSettings createDefault() {
         return new ReplicationSettings(
                 new Timing(100_000, 6, 5, 10, 30_000, 3_000_000, 1_500_000),
-                new Flow(256 * KIB, 2 * MIB, 16 * MIB),
+                new Flow(256 * KIB, 2 * MIB, 16 * MIB, 64 * MIB),
                 new Snapshots(128 * MIB, 32 * MIB, 10_000, 256 * KIB, 32 * MIB));
     }
 
@@ -19,7 +19,7 @@ public record ReplicationSettings(Timing timing, Flow flow, Snapshots snapshots)
     public static ReplicationSettings createSmall() {
         return new ReplicationSettings(
                 createDefault().timing(),
-                new Flow(KIB, 8 * KIB, 64 * KIB),
+                new Flow(KIB, 8 * KIB, 64 * KIB, 8 * KIB),
                 new Snapshots(32 * KIB, 8 * KIB, 10_000, 2 * KIB, 4 * MIB));
     }
 
@@ -53,8 +53,10 @@ public record ReplicationSettings(Timing timing, Flow flow, Snapshots snapshots)
      * @param maxAppendBytes the entry bytes after which a message, a disk read or a round of applying ends
      * @param maxInFlightBytes the unacknowledged bytes per follower at which sending pauses
      * @param maxUnappliedBytes the proposed and unapplied bytes at which proposals pause
+     * @param maxDirectLearnerBytesPerSecond the traffic to all learners above which the other voters relay it
      */
-    public record Flow(int maxAppendBytes, int maxInFlightBytes, int maxUnappliedBytes) {}
+    public record Flow(
+            int maxAppendBytes, int maxInFlightBytes, int maxUnappliedBytes, long maxDirectLearnerBytesPerSecond) {}
 
     /**
      * Snapshot policy and transfer.

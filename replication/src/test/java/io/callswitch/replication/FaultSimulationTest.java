@@ -15,6 +15,8 @@ class FaultSimulationTest {
             "quorum_losses",
             "disk_stall_step_downs",
             "append_rewinds",
+            "appends_relayed",
+            "relay_timeouts",
             "log_truncations",
             "catch_up_reads",
             "snapshots_installed",

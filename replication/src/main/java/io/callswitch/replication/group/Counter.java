@@ -12,6 +12,8 @@ enum Counter {
     SPLIT_VOTES("Campaigns that met another candidate of the same term."),
     APPEND_REWINDS("Rejected appends after which a leader resent entries."),
     APPENDS_DROPPED("Appends dropped because the storage or the state machine was backlogged."),
+    APPENDS_RELAYED("Appends forwarded from a leader to a learner."),
+    RELAY_TIMEOUTS("Learners that fell behind on a relayed route and returned to the direct one."),
     LOG_TRUNCATIONS("Uncommitted log suffixes that a leader overwrote."),
     CATCH_UP_READS("Disk reads of entries for a lagging replica."),
     SNAPSHOTS_CAPTURED("Snapshots captured from a local state machine."),

@@ -20,6 +20,7 @@ final class Leader {
     private final NodeContext node;
     private final RaftLog log;
     private final PendingReads reads = new PendingReads();
+    private final RelayRouter relayRouter;
     private final long firstIndex;
     private List<Replicator> replicators = List.of();
     private List<Replicator> voters = List.of();
@@ -38,6 +39,7 @@ final class Leader {
         this.node = replica.node;
         this.log = replica.log;
         this.firstIndex = log.getLastIndex() + 1;
+        this.relayRouter = new RelayRouter(replica);
         this.transfer = new LeadershipTransfer(replica, this);
         this.membership = new MembershipChanger(replica, this);
     }
@@ -153,6 +155,7 @@ final class Leader {
         for (int i = 0; i < replicators.size(); i++) {
             replicators.get(i).flush(readRound);
         }
+        relayRouter.sendRequests();
         transfer.flush();
         requestLocalSync();
     }
@@ -172,6 +175,7 @@ final class Leader {
         for (Replicator replicator : replicators) {
             busy |= replicator.onTick();
         }
+        busy |= relayRouter.onTick();
         busy |= transfer.onTick();
         busy |= membership.onTick();
         return busy;
@@ -266,9 +270,9 @@ final class Leader {
             }
             Replicator replicator = findReplicator(member.getStorageId());
             if (replicator == null) {
-                replicator = new Replicator(replica, member);
+                replicator = new Replicator(replica, member, relayRouter);
             }
-            replicator.setVoter(member.getVoter());
+            replicator.setRole(member.getVoter(), updated.size() - voters.size());
             obsolete.remove(replicator);
             updated.add(replicator);
             if (member.getVoter()) {
@@ -277,6 +281,7 @@ final class Leader {
         }
         obsolete.forEach(Replicator::close);
         replicators = updated;
+        relayRouter.setVoters(voters);
         quorumValues = new long[voters.size() + 1];
     }
 }

@@ -97,6 +97,14 @@ public final class ReplicaHost implements PeerExchange.Listener {
 
     @Override
     public void onGroupMessage(Peer sender, GroupMessage message) {
+        switch (message.getBodyCase()) {
+            case RELAY_REQUEST -> AppendRelay.forwardAppends(node, sender, message);
+            case RELAYED_APPEND -> AppendRelay.deliverAppend(node, message, this);
+            default -> dispatchToReplica(sender, message);
+        }
+    }
+
+    private void dispatchToReplica(Peer sender, GroupMessage message) {
         int groupId = message.getGroupId();
         Replica replica = replicasById.get(groupId);
         if (!recovery.isCurrent(groupId, message.getTerm()) || (replica != null && replica.isRemoved())) {

@@ -23,6 +23,8 @@ final class Replicator {
     private final RaftLog log;
     private final Peer peer;
     private final long storageId;
+    private final RelayRouter relayRouter;
+    private final LearnerRoute route;
     private final InFlightWindow window;
     private final LongFunction<@Nullable LogEntry> cache;
 
@@ -45,12 +47,14 @@ final class Replicator {
     private boolean closed;
     private @Nullable SnapshotSender snapshotSender;
 
-    Replicator(Replica replica, GroupMember member) {
+    Replicator(Replica replica, GroupMember member, RelayRouter relayRouter) {
+        this.relayRouter = relayRouter;
         this.replica = replica;
         this.node = replica.node;
         this.log = replica.log;
         this.peer = node.peers.getOrAddPeer(member.getNodeId());
         this.storageId = member.getStorageId();
+        this.route = new LearnerRoute(node, relayRouter);
         this.window = new InFlightWindow(node.settings.flow().maxInFlightBytes());
         this.cache = log.getStore()::getCachedEntry;
         this.creationIndex = log.getLastIndex();
@@ -75,7 +79,9 @@ final class Replicator {
         return confirmedReadRound;
     }
 
-    void setVoter(boolean voter) {
+    /** {@code learnerIndex} is the number of learners before this member. */
+    void setRole(boolean voter, int learnerIndex) {
+        route.setLearnerIndex(learnerIndex);
         this.voter = voter;
     }
 
@@ -161,6 +167,7 @@ final class Replicator {
     boolean onTick() {
         boolean quiet = !sentSinceTick;
         sentSinceTick = false;
+        route.onTick(getSendLimit(), matchIndex);
         if (!isReachable()) {
             return false;
         }
@@ -246,6 +253,7 @@ final class Replicator {
         }
         if (bytes > 0) {
             window.addAppend(sentIndex, bytes);
+            relayRouter.addLearnerBytes(voter ? 0 : bytes);
             sendAppend(append);
         }
         return bytes > 0;
@@ -264,7 +272,12 @@ final class Replicator {
         sentCommitIndex = Math.min(log.getCommitIndex(), sentIndex);
         probeRequested = false;
         sentSinceTick |= !append.getCommitOnly();
-        replica.sendMessage(peer, GroupMessage.newBuilder().setAppend(append));
+        Peer relay = voter || lagging ? null : route.selectRelay();
+        if (relay == null) {
+            replica.sendMessage(peer, GroupMessage.newBuilder().setAppend(append));
+        } else {
+            relayRouter.queueAppend(relay, this, append);
+        }
     }
 
     private void stopSnapshot() {
