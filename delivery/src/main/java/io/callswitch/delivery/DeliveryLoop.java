@@ -6,6 +6,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +14,9 @@ import java.util.function.Consumer;
 
 /** The streams of one delivery thread. Every method but {@link #getScheduler} must be called on that thread. */
 public final class DeliveryLoop {
+    private static final int DRAIN_STEP_COUNT = 40;
+    private static final long DRAIN_STEP_MICROS = 20_000;
+
     private final LoopContext context;
     private final StreamRegistry registry;
     private final LiveFanOut fanOut;
@@ -86,6 +90,20 @@ public final class DeliveryLoop {
 
     void closeStreams(Problem problem) {
         List.copyOf(streams).forEach(stream -> stream.closeWithProblem(problem));
+    }
+
+    /** Spreads the closes over time, so that few consumers reconnect and catch up together. The others stay live. */
+    void drainStreams(Problem problem) {
+        closeNextStreams(List.copyOf(streams).iterator(), Math.ceilDiv(streams.size(), DRAIN_STEP_COUNT), problem);
+    }
+
+    private void closeNextStreams(Iterator<EventStream> remaining, int countPerStep, Problem problem) {
+        for (int count = 0; count < countPerStep && remaining.hasNext(); count++) {
+            remaining.next().closeWithProblem(problem);
+        }
+        if (remaining.hasNext()) {
+            getScheduler().schedule(DRAIN_STEP_MICROS, () -> closeNextStreams(remaining, countPerStep, problem));
+        }
     }
 
     private void refuseAdmission(EventStream stream, String limit) {

@@ -28,7 +28,7 @@ public final class Gateway {
             Environment environment, Feed feed, List<? extends Scheduler> schedulers, DeliverySettings settings) {
         this.core = environment.scheduler();
         this.feed = feed;
-        registry = new StreamRegistry(feed, this::closeStreams);
+        registry = new StreamRegistry(feed, this::closeStreams, this::drainStreams);
         metrics = new DeliveryMetrics(environment.metrics());
         loops = schedulers.stream()
                 .map(scheduler -> new LoopContext(
@@ -82,9 +82,13 @@ public final class Gateway {
         }));
     }
 
-    /** While {@code draining}, closes every stream and refuses new ones. Must be called on the core thread. */
+    /** While {@code draining}, closes every stream within a second and refuses new ones. Must be called on the core thread. */
     public void setDraining(boolean draining) {
         registry.setDraining(draining);
+    }
+
+    private void drainStreams(Problem problem) {
+        loops.forEach(loop -> loop.getScheduler().execute(() -> loop.drainStreams(problem)));
     }
 
     private void closeStreams(Problem problem) {

@@ -20,14 +20,16 @@ final class StreamRegistry implements FeedListener {
 
     private final Feed feed;
     private final Consumer<Problem> closeStreams;
+    private final Consumer<Problem> drainStreams;
     private final Map<SubscriptionKey, Registration> registrations = new HashMap<>();
     private boolean draining;
 
     private record Registration(long consumerEpoch, EventStream stream) {}
 
-    StreamRegistry(Feed feed, Consumer<Problem> closeStreams) {
+    StreamRegistry(Feed feed, Consumer<Problem> closeStreams, Consumer<Problem> drainStreams) {
         this.feed = feed;
         this.closeStreams = closeStreams;
+        this.drainStreams = drainStreams;
     }
 
     /** Returns why the gateway accepts no stream now, if that is so. */
@@ -41,7 +43,7 @@ final class StreamRegistry implements FeedListener {
 
     void setDraining(boolean draining) {
         if (draining && !this.draining) {
-            closeStreams.accept(DRAINING);
+            drainStreams.accept(DRAINING);
         }
         this.draining = draining;
     }

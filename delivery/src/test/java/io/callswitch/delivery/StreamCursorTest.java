@@ -128,6 +128,20 @@ class StreamCursorTest {
     }
 
     @Test
+    void closesAFewStreamsAtATimeWhileDraining() {
+        for (int index = 0; index < 39; index++) {
+            node.streamEvents(SALES, 0);
+        }
+        int streamCount = node.gateway.getStreamCount();
+
+        node.submitToCore(() -> node.gateway.setDraining(true));
+
+        node.simulation.runUntil(() -> node.gateway.getStreamCount() < streamCount, 10_000);
+        assertThat(node.gateway.getStreamCount()).isGreaterThan(streamCount - 5);
+        node.simulation.runUntil(() -> node.gateway.getStreamCount() == 0, 1_000_000);
+    }
+
+    @Test
     void closesAndRefusesStreamsWhileDraining() {
         RecordingSink sink = node.streamEvents(SALES, 0);
         node.publishEvents("support", 4);
