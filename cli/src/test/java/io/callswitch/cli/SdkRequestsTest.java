@@ -1,5 +1,7 @@
 package io.callswitch.cli;
 
+import static io.callswitch.protocol.proto.Command.Type.TYPE_UNSPECIFIED;
+import static io.callswitch.protocol.proto.Command.Type.UNRECOGNIZED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -8,7 +10,6 @@ import io.callswitch.calls.json.RequestJson;
 import io.callswitch.calls.json.SignalJson;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.Signal;
-import io.callswitch.protocol.proto.Command.Type;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -61,7 +62,7 @@ class SdkRequestsTest {
                 .map(command -> CommandJson.parseCommand(toJson(command), "r"));
 
         assertThat(Stream.concat(creations, commands).map(command -> command.getType()))
-                .hasSameElementsAs(EnumSet.complementOf(EnumSet.of(Type.TYPE_UNSPECIFIED, Type.UNRECOGNIZED)));
+                .hasSameElementsAs(EnumSet.complementOf(EnumSet.of(TYPE_UNSPECIFIED, UNRECOGNIZED)));
     }
 
     @Test
