@@ -40,7 +40,7 @@ export class Cluster {
   private readonly processes: ChildProcess[] = [];
   file!: ClusterFile;
 
-  async start(): Promise<void> {
+  async start(...extraOptions: string[]): Promise<void> {
     const options = [
       "--nodes",
       "3",
@@ -53,9 +53,13 @@ export class Cluster {
     ];
     rmSync(this.filePath, { force: true });
     // The launcher starts as a script's background job does, with SIGINT ignored.
-    const launcher = spawn("bash", ["-c", 'trap "" INT; exec "$0" up "$@"', LAUNCHER_PATH, ...options], {
-      stdio: ["ignore", "ignore", "inherit"],
-    });
+    const launcher = spawn(
+      "bash",
+      ["-c", 'trap "" INT; exec "$0" up "$@"', LAUNCHER_PATH, ...options, ...extraOptions],
+      {
+        stdio: ["ignore", "ignore", "inherit"],
+      },
+    );
     this.processes.push(launcher);
     await waitUntil("cluster.json", () => existsSync(this.filePath) || launcher.exitCode !== null, 300_000);
     this.file = JSON.parse(readFileSync(this.filePath, "utf8")) as ClusterFile;

@@ -1,0 +1,32 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { waitUntil } from "../src/wait.js";
+import { Application, assertProblem } from "./support/application.js";
+import { Cluster } from "./support/cluster.js";
+
+const RETENTION_SETTINGS = ["settings.feed.retention_micros", "settings.shard.retention.outcome_micros"];
+
+test("expired outcomes and events are 410, and retention waits for a subscription", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.remove());
+  await cluster.start(...RETENTION_SETTINGS.map((key) => `--set=${key}=1000000`));
+  const api = new Application(cluster);
+  const path = "/v1/subscriptions/billing";
+  await api.requireSuccess("PUT", path, {});
+  const { call_id } = await api.createCall();
+  const hangup = { type: "hangup", request_id: "hangup" };
+  await api.sendCommand(call_id, hangup);
+
+  await waitUntil("the outcome's expiry", async () => (await api.sendCommand(call_id, hangup)).status !== 200);
+  assertProblem(await api.sendCommand(call_id, hangup), 410, "request_expired", "expired");
+
+  const stream = await api.openStream("sse", `${path}/events`);
+  assert.equal((await stream.readThrough(3)).length, 3);
+  await api.requireSuccess("POST", `${path}/acks`, { consumer_epoch: stream.ready.consumer_epoch, offset: 3 });
+  const readJournal = () => api.sendRequest("GET", `/v1/calls/${call_id}/events`);
+  await waitUntil("the events' expiry", async () => (await readJournal()).status !== 200);
+  assert.equal((await readJournal()).status, 410);
+  for (const transport of ["sse", "websocket"] as const) {
+    await assert.rejects(api.openStream(transport, "/v1/events?after_offset=0"), /410 cursor_expired/);
+  }
+});
