@@ -29,6 +29,11 @@ Conversation length follows from the call count and the arrival rate, so `steady
 would need several of them to level off. The fill starts them all and gives each the remainder of a length-biased lognormal
 duration, which is the steady state. With a target of 1,200 calls, the means over two 100 s runs were 1,194 and 1,178.
 
+A call's setup is about 6.3 events, so the default fill of 15 s runs at about 17,000 events/s. With `broadcast`'s 300 unfiltered
+consumers, that is 5 million deliveries/s against the workload's 1.5 million, and the backlog reached into the measurement. Its fill
+now takes 60 s. The measured traffic is the same, since conversations start to end only after the fill. Two things follow:
+`broadcast`'s `cold_start_latency_ms` covers only the fill, and its result says nothing about 25,000 events/s.
+
 ## Transfers between owners
 
 An application cannot choose a call's owner. Choosing request ids that hash to another node's shard would use the server's

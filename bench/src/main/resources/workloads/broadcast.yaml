@@ -5,5 +5,5 @@ consumers:
   by_queue: {count: 0}
   by_agent: {count: 0}
   by_type: {count: 0}
-# The default fill of 15 s would run at nearly four times the rate of this workload.
+# The default fill of 15 s would run at more than three times the rate of this workload.
 fill_seconds: 60

@@ -10,3 +10,4 @@ payload: {mean_bytes: 150, sigma: 1.0, max_bytes: 8192}
 retries: {timeout_ms: 120000, failover_timeout_ms: 400, duplicate_fraction: 0.01}
 activities: {}
 faults: []
+repeat_faults: false

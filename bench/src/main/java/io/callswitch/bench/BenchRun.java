@@ -113,7 +113,11 @@ final class BenchRun implements AutoCloseable {
         clock.startMeasurement();
         long endMicros = clock.getMicros() + RunClock.toMicros(plan.durationSeconds());
         try {
-            faults.forEach(injector::runFault);
+            if (plan.workload().repeatFaults()) {
+                injector.repeatFaults(faults, options.seed(), endMicros);
+            } else {
+                faults.forEach(injector::runFault);
+            }
             clock.sleepFor(faults.isEmpty() ? 0 : SECONDS_AFTER_LAST_FAULT);
             clock.sleepUntil(endMicros);
         } catch (LaunchException | CompletionException failure) {

@@ -11,9 +11,11 @@ import io.callswitch.client.Administration;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.launcher.LocalCluster;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,6 +65,18 @@ final class FaultInjector {
         for (String target : fault.target().equals(Fault.EACH_NODE) ? cluster.getNodeIds() : List.of(fault.target())) {
             clock.sleepFor(fault.afterSeconds());
             injectFault(fault, target);
+        }
+    }
+
+    /** Runs rounds of all {@code faults}, each in a random order, until {@code endMicros}. */
+    void repeatFaults(List<Fault> faults, long seed, long endMicros) {
+        var random = new Random(seed);
+        var round = new ArrayList<>(faults);
+        for (int index = 0; !round.isEmpty() && clock.getMicros() < endMicros; index = (index + 1) % round.size()) {
+            if (index == 0) {
+                Collections.shuffle(round, random);
+            }
+            runFault(round.get(index));
         }
     }
 

@@ -25,7 +25,8 @@ public record Workload(
         Map<String, Flow> flows,
         Map<String, Activity> activities,
         Map<String, ConsumerGroup> consumers,
-        List<Fault> faults) {
+        List<Fault> faults,
+        boolean repeatFaults) {
     public Workload {
         checkRange(liveCalls, 0, 10_000_000, "live_calls");
         checkRange(agents, 1, 1_000_000, "agents");

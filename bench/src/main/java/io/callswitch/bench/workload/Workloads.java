@@ -28,6 +28,7 @@ public final class Workloads {
             "broadcast",
             "cluster-crash",
             "every-command",
+            "soak",
             "demo");
 
     static final String PARENT_KEY = "extends";
