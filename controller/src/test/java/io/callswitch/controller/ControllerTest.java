@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.controller.ClusterStatus.State;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.proto.PeerBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -92,6 +94,25 @@ class ControllerTest {
         cluster.getMachine(1).crash();
         assertThat(cluster.waitForStatus(4, ControllerCluster::isBalanced).nodes())
                 .hasSize(3);
+    }
+
+    @Test
+    void finishesOwnRemovalWithoutReceivingTheFinalTopology() {
+        cluster = new ControllerCluster(4);
+        // switch-4 is a learner, so it is sent the final topology only after the leader has applied it.
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(envelope -> !(envelope.receiverId().equals("switch-4")
+                        && cluster.controllers.get(1).getNodes().size() == 3
+                        && envelope.message() instanceof PeerBatch batch
+                        && batch.getMessagesList().stream()
+                                .anyMatch(
+                                        message -> message.getGroupId() == Groups.CONTROLLER && message.hasAppend())));
+
+        assertSuccess(callback -> cluster.getAdmin(4).removeNode("switch-4", callback));
+
+        assertThat(cluster.controllers.get(4).getNodes()).hasSize(4);
+        assertThat(cluster.replications.get(4).getLogs()).isEmpty();
     }
 
     @Test

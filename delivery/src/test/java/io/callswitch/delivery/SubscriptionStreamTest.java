@@ -178,6 +178,23 @@ class SubscriptionStreamTest {
     }
 
     @Test
+    void reconnectsABlockedStreamWhoseExpiredEventsWereAllAcknowledged() {
+        node.createSubscription(ALL);
+        RecordingSink blocked =
+                node.startStream(new StreamRequest(new StreamRequest.Durable(KEY, "", 0), OptionalLong.empty()), 0);
+        node.runBriefly();
+        node.publishEvents("sales", 1000);
+        node.acknowledge(new ThroughOffset(blocked.consumerEpoch, 999));
+        node.feed.floorOffset = 999;
+
+        blocked.drainBuffer(Long.MAX_VALUE);
+        node.runUntil(blocked::hasEnded);
+
+        assertThat(blocked.closingProblem.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(node.connectConsumer(blocked.position).offsets).containsExactly(1000L);
+    }
+
+    @Test
     void resumesAPausedStreamAfterAnotherGatewayFailedToAdvanceTheCursor() {
         long lastOffset = DeliverySettings.createSmall().pauseAckedOffsets() + 1L;
         node.createSubscription(SALES);

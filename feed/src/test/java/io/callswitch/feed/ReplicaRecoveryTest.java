@@ -97,6 +97,29 @@ class ReplicaRecoveryTest {
     }
 
     @Test
+    void voterCopiesEventsFromALeaderThatItsSnapshotDoesNotList() {
+        var cluster = new FeedCluster(9, FeedCluster.SMALL_SETTINGS);
+        var firstLeaderLog = cluster.nodes.getNode("gateway-1").replication().getLog(Groups.FEED);
+        cluster.getMachine("gateway-3").crash();
+        cluster.getMachine("gateway-4").crash();
+        firstLeaderLog.setDesiredMembers(List.of("gateway-1", "gateway-2", "gateway-3"), List.of());
+        cluster.publishRandomActions(3000);
+        firstLeaderLog.requestSnapshot();
+        cluster.simulation.runFor(1_000_000);
+        cluster.nodes.startNode("gateway-4");
+        firstLeaderLog.setDesiredMembers(List.of("gateway-4", "gateway-2", "gateway-3"), List.of());
+        cluster.runUntil(() -> cluster.nodes.getNode("gateway-1").replication().getLog(Groups.FEED) == null);
+
+        cluster.getMachine("gateway-1").crash();
+        cluster.getMachine("gateway-2").crash();
+        cluster.nodes.startNode("gateway-3");
+        cluster.publishRandomActions(10);
+
+        assertThat(cluster.getMetric("gateway-3", "feed_copied_events")).isGreaterThan(2000);
+        cluster.assertRetainedEvents("gateway-3");
+    }
+
+    @Test
     void emptyVoterCopiesEveryEventBeforeItsPromotion() {
         var cluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS);
         cluster.publishRandomActions(3000);

@@ -19,6 +19,26 @@ class LogReplicationTest {
     private final List<Boolean> readResults = new ArrayList<>();
 
     @Test
+    void newLeaderAppliesOnlyEntriesThatFollowerKnowsToBeCommitted() {
+        long committedIndex = scenario.proposeEntry("a");
+        scenario.dropMessages((envelope, message) ->
+                envelope.receiverId().equals("b") && message.getAppend().getCommitIndex() >= committedIndex);
+        scenario.dropMessages((_, message) -> message.getAppendReply().getIndex() > committedIndex);
+        scenario.waitUntil(() -> scenario.getStore("b").getLastIndex() == committedIndex);
+        long uncommittedIndex = scenario.proposeEntry("a");
+        scenario.simulation.runFor(SECOND);
+        assertThat(scenario.getStore("b").getLastIndex()).isEqualTo(uncommittedIndex);
+        assertThat(scenario.getLog("b").getAppliedIndex()).isLessThan(committedIndex);
+
+        scenario.getStateMachine("c").acceptingEntries = false;
+        scenario.getMachine("a").crash();
+        scenario.simulation.runFor(5 * SECOND);
+
+        assertThat(scenario.getLog("b").getAppliedIndex()).isEqualTo(committedIndex);
+        assertThat(scenario.getLog("b").isLeader()).isFalse();
+    }
+
+    @Test
     void commitsOnlyAfterMajorityHasSynced() {
         scenario.getMachine("a").getDisk().setStalled(true);
         scenario.getMachine("b").getDisk().setStalled(true);
