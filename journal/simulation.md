@@ -34,17 +34,40 @@ flat: no method is above 5%.
 | 4070 | A filtered stream stayed paused with everything acknowledged | The gateway saved the last acknowledgment, but failed in the second step, which moves the cursor over filtered-out offsets | A paused stream repeats that step with each heartbeat |
 | 4936 | A command that took effect got `request_expired`, which claims no effect | The entry node resent it after the outcome of its own first attempt had expired | That case is `outcome_unknown` |
 | 14559 | `cursor_expired` with nothing lost | Acknowledgments moved the cursor past a slow stream, and retention removed the acknowledged events that the stream had yet to skip | The stream asks the consumer to reconnect at the cursor |
-| 55355 | A node never started again in a healthy cluster | It had stored four voters during a move, and two of them were removed, so its witness check could never reach a majority | Half of the stored voters suffice if one of them leads the group |
+| 55355 | A node never started again in a healthy cluster | It had stored four voters during a move, and two of them were removed, so its witness check could never reach a majority | A majority of later committed voters suffices; see below |
 | 21028 | The feed stopped with 2 of 3 voters up, again | A follower had a snapshot without its events, and refused entries. The new leader had those events in its log, but could not apply them without that follower | A leader adopts a follower's commit index for earlier terms |
 
 Most appeared only as missing progress after healing.
 
-## A failure that was the simulation's
+## Witnesses after a membership change
 
 In seed 1281, a node crashed while its groups had four voters. One of the four was then removed and discarded, and partial
 healing cut off another. The node could not reach a majority of the voters that it knew, so it did not pass its witness check,
-and its shards stayed offline. Counting the newer voters would restore progress, but a node that joined during the outage has
-never seen that disk and cannot tell whether it is old. Waiting is the safe choice, so the fault model now names this case.
+and its shards stayed offline with 2 of 3 voters up. Seed 55355 had the same cause.
+
+| Option | Result |
+| --- | --- |
+| Exclude 1281 from the fault model, because a newer voter may never have seen the disk (be736a2) | Wrong: the group had a majority, so progress was due. In every seed with a replacement, it also let all nodes start before the lasting faults began. Reverted. |
+| Accept half of the stored voters if one of them leads (f56ad5d), or any leader outside them | Weaker than a majority: a deposed leader also announces leadership. In `WitnessQuorumTest`, an old disk opened with 2 of 4 answers although no voter had been removed. Reverted. |
+| Answers carry each group's committed voters, and a majority of the latest ones suffices | Chosen. It is the same rule as for a group that never moved. |
+
+Uncommitted voters do not count: a deposed leader could propose a removal, and then form a majority of three with the old disk.
+
+## Review of the other fixes
+
+Adopting a follower's commit index is safe. The leader reads it only from a reply of its own term, so those entries were committed
+in that term or an earlier one, and its log holds them. Reads, proposals and membership changes still wait for its own first entry.
+
+A seed stops reproducing its bug after almost any change. Each of these tests failed with its fix removed:
+
+| Seed | Test |
+| --- | --- |
+| 292 | `ControllerTest.finishesOwnRemovalWithoutReceivingTheFinalTopology` |
+| 342 | `ReplicaRecoveryTest.voterCopiesEventsFromALeaderThatItsSnapshotDoesNotList` |
+| 1281 | `WitnessQuorumTest.startsWithMajorityOfCommittedVotersAndNoLeader` |
+| 14559 | `SubscriptionStreamTest.reconnectsABlockedStreamWhoseExpiredEventsWereAllAcknowledged` |
+| 21028 | `LogReplicationTest.newLeaderAppliesOnlyEntriesThatFollowerKnowsToBeCommitted` |
+| 55355 | `WitnessQuorumTest.startsAfterHalfOfStoredVotersWereRemoved` |
 
 ## Large runs
 

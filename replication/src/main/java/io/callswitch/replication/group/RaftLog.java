@@ -1,6 +1,7 @@
 package io.callswitch.replication.group;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.callswitch.replication.proto.GroupVoters;
 import io.callswitch.replication.proto.HardState;
 import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.proto.LogEntry;
@@ -125,6 +126,15 @@ public final class RaftLog {
 
     Members getMembersAt(long index) {
         return Objects.requireNonNull(configurations.floorEntry(index)).getValue();
+    }
+
+    GroupVoters describeVotersAt(long index) {
+        return GroupVoters.newBuilder()
+                .setGroupId(groupId)
+                .setTerm(store.getTerm(index))
+                .setIndex(index)
+                .addAllNodeIds(getMembersAt(index).getVoterNodeIds())
+                .build();
     }
 
     /**

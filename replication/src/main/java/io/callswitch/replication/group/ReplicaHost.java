@@ -6,10 +6,10 @@ import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
-import io.callswitch.replication.peer.WitnessCheck;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.GroupRestart;
+import io.callswitch.replication.proto.GroupVoters;
 import io.callswitch.replication.proto.RemovalReply;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
@@ -29,6 +29,7 @@ public final class ReplicaHost implements PeerExchange.Listener {
     private final CycleEndTask membersTask;
     private final ReplicaRecovery recovery;
     private final Int2ObjectMap<Replica> replicasById = new Int2ObjectOpenHashMap<>();
+    private final List<GroupVoters> committedVotersAtStart = new ArrayList<>();
     private List<Replica> replicas = List.of();
     private StateMachine.@Nullable Factory factory;
     private boolean restartsPending;
@@ -43,12 +44,13 @@ public final class ReplicaHost implements PeerExchange.Listener {
     public void start(StateMachine.Factory stateMachineFactory) {
         factory = stateMachineFactory;
         exchange.getRestarts().loadTable();
-        List<WitnessCheck.Voters> voters = new ArrayList<>();
+        List<GroupVoters> voters = new ArrayList<>();
         List<List<GroupMember>> members = new ArrayList<>();
         for (int groupId : getStoredGroupIds(node.storage)) {
             RaftLog log = loadLog(groupId);
             if (recovery.isCurrent(groupId, log.getTerm())) {
-                voters.add(new WitnessCheck.Voters(groupId, log.getMembers().getVoterNodeIds()));
+                voters.add(log.describeVotersAt(log.getMembersIndex()));
+                committedVotersAtStart.add(log.describeVotersAt(log.getCommitIndex()));
                 members.add(log.getMembers().getAll());
             }
         }
@@ -133,6 +135,17 @@ public final class ReplicaHost implements PeerExchange.Listener {
                 openReplica(groupId, log).handleMessage(sender, message);
             }
         }
+    }
+
+    @Override
+    public List<GroupVoters> getCommittedVoters() {
+        if (!exchange.isStarted()) {
+            return committedVotersAtStart;
+        }
+        return replicas.stream()
+                .filter(replica -> !replica.isRemoved())
+                .map(replica -> replica.log.describeVotersAt(replica.log.getCommitIndex()))
+                .toList();
     }
 
     @Override

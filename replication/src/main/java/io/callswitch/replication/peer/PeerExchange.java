@@ -3,6 +3,7 @@ package io.callswitch.replication.peer;
 import io.callswitch.replication.ReplicationSettings.Timing;
 import io.callswitch.replication.proto.DiskPosition;
 import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.GroupVoters;
 import io.callswitch.replication.proto.PeerBatch;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
@@ -37,6 +38,9 @@ public final class PeerExchange {
 
         /** Called after a group has got a new generation, once the groups are open. */
         void onRestartsChanged();
+
+        /** Returns the voters at the commit index of each local group, also before the groups are open. */
+        List<GroupVoters> getCommittedVoters();
     }
 
     public PeerExchange(Environment environment, Storage storage, Timing timing, Listener listener) {
@@ -66,7 +70,7 @@ public final class PeerExchange {
     }
 
     /** Starts the heartbeats and the witness check, and runs {@code callback} once the groups may be opened. */
-    public void start(List<WitnessCheck.Voters> storedGroups, Runnable callback) {
+    public void start(List<GroupVoters> storedGroups, Runnable callback) {
         environment.network().registerReceiver(CHANNEL, this::handleBatch);
         environment.network().addConnectionListener(liveness);
 
@@ -133,6 +137,7 @@ public final class PeerExchange {
         if (peer.heartbeatQueued) {
             batch.setHeartbeat(liveness.createHeartbeat(peer)
                     .setStarted(isStarted())
+                    .addAllCommittedVoters(peer.heard && !peer.started ? listener.getCommittedVoters() : List.of())
                     .setWallMicros(environment.scheduler().getWallMicros())
                     .setWitnessedPosition(witnessedPositions.getPosition(peer.storageId)));
         }
@@ -153,7 +158,7 @@ public final class PeerExchange {
         if (batch.hasHeartbeat()
                 && liveness.handleHeartbeat(peer, batch.getStorageId(), batch.getHeartbeat())
                 && addressed) {
-            witnessCheck.handleAnswer(peer, batch.getHeartbeat().getWitnessedPosition());
+            witnessCheck.handleAnswer(peer, batch.getHeartbeat());
         }
         if (batch.getStorageId() != peer.storageId) {
             return;

@@ -2,10 +2,14 @@ package io.callswitch.replication.peer;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.replication.proto.DiskPosition;
+import io.callswitch.replication.proto.GroupVoters;
+import io.callswitch.replication.proto.Heartbeat;
 import io.callswitch.runtime.Environment;
 import io.callswitch.storage.Storage;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -20,7 +24,11 @@ public final class WitnessCheck {
     private final Storage storage;
     private final PeerTable peers;
     private final Set<String> answeredNodeIds = new HashSet<>();
-    private List<Voters> groups = List.of();
+
+    /** For each stored group, its stored voters, or later ones that a peer knows to be committed. */
+    private final Map<Integer, GroupVoters> latestVotersByGroupId = new HashMap<>();
+
+    private List<GroupVoters> groups = List.of();
     private Runnable callback = () -> {};
     private State state = State.WAITING;
     private int remainingTicks;
@@ -32,9 +40,6 @@ public final class WitnessCheck {
         CHECKING,
         PASSED
     }
-
-    /** The nodes that vote in one stored group. */
-    public record Voters(int groupId, List<String> nodeIds) {}
 
     WitnessCheck(Environment environment, Storage storage, PeerTable peers, int timeoutTicks) {
         this.localNodeId = environment.nodeId();
@@ -52,8 +57,9 @@ public final class WitnessCheck {
     }
 
     /** Runs {@code callback} once the storage is active, either with its data or empty under a new storage id. */
-    void start(List<Voters> groups, Runnable callback) {
+    void start(List<GroupVoters> groups, Runnable callback) {
         this.groups = groups;
+        groups.forEach(voters -> latestVotersByGroupId.put(voters.getGroupId(), voters));
         this.callback = callback;
         state = State.CHECKING;
         ByteString reason = storage.getValues().get(ROLLBACK_KEY);
@@ -75,11 +81,12 @@ public final class WitnessCheck {
         }
     }
 
-    /** Takes the highest position that {@code peer} has seen for the local storage id. */
-    void handleAnswer(Peer peer, DiskPosition position) {
+    /** Takes the highest position that {@code peer} has seen for the local storage id, and its groups' voters. */
+    void handleAnswer(Peer peer, Heartbeat heartbeat) {
         if (state == State.WAITING) {
             return;
         }
+        DiskPosition position = heartbeat.getWitnessedPosition();
         // A position of this boot may be one that this process advertised. One of an earlier boot cannot be.
         Storage.Position localPosition = storage.getSyncedPosition();
         if (state == State.CHECKING || position.getBootCount() < localPosition.bootCount()) {
@@ -97,6 +104,9 @@ public final class WitnessCheck {
                             position.getBatchNumber()));
         } else if (state == State.CHECKING) {
             answeredNodeIds.add(peer.getNodeId());
+            for (GroupVoters voters : heartbeat.getCommittedVotersList()) {
+                latestVotersByGroupId.computeIfPresent(voters.getGroupId(), (_, known) -> selectLater(known, voters));
+            }
             finishIfComplete();
         }
     }
@@ -136,17 +146,22 @@ public final class WitnessCheck {
         }
     }
 
-    private boolean hasEnoughAnswers(Voters voters) {
-        List<String> nodeIds = voters.nodeIds();
-        long answerCount = nodeIds.stream().filter(answeredNodeIds::contains).count();
-        if (!nodeIds.contains(localNodeId) || answerCount > nodeIds.size() / 2) {
-            return true;
-        }
-        // The group has moved to other nodes, and the stored voters may no longer exist.
-        // A node that stopped during a move has stored four voters, of which two may be left.
-        return peers.getPeers().stream()
-                .anyMatch(peer -> peer.leadsGroup(voters.groupId(), 1)
-                        && answeredNodeIds.contains(peer.getNodeId())
-                        && (!nodeIds.contains(peer.getNodeId()) || 2 * answerCount == nodeIds.size()));
+    /** If the group has moved while this node was down, a majority of {@code storedVoters} may no longer exist. */
+    private boolean hasEnoughAnswers(GroupVoters storedVoters) {
+        return isQuorumSatisfied(storedVoters)
+                || isQuorumSatisfied(latestVotersByGroupId.getOrDefault(storedVoters.getGroupId(), storedVoters));
+    }
+
+    private boolean isQuorumSatisfied(GroupVoters voters) {
+        List<String> nodeIds = voters.getNodeIdsList();
+        return !nodeIds.contains(localNodeId)
+                || nodeIds.stream().filter(answeredNodeIds::contains).count() > nodeIds.size() / 2;
+    }
+
+    private static GroupVoters selectLater(GroupVoters first, GroupVoters second) {
+        boolean secondIsLater = first.getTerm() == second.getTerm()
+                ? first.getIndex() < second.getIndex()
+                : first.getTerm() < second.getTerm();
+        return secondIsLater ? second : first;
     }
 }

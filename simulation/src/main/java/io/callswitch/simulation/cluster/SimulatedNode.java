@@ -49,11 +49,6 @@ public final class SimulatedNode {
         return current != null && !machine.isPaused() && current.isReady();
     }
 
-    /** Returns whether the node is stopped, or has not yet verified its disk and opened its groups. */
-    public boolean isWaitingForWitnesses() {
-        return !machine.isRunning() || getMetric("disk_verified") == 0;
-    }
-
     /** Starts a process, unless one is running. A faulty disk may stop it at once. */
     public void startIfStopped() {
         if (!machine.isRunning()) {

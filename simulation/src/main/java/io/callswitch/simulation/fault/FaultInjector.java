@@ -62,13 +62,6 @@ public final class FaultInjector {
     public void healPartially() {
         List<SimulatedNode> disabledNodes = disks.getDamagedNodes();
         active.repairAll();
-        if (operator.hasDiscardedNode()) {
-            // A node that was down during a replacement has lost one of its witnesses, and needs all the others to
-            // start.
-            cluster.runUntil(
-                    () -> cluster.getNodes().stream().allMatch(node -> !node.isWaitingForWitnesses()),
-                    () -> "every node has passed its witness check");
-        }
         var candidates = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(candidates, random);
         for (SimulatedNode node : candidates) {

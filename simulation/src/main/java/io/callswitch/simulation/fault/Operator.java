@@ -19,15 +19,10 @@ final class Operator {
     private final SimulatedCluster cluster;
     private final ActiveFaults faults;
     private boolean busy;
-    private boolean nodeDiscarded;
 
     Operator(SimulatedCluster cluster, ActiveFaults faults) {
         this.cluster = cluster;
         this.faults = faults;
-    }
-
-    boolean hasDiscardedNode() {
-        return nodeDiscarded;
     }
 
     boolean isIdle() {
@@ -72,7 +67,6 @@ final class Operator {
                                         "The removal of " + node + " got the impossible error " + problem);
                             }
                             cluster.discardNode(node);
-                            nodeDiscarded = true;
                             busy = false;
                         }));
     }
