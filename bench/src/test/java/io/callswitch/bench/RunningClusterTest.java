@@ -170,6 +170,21 @@ class RunningClusterTest {
     }
 
     @Test
+    void repeatsFaultsUntilThePhasesEnd() throws IOException {
+        BenchResult result = runWorkload("""
+                extends: demo
+                fill_seconds: 0.1
+                warm_up_seconds: 0
+                consumers: {empty: {count: 0}}
+                repeat_faults: true
+                faults: [{type: pause_consumers, target: empty, seconds: 0.1}]
+                """, null);
+
+        assertThat(result.passed()).as(TextReport.formatResult(result)).isTrue();
+        assertThat(result.faults()).hasSizeGreaterThan(1);
+    }
+
+    @Test
     void failsARunWhoseActionsAreRejected() throws IOException {
         BenchResult result = runWorkload("""
                 fill_seconds: 0.1
