@@ -31,7 +31,6 @@ public final class DeliveryLoop {
         fanOut = new LiveFanOut(context, endOffset);
         catchUp = new CatchUp(context, fanOut);
         acknowledger = new Acknowledger(context.feedClient(), catchUp);
-        context.scheduler().scheduleRepeating(StreamShedder.INTERVAL_MICROS, new StreamShedder(streams)::shedStreams);
     }
 
     public Scheduler getScheduler() {

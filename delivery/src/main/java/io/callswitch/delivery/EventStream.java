@@ -78,16 +78,6 @@ public final class EventStream {
         return matcher;
     }
 
-    boolean isCatchingUp() {
-        return state == State.CATCHING_UP;
-    }
-
-    /** Returns whether the consumer numbers its connections, as the SDKs do, and so is known to reconnect. */
-    boolean hasInstanceId() {
-        return request.source() instanceof StreamRequest.Durable durable
-                && !durable.instanceId().isEmpty();
-    }
-
     boolean isClosed() {
         return state == State.CLOSED;
     }

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A feed replica that a test controls. Its subscriptions use the production table. */
 final class InMemoryFeed implements Feed, Subscriptions {
-    long delayMicros = 500;
+    private static final long DELAY_MICROS = 500;
 
     final List<Event> events = new ArrayList<>();
     final List<LiveCall> liveCalls = new ArrayList<>();
@@ -255,7 +255,7 @@ final class InMemoryFeed implements Feed, Subscriptions {
     }
 
     private <T> void completeLater(Consumer<Result<T>> callback, Supplier<Result<T>> operation) {
-        core.schedule(delayMicros, () -> {
+        core.schedule(DELAY_MICROS, () -> {
             while (!unappliedEntries.isEmpty()) {
                 unappliedEntries.remove().run();
             }

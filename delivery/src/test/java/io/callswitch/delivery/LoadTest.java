@@ -6,7 +6,6 @@ import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
 import static io.callswitch.delivery.TestGateway.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.Event;
@@ -115,24 +114,6 @@ class LoadTest {
     }
 
     @Test
-    void closesHalfOfTheWaitingStreamsThatHaveAnInstanceId() {
-        node.publishEvents("sales", 30_000);
-        node.feed.delayMicros = SECOND_MICROS / 10;
-        List<RecordingSink> identified = startSubscriptions(16, "instance", Long.MAX_VALUE);
-        List<RecordingSink> anonymous = startSubscriptions(8, "", Long.MAX_VALUE);
-        List<RecordingSink> blocked = startSubscriptions(8, "slow-instance", 1);
-
-        node.simulation.runFor(2 * StreamShedder.INTERVAL_MICROS);
-
-        assertThat(identified)
-                .filteredOn(RecordingSink::hasEnded)
-                .hasSize(8)
-                .allMatch(sink -> sink.closingProblem.code() == ErrorCode.OVERLOADED);
-        assertThat(anonymous).noneMatch(RecordingSink::hasEnded);
-        assertThat(blocked).noneMatch(RecordingSink::hasEnded);
-    }
-
-    @Test
     void refusesStreamsPastTheLimit() {
         for (int index = 0; index < SETTINGS.maxStreams(); index++) {
             assertThat(node.streamEvents(ALL, 0).ready).isTrue();
@@ -183,17 +164,6 @@ class LoadTest {
 
         node.simulation.runFor(5 * SECOND_MICROS);
         assertThat(node.getMetric("cached_bytes")).isZero();
-    }
-
-    private List<RecordingSink> startSubscriptions(int count, String instanceId, long bufferCapacity) {
-        List<SubscriptionKey> keys = IntStream.range(0, count)
-                .mapToObj(index -> new SubscriptionKey("crm", instanceId + index))
-                .toList();
-        node.runOnCore(() -> keys.forEach(key -> node.feed.put(key, SALES, true, 100, _ -> {})));
-        return keys.stream()
-                .map(key -> new StreamRequest(new StreamRequest.Durable(key, instanceId, 1), OptionalLong.empty()))
-                .map(request -> node.startStream(request, bufferCapacity))
-                .toList();
     }
 
     private List<RecordingSink> startStreams(int count, Filter filter, long bufferCapacity) {
