@@ -69,6 +69,10 @@ A seed stops reproducing its bug after almost any change. Each of these tests fa
 | 21028 | `LogReplicationTest.newLeaderAppliesOnlyEntriesThatFollowerKnowsToBeCommitted` |
 | 55355 | `WitnessQuorumTest.startsAfterHalfOfStoredVotersWereRemoved` |
 
+`JoinTest`'s cycle test once failed after an unrelated change, and was altered to start each join at its owner. The failure was the
+test's: in 400 runs from a gateway with different delays, exactly one join always committed and none was refused, but 111 runs
+needed no restart, which the test required. Both forms are now tested.
+
 ## Large runs
 
 Nine 8-core machines ran each range in about 6 minutes or less, at about 0.2 CPU-seconds a seed. Other changes landed between
@@ -80,6 +84,7 @@ the rows, so the same seed numbers were different runs each time.
 | d99b2ef | 1 to 100,000 | 55355 |
 | f56ad5d | 1 to 100,000 | 21028 |
 | c7ed610 | 1 to 100,000 | None |
+| 24a04a0 before its rebase, with the full fault model again (four machines) | 100,001 to 200,000 | None |
 
 Since any change reshuffles the seeds, each of these fixes was confirmed by compiling only the changed class against the failing
 build and replaying the seed. The last two bugs each appeared once in 100,000 seeds, so one clean run does not exclude others

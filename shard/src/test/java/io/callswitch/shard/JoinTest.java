@@ -26,6 +26,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -224,6 +226,27 @@ class JoinTest {
                 .extracting(Response::awaitError)
                 .containsExactlyInAnyOrder(null, ErrorCode.CALL_SUPERSEDED, ErrorCode.CALL_SUPERSEDED);
         assertThat(cluster.getCounter("shard_joins_restarted")).isPositive();
+    }
+
+    /** A command from a gateway may arrive after its call is locked, so no join has to restart. */
+    @RepeatedTest(40)
+    void commitsOneJoinOfACycleInAnyArrivalOrder(RepetitionInfo repetition) {
+        var calls = List.of(addressed, cluster.createCallIn(1), other);
+        // The reads advance the network's random sequence, which gives each repetition other message delays.
+        IntStream.range(0, repetition.getCurrentRepetition()).forEach(_ -> cluster.getCall(other.getCallId()));
+        boolean stallsDisks = repetition.getCurrentRepetition() % 2 == 0;
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).getDisk().setStalled(stallsDisks));
+        var responses = IntStream.range(0, 3)
+                .mapToObj(index -> cluster.sendCommand(
+                        calls.get(index).getCallId(),
+                        cluster.createJoin(Command.Type.BRIDGE, calls.get((index + 1) % 3))))
+                .toList();
+        cluster.runFor(SECOND / 20);
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).getDisk().setStalled(false));
+
+        assertThat(responses)
+                .extracting(Response::awaitError)
+                .containsExactlyInAnyOrder(null, ErrorCode.CALL_SUPERSEDED, ErrorCode.CALL_SUPERSEDED);
     }
 
     @Test
