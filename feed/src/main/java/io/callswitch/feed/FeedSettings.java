@@ -39,7 +39,7 @@ public record FeedSettings(
                 100_000,
                 65_536,
                 5_000_000,
-                2_000_000);
+                800_000);
     }
 
     public FeedSettings withRetention(long retentionMicros, long maxStoredBytes) {
