@@ -58,4 +58,4 @@ compression says otherwise: live calls 55% (a third of that is the hash lookup),
 index 8%, and compressing and writing about 4%.
 
 Not tried: splitting the live calls over several workers by call; keeping them encoded, which would also give the
-collector fewer survivors; and copying sealed segments as files.
+collector fewer survivors. Sealed segments have since been [copied as files](audit.md#findings).
