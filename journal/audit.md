@@ -11,7 +11,7 @@ was written from the public contract alone, without reading the checker, the loa
 | Promise | Check |
 | --- | --- |
 | Guarantees 1 to 6 and 8 | The checker's rules, on recorded histories |
-| 7: calls continue without the feed; retention waits for cursors; expiry is never silent | `contract.test.ts`, `expiry.test.ts`; the feed outages in runs 2, 4 and 6 |
+| 7: calls continue without the feed; retention waits for cursors; expiry is never silent | `contract.test.ts`, `expiry.test.ts`; the feed outages in runs 2, 4, 6 and 7 |
 | 9: faults cost time only; empty and old disks catch up first | Every rule, under the faults below |
 | Every command's and signal's event; one closing event; state through joins; conference ids | `contract/commands.ts` |
 | Request-id scope, retries on successors, error outcomes, limits, scopes | `contract/requests.ts` |
@@ -33,7 +33,7 @@ With all 10 on one client machine (run 1), delivery fell 50 s behind with no fau
 | --- | --- |
 | Network | A partition of 10 nodes with the feed's leader; one-way cuts in both directions; one switch node cut from the sequencers; disks at 10 and 20 IOPS; 10% packet loss |
 | Process | A crash of a draining node's partner, and of the draining node; clocks at +48 h, +25 h and -30 min, with restarts; empty and old disks on all three roles; three full disks while those rebuild; three simultaneous 8 s pauses |
-| Power | Every node at once; in run 4 while two nodes rebuild |
+| Power | Every node at once; in runs 4 and 7 while two nodes rebuild |
 | Random | Each node pauses, drains, stops or crashes about every 15 s, under even splits, partial partitions and 5% loss everywhere: 2,496 elections |
 
 | Run | Load | Faults | Events | Joins | The audit's actions | Violations |
@@ -44,6 +44,7 @@ With all 10 on one client machine (run 1), delivery fell 50 s behind with no fau
 | 4 | Peak | Network, process, power | 9,052,288 | 189,969 | 74,860 | 1 timeout, see below |
 | 5 | `every-command` | Random | 2,616,552 | 55,612 | 211,099 | 0 |
 | 6 | Peak | Process | 7,351,245 | 157,121 | 182,002 | 0 |
+| 7 | Peak | As run 4, on commit 9aff131 | 9,149,540 | 194,343 | 131,457 | 0 |
 
 Run 4 failed `progress`: the recorder was still 30,000 events from its last call after 120 s, and the truncated history gave
 957 further reports. It checked on its receiving thread, which was at 100% CPU and 28,000 events/s. With the feed's remaining
@@ -93,7 +94,7 @@ Neither change gained anything measurable, so the shedding was removed.
 
 - **Catching up at peak load is slow on these gateways.** In run 6, overlapping faults stopped most delivery for about 85 s. The lag then
   stayed near 110 s until the load ended, and cleared about a minute later. One gateway had 8% idle CPU, and read about 750 pages/s to send
-  140,000 events/s. No command took over 1.3 s.
+  140,000 events/s. No command took over 1.3 s. In run 7, with the power loss, the maxima were 119 s for delivery and 23 s for a command.
 - A burst of backlog commits faster than a busy gateway applies it. Connecting then times out, and a gateway that falls 10 s behind installs a
   snapshot, which closes its streams. Pacing the backlog by the gateways was not tried.
 - A drain waited 16 to 19 s when the node's partner was down for 6 s of it. With healthy partners it took under 0.6 s.
