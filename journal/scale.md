@@ -64,3 +64,20 @@ lowest median, 86 ms. The cause is open.
 
 One run started a drain every 10 s, while a restart on 2 cores took up to 13 s. Two nodes were down at once, one node held 5,314
 calls, and actions stalled for up to 1.9 s. It was stopped before its verdict, and repeated with 17 s between drains.
+
+The repeat missed the 1 s limit too. Three of the four nodes with over 3,000 calls stalled actions for 1.0-1.4 s. Each still led
+shards of the node drained before it, which had been back for only a few seconds. Waiting for the balance between drains was not
+tried. The gateways ended at 51, 42, 48, 38 and 37 MB/s, as they began, so consumers do return. One generator's unfiltered streams
+lagged by up to 3.8 s for over a minute, and its checker counted 1,618 items as unverified; the other's p99 was 147 ms.
+
+## Ten times the size
+
+96 switch nodes started and ran with no election, and with 400,000 calls. At 100,000 events/s the switch nodes kept confirming
+commands (p99 481 ms), but the feed delivered 56,000 events/s. 250,000 was not tried. Three limits remain:
+
+1. Lagging learners leave the relays, so an overload puts every copy back on the leader's link (158 MB/s). This is a flaw of the
+   fallback: it should tell a failed relay from a slow learner.
+2. The `event-store` thread needs 8-12 µs per event on these machines, and 250,000 events/s allows 4.
+3. One unfiltered JSON stream would be 140 MB/s, several times what a connection carried here.
+
+With 400,000 calls the p50 was 314 ms, against 35 ms with 40,000 at the same rate. That was not investigated.
