@@ -25,6 +25,16 @@ The expected figure at 50,000 was 43 MB/s. The rest goes to learners that fell 2
 times a minute on these hosts. In an overloaded run at 75,000 the leader was back at 174 MB/s. At 25,000 the traffic is near the
 threshold, so relaying was intermittent. Neither change measurably improved the p99, because other limits came first.
 
+A last comparison, at rates that the link still carries, suggests that relays cost latency there:
+
+| Route | The leader's MB/s, at 25,000 and 37,500 events/s | p99 of the median generator, ms |
+| --- | --- | --- |
+| Direct | 69, 99 | 76, 705 |
+| Relays | 46, 62 | 97, 967 |
+
+The leader's host had 10-13% steal time in the relay runs and 1-2% in the others, so this needs a repeat. If it holds, the threshold
+`max_direct_learner_bytes_per_second` of 64 MiB/s is too low for these links.
+
 ## Unbalanced gateways
 
 - With ten generators, every partition's unfiltered consumer chose the first gateway, which sent 148 MB/s. Partitions now start at
