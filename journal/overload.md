@@ -1,0 +1,44 @@
+# Overload on a small cluster
+
+**Problem.** At full scale on 8 cores, the baseline did not just fall behind. It delivered half of the offered rate, held 65 to
+292 elections and grew to 28 GiB.
+
+## Where the time went
+
+With 20 cores, so that nothing queued (generational Shenandoah, 25,000 events/s), in percent of a core:
+
+| Process | Threads |
+| --- | --- |
+| Switch node | Core 87, collector 33, log sync 8, snapshots 4 |
+| Leading gateway | Delivery 57, core 32, collector 29, event store 28, log sync 10 |
+| Generator | 644 in all |
+
+That is 35 µs of a core thread per event, several times what the modules' microbenchmarks had shown. Decoding an event took 0.3-0.6 µs
+in a loop, and about 2.4 µs in the gateway's profile. A pointer chase on a busy machine of the same kind took about 200 ns a step
+over only 8 MiB. So cache misses probably explain the gap, and a profile with no peak. Hardware counters were not read.
+
+## Wrong guesses
+
+- *Catch-up never converges.* Multi-second latencies at scale 0.3 on one virtual machine coincided with stalls of the generator
+  itself. A first touch of a page cost about 19 µs there, against 3 µs on the benchmark machine.
+- *Longer cycles save most of the CPU.* From 500 to 2,000 µs the core thread went from 0.43 to 0.39 cores at scale 0.3. With 192
+  shards, a cycle rarely has two entries of one shard. The default is now 1,000 µs, which probably accounts for much of the p50's rise
+  from 8 to 13 ms; that was not measured by itself.
+- *A larger cache of rendered pages fixes `broadcast`'s start.* With 64 pages instead of 20, its p99 at scale 0.2 was still 5.7 s. The
+  fill ran at over three times the workload's rate. A fill of 60 s gave 31 ms, and the cache stayed at 20.
+
+## What fed the collapse
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The trunk resent every late signal each 250 ms, and the router and SDK did likewise | Encoding of trunk and request batches, and timeout scans, rose to the top of the profile | A resend budget of 1,000 a second. The trunk and SDK add one per timely success. |
+| A cycle read up to 1 MiB from each client socket, so heartbeats were late | `rolling-drain` at full scale had 1,273 elections and a 76 s stall | 64 KiB per client or trunk socket and cycle |
+
+After the second change, `rolling-drain` had no election and a 529 ms stall. That run also had 24 cores instead of 16 and a quieter
+host, so neither change's own gain is known.
+
+## Not tried
+
+- Refusing requests by their queueing delay. The 64 MiB of unanswered requests are seconds of work.
+- Fewer shards on a small cluster, or one log entry for several shards.
+- io_uring, and gateways that merge the shards directly.
