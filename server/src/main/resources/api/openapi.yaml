@@ -115,6 +115,7 @@ paths:
         - $ref: '#/components/parameters/last_event_id'
         - $ref: '#/components/parameters/heartbeat_ms'
         - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/compression'
         - $ref: '#/components/parameters/types'
         - $ref: '#/components/parameters/agent_ids'
         - $ref: '#/components/parameters/queues'
@@ -220,6 +221,7 @@ paths:
         - $ref: '#/components/parameters/last_event_id'
         - $ref: '#/components/parameters/heartbeat_ms'
         - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/compression'
         - $ref: '#/components/parameters/instance_id'
         - $ref: '#/components/parameters/attempt'
       responses:
@@ -501,6 +503,11 @@ components:
       name: format
       in: query
       schema: {type: string, enum: [json, cloudevents], default: json}
+    compression:
+      name: compression
+      in: query
+      description: With `zstd`, the stream consists of Zstandard frames of server-sent events. A WebSocket sends each frame as a binary message.
+      schema: {type: string, enum: [none, zstd], default: none}
     instance_id:
       name: instance_id
       in: query

@@ -3,9 +3,14 @@ package io.callswitch.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.consumer.ConsumerBuilder;
+import io.callswitch.client.consumer.StreamTransport;
+import io.callswitch.client.model.Filter;
 import io.callswitch.launcher.RawEventStream.Message;
 import io.callswitch.testkit.PortRange;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -13,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
 /** Uses a real gateway's routes as a consumer does. Each test has its own queue, so tests do not see each other. */
@@ -180,6 +187,42 @@ class ConsumerApiTest {
                 .isEqualTo(joinedCallId);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void sendsTheSameEventsWithCompression(StreamTransport transport) {
+        String queue = "compressed-" + transport;
+        List<String> plainEvents = new CopyOnWriteArrayList<>();
+        List<String> compressedEvents = new CopyOnWriteArrayList<>();
+        try (CallswitchClient client = CallswitchClient.builder()
+                .gatewayUrls(cluster.getClusterFile().getNode(GATEWAY).url())
+                .token(cluster.getClusterFile().token())
+                .build()) {
+            ConsumerBuilder builder = client.consumeEvents(Filter.ALL.withQueues(queue))
+                    .transport(transport)
+                    .afterOffset(0);
+            builder.compression(true)
+                    .start(event -> compressedEvents.add(event.toString()))
+                    .getReadiness()
+                    .join();
+            createCall(queue);
+            await().atMost(ApiClient.TIMEOUT).until(() -> compressedEvents.size() == 1);
+            for (int index = 0; index < 20; index++) {
+                createCall(
+                        queue,
+                        ",'attributes':{'note':'" + new BigInteger(100_000, new Random(index)).toString(32) + "'}");
+            }
+            builder.compression(false).start(event -> plainEvents.add(event.toString()));
+            List<String> replayedEvents = new CopyOnWriteArrayList<>();
+            builder.compression(true).start(event -> replayedEvents.add(event.toString()));
+
+            await().atMost(ApiClient.TIMEOUT)
+                    .untilAsserted(() -> assertThat(plainEvents)
+                            .hasSize(21)
+                            .isEqualTo(compressedEvents)
+                            .isEqualTo(replayedEvents));
+        }
+    }
+
     @Test
     void pagesAJournal() {
         String callId = createCall("paged");
@@ -257,6 +300,7 @@ class ConsumerApiTest {
             GET  | /v1/events?agent_id=a1            | ""                               | agent_ids
             GET  | /v1/events?queues=                | ""                               | queues
             GET  | /v1/events?format=xml             | ""                               | format
+            GET  | /v1/events?compression=lzma       | ""                               | compression
             GET  | /v1/events?heartbeat_ms=1         | ""                               | heartbeat_ms
             PUT  | /v1/subscriptions/a%20b           | ""                               | subscription name
             PUT  | /v1/subscriptions/s               | {'filter':{'queue':['q']}}       | unknown field

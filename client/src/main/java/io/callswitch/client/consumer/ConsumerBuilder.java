@@ -1,9 +1,11 @@
 package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.Filter;
+import io.callswitch.client.transport.Endpoint;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Configures and starts one {@link EventConsumer}. */
@@ -13,6 +15,7 @@ public final class ConsumerBuilder {
     private final Filter filter;
     private long afterOffset = EventConsumer.UNKNOWN_OFFSET;
     private StreamTransport transport = StreamTransport.WEBSOCKET;
+    private Predicate<Endpoint> usesCompression = gateway -> !gateway.isLoopback();
     private Duration ackInterval = Duration.ofSeconds(1);
     private Executor executor;
     private int parallelism = 1;
@@ -38,6 +41,12 @@ public final class ConsumerBuilder {
     /** Sets the protocol. The default is WebSocket. */
     public ConsumerBuilder transport(StreamTransport transport) {
         this.transport = transport;
+        return this;
+    }
+
+    /** Sets whether the gateway compresses the stream. By default it does, unless its address is a loopback address. */
+    public ConsumerBuilder compression(boolean enabled) {
+        this.usesCompression = gateway -> enabled;
         return this;
     }
 
@@ -92,6 +101,7 @@ public final class ConsumerBuilder {
                         filter,
                         afterOffset,
                         transport,
+                        usesCompression,
                         ackInterval,
                         executor,
                         parallelism,

@@ -95,8 +95,8 @@ final class ResumingStream implements MessageConnection.Listener {
         attemptStartNanos = System.nanoTime();
         connectionOffset = sink.getResumeOffset();
         connection = options.transport() == StreamTransport.SSE
-                ? new ServerSentEventConnection(requests.getConnector(), selected, formatPath(), this)
-                : new WebSocketConnection(requests.getConnector(), selected, formatPath(), this);
+                ? new ServerSentEventConnection(requests.getConnector(), selected, formatPath(selected), this)
+                : new WebSocketConnection(requests.getConnector(), selected, formatPath(selected), this);
         connection.connect(loop);
         // With a fixed timeout, no consumer could ever connect to gateways that are all slower than it.
         long timeoutMillis = READY_TIMEOUT_MILLIS * Math.min(1 + readyTimeoutCount, MAX_READY_TIMEOUT_FACTOR);
@@ -289,7 +289,7 @@ final class ResumingStream implements MessageConnection.Listener {
         onFailure(CallswitchException.createLocal(code, Outcome.REJECTED, detail, null));
     }
 
-    private String formatPath() {
+    private String formatPath(Endpoint selected) {
         String name = options.subscriptionName();
         String path = name == null ? "/v1/events" : Paths.formatResource("subscriptions", name) + "/events";
         QueryStringEncoder query = Paths.createQuery(path, options.filter());
@@ -299,6 +299,9 @@ final class ResumingStream implements MessageConnection.Listener {
         if (name != null) {
             query.addParam("instance_id", instanceId);
             query.addParam("attempt", Long.toString(attemptCount));
+        }
+        if (options.usesCompression().test(selected)) {
+            query.addParam("compression", "zstd");
         }
         return query.toString();
     }

@@ -1,5 +1,7 @@
 package io.callswitch.client.transport;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.URI;
 
 /** One node's address and what the client knows about its health. Thread-safe. */
@@ -27,6 +29,12 @@ public final class Endpoint {
 
     public boolean hasProgressedSince(long nanos) {
         return lastProgressNanos - nanos > 0;
+    }
+
+    /** Returns whether the host is {@code localhost} or a loopback address. It resolves no name. */
+    public boolean isLoopback() {
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(url.getHost());
+        return address == null ? url.getHost().equals("localhost") : address.isLoopbackAddress();
     }
 
     boolean usesTls() {

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A stream of server-sent events with one JSON message in each. */
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class ServerSentEventConnection extends MessageConnection {
     private final ServerSentEventParser parser = new ServerSentEventParser(this::reportMessage);
     private final ByteBuf errorBody = Unpooled.buffer(0, MAX_MESSAGE_BYTES);
+    private Consumer<ByteBuf> chunkReader = parser::parseChunk;
     private @Nullable HttpResponse errorResponse;
 
     public ServerSentEventConnection(Connector connector, Endpoint endpoint, String path, Listener listener) {
@@ -38,6 +40,9 @@ public final class ServerSentEventConnection extends MessageConnection {
             handleChunk(context, chunk);
         } else if (message instanceof HttpResponse response) {
             if (response.status().equals(HttpResponseStatus.OK)) {
+                if (response.headers().contains(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.ZSTD, true)) {
+                    chunkReader = new FrameDecompressor(parser::parseChunk)::decompressChunk;
+                }
                 reportOpen();
             } else {
                 errorResponse = response;
@@ -47,7 +52,7 @@ public final class ServerSentEventConnection extends MessageConnection {
 
     private void handleChunk(ChannelHandlerContext context, HttpContent chunk) {
         if (errorResponse == null) {
-            parser.parseChunk(chunk.content());
+            chunkReader.accept(chunk.content());
         } else {
             errorBody.writeBytes(chunk.content());
         }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
@@ -17,10 +18,12 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 
-/** A WebSocket with one JSON message in each text frame. */
+/** A WebSocket with one JSON message in each text frame, and compressed server-sent events in each binary frame. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in channelInactive.
 public final class WebSocketConnection extends MessageConnection {
     private final WebSocketClientHandshaker handshaker;
+    private final FrameDecompressor decompressor =
+            new FrameDecompressor(new ServerSentEventParser(this::reportMessage)::parseChunk);
     private boolean flushScheduled;
 
     public WebSocketConnection(Connector connector, Endpoint endpoint, String path, Listener listener) {
@@ -64,6 +67,8 @@ public final class WebSocketConnection extends MessageConnection {
     protected void channelRead0(ChannelHandlerContext context, Object message) {
         if (message instanceof TextWebSocketFrame frame) {
             reportMessage(ByteBufUtil.getBytes(frame.content()));
+        } else if (message instanceof BinaryWebSocketFrame frame) {
+            decompressor.decompressChunk(frame.content());
         } else if (message instanceof PingWebSocketFrame ping) {
             context.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
         } else if (message instanceof CloseWebSocketFrame) {

@@ -16,6 +16,8 @@ import io.callswitch.server.http.Json;
 import io.callswitch.server.http.ProblemJson;
 import io.callswitch.server.http.StreamConnection;
 import io.callswitch.server.http.StreamListener;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -74,7 +76,9 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void sendReady(long consumerEpoch, long afterOffset) {
-        connection = format.webSocket() ? exchange.acceptWebSocket(this) : exchange.startEventStream(this);
+        connection = format.webSocket()
+                ? exchange.acceptWebSocket(this)
+                : exchange.startEventStream(format.compressed() ? HttpHeaderValues.ZSTD : null, this);
         // The id lets an EventSource that disconnects before its first event resume with no gap.
         sendControl("ready", formatRetryField(createRetryMillis()) + formatIdField(afterOffset), generator -> {
             generator.writeNumberProperty("consumer_epoch", consumerEpoch);
@@ -84,7 +88,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void sendEvents(List<FeedEvent> events) {
-        getConnection().write(frameCache.getFrames(getConnection().getAllocator(), format, events));
+        writeFrames(frameCache.getFrames(getConnection().getAllocator(), format, events));
     }
 
     @Override
@@ -170,8 +174,11 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     }
 
     private void sendControl(String type, String eventStreamFields, Consumer<JsonGenerator> propertyWriter) {
-        getConnection()
-                .write(format.frameControl(getConnection().getAllocator(), type, eventStreamFields, propertyWriter));
+        writeFrames(format.frameControl(getConnection().getAllocator(), type, eventStreamFields, propertyWriter));
+    }
+
+    private void writeFrames(ByteBuf frames) {
+        getConnection().write(format.addTransportHeader(frames));
     }
 
     /** The jitter spreads the consumers of a failed gateway over time. */

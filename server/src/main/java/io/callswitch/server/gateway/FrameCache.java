@@ -28,7 +28,7 @@ final class FrameCache {
             releaseTask.requestRun();
         }
         return framesByFormat
-                .computeIfAbsent(format, _ -> format.frameEvents(allocator, events))
+                .computeIfAbsent(format.getCacheKey(), _ -> format.frameEvents(allocator, events))
                 .retainedDuplicate();
     }
 

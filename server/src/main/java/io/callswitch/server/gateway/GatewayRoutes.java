@@ -84,6 +84,11 @@ public final class GatewayRoutes {
         if (!format.equals("json") && !format.equals("cloudevents")) {
             throw Inputs.createInvalidRequest("\"format\" must be \"json\" or \"cloudevents\".");
         }
-        return new StreamFormat(exchange.isWebSocketUpgrade(), format.equals("cloudevents"));
+        String compression = Objects.requireNonNullElse(exchange.getQueryParameter("compression"), "none");
+        if (!compression.equals("none") && !compression.equals("zstd")) {
+            throw Inputs.createInvalidRequest("\"compression\" must be \"none\" or \"zstd\".");
+        }
+        return new StreamFormat(
+                exchange.isWebSocketUpgrade(), format.equals("cloudevents"), compression.equals("zstd"));
     }
 }

@@ -10,8 +10,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
-/** Frames the messages of a stream, as WebSocket text frames or as server-sent events. */
-record StreamFormat(boolean webSocket, boolean cloudEvents) {
+/**
+ * Frames the messages of a stream, as WebSocket text frames or as server-sent events.
+ *
+ * @param compressed whether each write is a Zstandard frame of server-sent events, which a WebSocket sends as one binary
+ *     message
+ */
+record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) {
     /** Covers either transport's framing of one event. */
     private static final int MAX_FRAMING_BYTES = 32;
 
@@ -22,17 +27,17 @@ record StreamFormat(boolean webSocket, boolean cloudEvents) {
         for (int index = 0; index < events.size(); index++) {
             capacity += events.get(index).getJson().length + MAX_FRAMING_BYTES;
         }
-        ByteBuf frames = allocator.ioBuffer(capacity);
+        ByteBuf frames = allocator.directBuffer(capacity);
         for (int index = 0; index < events.size(); index++) {
             FeedEvent event = events.get(index);
             byte[] json = cloudEvents ? CloudEventJson.renderCloudEvent(event) : event.getJson();
-            if (webSocket) {
+            if (webSocket && !compressed) {
                 writeTextFrame(frames, json);
             } else {
                 writeServerSentEvent(frames, "id: " + event.getOffset() + "\ndata: ", json);
             }
         }
-        return frames;
+        return compressed ? compressMessages(frames) : frames;
     }
 
     /**
@@ -47,13 +52,33 @@ record StreamFormat(boolean webSocket, boolean cloudEvents) {
             generator.writeStringProperty("type", type);
             propertyWriter.accept(generator);
         });
-        ByteBuf frame = allocator.ioBuffer();
-        if (webSocket) {
+        ByteBuf frame = allocator.directBuffer();
+        if (webSocket && !compressed) {
             writeTextFrame(frame, json);
         } else {
             writeServerSentEvent(frame, eventStreamFields + "event: " + type + "\ndata: ", json);
         }
+        return compressed ? compressMessages(frame) : frame;
+    }
+
+    /** Releases {@code messages}. */
+    private ByteBuf compressMessages(ByteBuf messages) {
+        int start = WebSocketFrames.MAX_HEADER_BYTES;
+        ByteBuf frame =
+                messages.alloc().directBuffer(start + FrameCompressor.getMaxFrameBytes(messages.readableBytes()));
+        FrameCompressor.writeFrame(frame.setIndex(start, start), messages);
+        messages.release();
         return frame;
+    }
+
+    /** Completes a result of {@link #frameEvents} or {@link #frameControl}, and changes none of its readable bytes. */
+    ByteBuf addTransportHeader(ByteBuf frames) {
+        return webSocket && compressed ? WebSocketFrames.prependBinaryHeader(frames) : frames;
+    }
+
+    /** Returns one format for all those whose {@link #frameEvents} is the same. */
+    StreamFormat getCacheKey() {
+        return compressed ? new StreamFormat(/* webSocket= */ false, cloudEvents, /* compressed= */ true) : this;
     }
 
     private static void writeTextFrame(ByteBuf target, byte[] json) {

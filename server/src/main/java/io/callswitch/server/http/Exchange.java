@@ -102,17 +102,20 @@ public final class Exchange {
     }
 
     /** Sends the headers of a server-sent event stream. Its body is not chunked and ends when the socket closes. */
-    public StreamConnection startEventStream(StreamListener listener) {
-        return connection.startStream(request, getPrincipal(), HttpHeaderValues.TEXT_EVENT_STREAM, listener);
+    public StreamConnection startEventStream(@Nullable CharSequence contentEncoding, StreamListener listener) {
+        return connection.startStream(
+                request, getPrincipal(), HttpHeaderValues.TEXT_EVENT_STREAM, contentEncoding, listener);
     }
 
     /** Sends the headers of a JSON response whose body ends when the socket closes. Call it on the scheduler. */
     public StreamConnection startJsonStream(StreamListener listener) {
-        return connection.startStream(request, getPrincipal(), HttpHeaderValues.APPLICATION_JSON, listener);
+        return connection.startStream(
+                request, getPrincipal(), HttpHeaderValues.APPLICATION_JSON, /* contentEncoding= */ null, listener);
     }
 
     /** Completes the WebSocket handshake. {@link #isWebSocketUpgrade} must be true. */
     public StreamConnection acceptWebSocket(StreamListener listener) {
-        return connection.startStream(request, getPrincipal(), /* contentType= */ null, listener);
+        return connection.startStream(
+                request, getPrincipal(), /* contentType= */ null, /* contentEncoding= */ null, listener);
     }
 }

@@ -142,7 +142,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     /** Starts a response of {@code contentType} with no length, or a WebSocket if it is null. */
     StreamConnection startStream(
-            Request request, Principal principal, @Nullable CharSequence contentType, StreamListener listener) {
+            Request request,
+            Principal principal,
+            @Nullable CharSequence contentType,
+            @Nullable CharSequence contentEncoding,
+            StreamListener listener) {
         var stream = new StreamConnection(channel, scheduler, contentType == null);
         if (isOpen()) {
             ChannelPipeline pipeline = channel.pipeline();
@@ -150,7 +154,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             if (contentType == null) {
                 WebSocketUpgrade.acceptUpgrade(channel, request);
             } else {
-                writeStreamHeaders(contentType);
+                writeStreamHeaders(contentType, contentEncoding);
                 pipeline.remove(HttpServerCodec.class);
             }
             pipeline.addLast(new StreamInputHandler(stream, listener, scheduler));
@@ -166,13 +170,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         return stream;
     }
 
-    private void writeStreamHeaders(CharSequence contentType) {
+    private void writeStreamHeaders(CharSequence contentType, @Nullable CharSequence contentEncoding) {
         var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set("x-accel-buffering", "no");
+        if (contentEncoding != null) {
+            response.headers().set(HttpHeaderNames.CONTENT_ENCODING, contentEncoding);
+        }
         channel.writeAndFlush(response);
     }
 

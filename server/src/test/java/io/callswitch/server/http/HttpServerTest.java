@@ -264,7 +264,7 @@ class HttpServerTest {
                 connection = exchange.acceptWebSocket(this);
                 onTextMessage("first".getBytes(UTF_8));
             } else {
-                connection = exchange.startEventStream(this);
+                connection = exchange.startEventStream(/* contentEncoding= */ null, this);
                 connection.write(Unpooled.copiedBuffer("data: 1\n\n", UTF_8));
             }
             openStreamCount.incrementAndGet();

@@ -1,0 +1,47 @@
+package io.callswitch.client.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FrameDecompressorTest {
+    private final List<String> contents = new ArrayList<>();
+    private final FrameDecompressor decompressor =
+            new FrameDecompressor(content -> contents.add(content.toString(UTF_8)));
+
+    @Test
+    void decodesFramesAtEveryChunkSize() {
+        List<String> expected = List.of("a", "call ".repeat(60_000), "last frame");
+        ByteBuf frames = Unpooled.buffer();
+        expected.forEach(content -> frames.writeBytes(Zstd.compress(content.getBytes(UTF_8))));
+        for (int chunkBytes = 1; chunkBytes <= frames.writerIndex(); chunkBytes++) {
+            contents.clear();
+            frames.readerIndex(0);
+            while (frames.isReadable()) {
+                decompressor.decompressChunk(frames.readSlice(Math.min(chunkBytes, frames.readableBytes())));
+            }
+            assertThat(contents).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void rejectsContentAboveTheLimit() {
+        byte[] frame = Zstd.compress(new byte[MessageConnection.MAX_MESSAGE_BYTES + 1]);
+        assertThatThrownBy(() -> decompressor.decompressChunk(Unpooled.wrappedBuffer(frame)))
+                .hasMessageContaining("the limit is");
+    }
+
+    @Test
+    void rejectsUncompressedInput() {
+        assertThatThrownBy(() -> decompressor.decompressChunk(Unpooled.copiedBuffer("data: {}\n\n", UTF_8)))
+                .isInstanceOf(ZstdException.class);
+    }
+}
