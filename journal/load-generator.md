@@ -40,6 +40,26 @@ An application cannot choose a call's owner. Choosing request ids that hash to a
 internals. So the generator starts N/(N-1) times the rate on N nodes, and counts from the events' `owner` how many crossed.
 On 3 nodes that is 750 transfers a second for 500, which makes the small cluster's run harder, not easier.
 
+## How compressible the application data is
+
+Payloads were random characters, which no LZ77 compressor can shrink, so every measurement of compression was too pessimistic.
+A short list of real sentences would have erred the other way. They now come from a vocabulary of 10,000 made-up words with Zipf
+frequencies and recurring word pairs, and 4% of the tokens are random numbers or ids.
+
+The references are files of Snappy's test corpus. Each text was cut into payloads of 134 bytes, which were shuffled. Ratios:
+
+| Text | LZ4, 4 KiB blocks | LZ4, 96 KiB | zstd -1, 4 KiB | zstd -1, 96 KiB |
+| --- | --- | --- | --- | --- |
+| Random characters, as before | 1.00 | 1.00 | 1.32 | 1.34 |
+| **Synthetic text** | 1.22 | 1.38 | 1.90 | 2.19 |
+| A play (`asyoulik.txt`) | 1.26 | 1.47 | 1.77 | 2.18 |
+| A novel (`alice29.txt`) | 1.31 | 1.59 | 1.86 | 2.34 |
+| URLs | 1.44 | 1.77 | 1.95 | 2.63 |
+| HTML | 2.00 | 3.29 | 2.62 | 4.76 |
+
+So the text is at the less compressible end of real data. The peer benchmark draws from the same text.
+`payload: {content: random}` keeps the worst case measurable.
+
 ## Wrong guesses
 
 - The progress line first showed the latency of the actions scheduled in the last second. That can never exceed one second,

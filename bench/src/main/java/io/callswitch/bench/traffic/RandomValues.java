@@ -6,8 +6,6 @@ import java.util.SplittableRandom;
 
 /** One generator thread's seeded draws. */
 public final class RandomValues {
-    private static final String ALPHABET =
-            "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789     eeeettaaoinsr-_.,:";
     // Larger than the window of a compressor, so that payloads do not look like repeats.
     private static final int TEXT_POOL_LENGTH = 4 << 20;
 
@@ -21,9 +19,7 @@ public final class RandomValues {
         this.random = random;
         queues = WeightedChoice.createZipf(
                 plan.workload().queues(), plan.workload().distributions().queueExponent());
-        var text = new StringBuilder(TEXT_POOL_LENGTH);
-        random.ints(TEXT_POOL_LENGTH, 0, ALPHABET.length()).forEach(index -> text.append(ALPHABET.charAt(index)));
-        textPool = text.toString();
+        textPool = SyntheticText.generateText(plan.workload().payload().content(), TEXT_POOL_LENGTH, random);
     }
 
     public double drawLognormal(double mean, double sigma) {

@@ -68,12 +68,19 @@ public record Workload(
         }
     }
 
-    /** The lognormal size of each action's application data. */
-    public record Payload(int meanBytes, double sigma, int maxBytes) {
+    /** The lognormal size and the content of each action's application data. */
+    public record Payload(int meanBytes, double sigma, int maxBytes, Content content) {
+        /** Words with some numbers and ids, or random characters like those of encrypted data in Base64. */
+        public enum Content {
+            TEXT,
+            RANDOM
+        }
+
         public Payload {
             checkRange(maxBytes, 32, 60_000, "max_bytes");
             checkRange(meanBytes, 32, maxBytes, "mean_bytes");
             checkShape(sigma, "sigma");
+            checkPresent(content, "content");
         }
     }
 

@@ -29,7 +29,7 @@ class WorkloadsTest {
         Workload workload = loadText("{extends: base.yaml, payload: {mean_bytes: 900}}");
 
         assertThat(workload.agents()).isEqualTo(9);
-        assertThat(workload.payload()).isEqualTo(new Workload.Payload(900, 1, 8192));
+        assertThat(workload.payload()).isEqualTo(new Workload.Payload(900, 1, 8192, Workload.Payload.Content.TEXT));
         assertThat(workload.consumers().get("by_queue"))
                 .extracting(ConsumerGroup::count, ConsumerGroup::filter)
                 .containsExactly(7, ConsumerGroup.FilterKind.QUEUE);
