@@ -1,0 +1,72 @@
+package io.callswitch.protocol.wire;
+
+import java.util.Arrays;
+
+/** An encoded message that is changed in place. */
+public class ResizableBytes {
+    private static final int SPARE_BYTES = 64;
+
+    byte[] bytes;
+    int size;
+
+    /** Takes ownership of {@code bytes}, whose first {@code size} elements are the content. */
+    public ResizableBytes(byte[] bytes, int size) {
+        this.bytes = bytes;
+        this.size = size;
+    }
+
+    public final int getSizeBytes() {
+        return size;
+    }
+
+    public final void reserveBytes(int addedBytes) {
+        if (size + addedBytes > bytes.length) {
+            bytes = Arrays.copyOf(bytes, size + addedBytes + Math.max(SPARE_BYTES, size / 8));
+        }
+    }
+
+    /** Returns a view of the content from {@code start}, which is valid until that range changes. */
+    public final WireMessage wrapMessage(int start, int lastField) {
+        return new WireMessage(bytes, start, size, lastField);
+    }
+
+    public final byte[] toByteArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    /** Replaces the whole content with a copy of the content of a length-delimited field. */
+    public final void copyContent(WireMessage source, int field) {
+        bytes = Arrays.copyOfRange(source.bytes, source.getContentOffset(field), source.offsets[field + 1]);
+        size = bytes.length;
+    }
+
+    /** Applies the patch in {@code field}, which a {@link WireEditor} recorded for equal content. */
+    public final void applyPatch(WireMessage source, int field) {
+        int position = source.getContentOffset(field);
+        while (position < source.offsets[field + 1]) {
+            position = applyEdit(source.bytes, position);
+        }
+    }
+
+    /** Applies the edit at {@code editOffset} of {@code patch}, and returns the offset of the next one. */
+    final int applyEdit(byte[] patch, int editOffset) {
+        int offset = (int) Wire.readVarint(patch, editOffset);
+        int position = Wire.skipVarint(patch, editOffset);
+        int deletedCount = (int) Wire.readVarint(patch, position);
+        position = Wire.skipVarint(patch, position);
+        int insertedCount = (int) Wire.readVarint(patch, position);
+        position = Wire.skipVarint(patch, position);
+        resizeRange(offset, deletedCount, insertedCount);
+        System.arraycopy(patch, position, bytes, offset, insertedCount);
+        return position + insertedCount;
+    }
+
+    /** Changes the length of the range at {@code offset} by moving what follows it. */
+    final void resizeRange(int offset, int oldLength, int newLength) {
+        if (newLength != oldLength) {
+            reserveBytes(newLength - oldLength);
+            System.arraycopy(bytes, offset + oldLength, bytes, offset + newLength, size - offset - oldLength);
+            size += newLength - oldLength;
+        }
+    }
+}

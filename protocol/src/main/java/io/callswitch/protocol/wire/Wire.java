@@ -1,0 +1,56 @@
+package io.callswitch.protocol.wire;
+
+import com.google.protobuf.WireFormat;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** The primitives of the wire format. A field's offset is that of its tag. */
+public final class Wire {
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    static final int TAG_TYPE_BITS = 3;
+    static final int VARINT_BITS = 7;
+    static final int VARINT_MASK = 0x7f;
+
+    private Wire() {}
+
+    public static long readVarint(byte[] bytes, int offset) {
+        int position = offset;
+        long value = bytes[position] & VARINT_MASK;
+        for (int shift = VARINT_BITS; bytes[position] < 0; shift += VARINT_BITS) {
+            position++;
+            value |= (long) (bytes[position] & VARINT_MASK) << shift;
+        }
+        return value;
+    }
+
+    public static int skipVarint(byte[] bytes, int offset) {
+        int position = offset;
+        while (bytes[position] < 0) {
+            position++;
+        }
+        return position + 1;
+    }
+
+    /** Returns the offset of the content of a length-delimited field. */
+    public static int skipHeader(byte[] bytes, int fieldOffset) {
+        return skipVarint(bytes, skipVarint(bytes, fieldOffset));
+    }
+
+    public static int skipField(byte[] bytes, int fieldOffset) {
+        int valueOffset = skipVarint(bytes, fieldOffset);
+        return switch (WireFormat.getTagWireType(bytes[fieldOffset])) {
+            case WireFormat.WIRETYPE_LENGTH_DELIMITED ->
+                skipVarint(bytes, valueOffset) + (int) readVarint(bytes, valueOffset);
+            case WireFormat.WIRETYPE_VARINT -> skipVarint(bytes, valueOffset);
+            case WireFormat.WIRETYPE_FIXED64 -> valueOffset + Long.BYTES;
+            case WireFormat.WIRETYPE_FIXED32 -> valueOffset + Integer.BYTES;
+            default -> throw createMalformedField(fieldOffset);
+        };
+    }
+
+    static IllegalStateException createMalformedField(int fieldOffset) {
+        return new IllegalStateException("The field at offset " + fieldOffset
+                + " has an unsupported wire type, a wrong length, or a number that is out of order");
+    }
+}

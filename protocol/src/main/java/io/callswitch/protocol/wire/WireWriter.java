@@ -1,0 +1,153 @@
+package io.callswitch.protocol.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+
+/**
+ * Encodes a message, copying fields of other messages without decoding them. The caller writes fields in ascending
+ * order. A zero and an empty string are omitted, so the bytes equal those of the generated encoder.
+ */
+public final class WireWriter extends ResizableBytes {
+    private static final int MAX_VARINT_BYTES = 10;
+
+    public WireWriter(int capacityBytes) {
+        super(new byte[capacityBytes], 0);
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public void writeVarint(int field, long value) {
+        if (value != 0) {
+            writeExplicitVarint(field, value);
+        }
+    }
+
+    /** Also writes a zero, as a member of a {@code oneof} needs. */
+    public void writeExplicitVarint(int field, long value) {
+        writeTag(field, WireFormat.WIRETYPE_VARINT);
+        appendVarint(value);
+    }
+
+    public void writeBoolean(int field, boolean value) {
+        writeVarint(field, value ? 1 : 0);
+    }
+
+    public void writeFixed64(int field, long value) {
+        if (value != 0) {
+            writeTag(field, WireFormat.WIRETYPE_FIXED64);
+            reserveBytes(Long.BYTES);
+            Wire.LONGS.set(bytes, size, value);
+            size += Long.BYTES;
+        }
+    }
+
+    public void writeString(int field, String value) {
+        if (!value.isEmpty()) {
+            byte[] text = value.getBytes(UTF_8);
+            writeRange(field, text, 0, text.length);
+        }
+    }
+
+    /** Writes a length-delimited field, even if {@code content} is empty. */
+    public void writeContent(int field, ByteString content) {
+        writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        appendVarint(content.size());
+        reserveBytes(content.size());
+        content.copyTo(bytes, size);
+        size += content.size();
+    }
+
+    public void writeContent(int field, ResizableBytes content) {
+        writeRange(field, content.bytes, 0, content.size);
+    }
+
+    public void writeMessage(int field, MessageLite message) {
+        writeRange(field, message.toByteArray(), 0, message.getSerializedSize());
+    }
+
+    public void writeMessage(int field, WireMessage message) {
+        writeRange(field, message.bytes, message.offsets[1], message.offsets[1] + message.getSizeBytes());
+    }
+
+    /** Copies the fields from {@code firstField} through {@code lastField} under their own numbers. */
+    public void copyFields(WireMessage source, int firstField, int lastField) {
+        appendRange(source.bytes, source.offsets[firstField], source.offsets[lastField + 1]);
+    }
+
+    public void copyField(WireMessage source, int field) {
+        copyFields(source, field, field);
+    }
+
+    /** Copies each element of {@code sourceField}, if there is any, under the number {@code field}. */
+    public void copyField(int field, WireMessage source, int sourceField) {
+        int offset = source.offsets[sourceField];
+        while (offset < source.offsets[sourceField + 1]) {
+            int nextOffset = Wire.skipField(source.bytes, offset);
+            writeTag(field, WireFormat.getTagWireType(source.bytes[offset]));
+            appendRange(source.bytes, Wire.skipVarint(source.bytes, offset), nextOffset);
+            offset = nextOffset;
+        }
+    }
+
+    /** Starts a nested message, and returns the argument for {@link #endContent}. */
+    public int beginMessage(int field) {
+        writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        return beginContent();
+    }
+
+    /** Starts content that has a length and no tag, and returns the argument for {@link #endContent}. */
+    public int beginContent() {
+        appendVarint(0);
+        return size;
+    }
+
+    /** Writes the length of what was written since {@code contentOffset}, and returns the content's final offset. */
+    public int endContent(int contentOffset) {
+        int length = size - contentOffset;
+        resizeRange(contentOffset - 1, 1, CodedOutputStream.computeUInt32SizeNoTag(length));
+        return putVarint(contentOffset - 1, length);
+    }
+
+    /** The result shares this writer's memory, so it is valid until {@link #clear}. */
+    public ByteString toByteString() {
+        return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+    }
+
+    void appendVarint(long value) {
+        reserveBytes(MAX_VARINT_BYTES);
+        size = putVarint(size, value);
+    }
+
+    private int putVarint(int offset, long value) {
+        int position = offset;
+        long remainder = value;
+        for (; (remainder & ~Wire.VARINT_MASK) != 0; remainder >>>= Wire.VARINT_BITS) {
+            bytes[position++] = (byte) (remainder | ~Wire.VARINT_MASK);
+        }
+        bytes[position] = (byte) remainder;
+        return position + 1;
+    }
+
+    private void writeTag(int field, int wireType) {
+        appendVarint((field << Wire.TAG_TYPE_BITS) | wireType);
+    }
+
+    private void writeRange(int field, byte[] source, int start, int end) {
+        writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        appendVarint(end - start);
+        appendRange(source, start, end);
+    }
+
+    private void appendRange(byte[] source, int start, int end) {
+        reserveBytes(end - start);
+        System.arraycopy(source, start, bytes, size, end - start);
+        size += end - start;
+    }
+}
