@@ -63,10 +63,12 @@ public final class CallEngine {
      * with the error of {@link Calls#requireActive} for {@code other}.
      *
      * @param other the call that {@code command.getOtherCallId()} resolves to
+     * @param otherEventIndex the {@code RelatedCall.last_event_index} of {@code other}, or 0 if it is in the same shard
      */
-    public static Transition joinCalls(CallState addressed, CallState other, Command command, CallContext context) {
+    public static Transition joinCalls(
+            CallState addressed, CallState other, long otherEventIndex, Command command, CallContext context) {
         var transition = new TransitionBuilder(context);
-        Joins.joinCalls(transition, addressed, other, command);
+        Joins.joinCalls(transition, addressed, other, otherEventIndex, command);
         return transition.build();
     }
 

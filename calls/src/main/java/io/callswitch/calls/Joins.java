@@ -17,7 +17,8 @@ import java.util.List;
 final class Joins {
     private Joins() {}
 
-    static void joinCalls(TransitionBuilder transition, CallState addressed, CallState other, Command command) {
+    static void joinCalls(
+            TransitionBuilder transition, CallState addressed, CallState other, long otherEventIndex, Command command) {
         validateSources(addressed, other, command.getDropLegIdsList());
         List<Attribute> attributes = Attributes.mergeChanges(other.getAttributesList(), addressed.getAttributesList());
         Attributes.requireWithinLimit(attributes, ErrorCode.INVALID_STATE);
@@ -33,7 +34,8 @@ final class Joins {
         var event = createEvent(EventType.CALL_JOINED)
                 .setReason(Reason.valueOf(command.getType().name()))
                 .addSources(RelatedCalls.describeSource(addressed, addressed.getSequence()))
-                .addSources(RelatedCalls.describeSource(other, other.getSequence()))
+                .addSources(
+                        RelatedCalls.describeSource(other, other.getSequence()).setLastEventIndex(otherEventIndex))
                 .addTargets(RelatedCalls.describeTarget(target));
         editor.emitResult(command, event).setConferenceId(target.getConferenceId());
         Hangups.releaseLegs(

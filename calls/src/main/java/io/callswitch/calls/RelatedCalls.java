@@ -7,8 +7,8 @@ import io.callswitch.protocol.proto.RelatedCall;
 final class RelatedCalls {
     private RelatedCalls() {}
 
-    static RelatedCall describeSource(CallState call, long lastSequence) {
-        return describeCall(call).setLastSequence(lastSequence).build();
+    static RelatedCall.Builder describeSource(CallState call, long lastSequence) {
+        return describeCall(call).setLastSequence(lastSequence);
     }
 
     static RelatedCall describeTarget(CallState call) {

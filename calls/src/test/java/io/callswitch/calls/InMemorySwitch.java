@@ -78,7 +78,7 @@ final class InMemorySwitch implements CallContext {
     JsonNode sendCommand(String callId, String body) {
         Command command = CommandJson.parseCommand(parseJson(body), "r" + ++requestCount);
         Transition transition = Commands.isJoin(command)
-                ? CallEngine.joinCalls(calls.get(callId), calls.get(command.getOtherCallId()), command, this)
+                ? CallEngine.joinCalls(calls.get(callId), calls.get(command.getOtherCallId()), 0, command, this)
                 : CallEngine.executeCommand(calls.get(callId), command, this);
         commitTransition(transition);
         return JsonMapper.shared().readTree(CommandJson.renderResult(command.getRequestId(), transition.result()));

@@ -1,36 +1,178 @@
 package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.protocol.EventBlockBuilder;
+import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 
 /**
- * Events with consecutive offsets. Immutable, so it may be passed to any thread.
- *
- * @param events encoded {@code Event} messages
+ * Encoded {@code Event} messages with consecutive offsets, in one array. Immutable, so it may be passed to any thread.
  */
-public record EventBatch(long firstOffset, List<ByteString> events) {
-    public EventBatch {
-        events = List.copyOf(events);
+public final class EventBatch {
+    private final long firstOffset;
+    private final byte[] array;
+
+    /** Elements {@code 2i} to {@code 2i + 2} are the positions of event i's length prefix, first byte and end. */
+    private final int[] positions;
+
+    private final int firstIndex;
+    private final int eventCount;
+
+    private EventBatch(long firstOffset, byte[] array, int[] positions, int firstIndex, int eventCount) {
+        this.firstOffset = firstOffset;
+        this.array = array;
+        this.positions = positions;
+        this.firstIndex = firstIndex;
+        this.eventCount = eventCount;
+    }
+
+    /** Takes ownership of {@code block}, which has the format of {@link EventBlockBuilder}. */
+    public EventBatch(long firstOffset, int eventCount, byte[] block) {
+        this(firstOffset, block, findPositions(block, eventCount), 0, eventCount);
+    }
+
+    public EventBatch(long firstOffset, List<ByteString> events) {
+        this(firstOffset, events.size(), encodeBlock(events));
+    }
+
+    /** Joins {@code batches}, which continue from {@code firstOffset} with no gap. */
+    public static EventBatch concatenateBatches(long firstOffset, List<EventBatch> batches) {
+        if (batches.size() == 1) {
+            return batches.getFirst();
+        }
+        byte[] block = new byte
+                [Math.toIntExact(
+                        batches.stream().mapToLong(EventBatch::countBytes).sum())];
+        int position = 0;
+        int eventCount = 0;
+        for (EventBatch batch : batches) {
+            batch.block().copyTo(block, position);
+            position += (int) batch.countBytes();
+            eventCount += batch.eventCount;
+        }
+        return new EventBatch(firstOffset, eventCount, block);
+    }
+
+    public long firstOffset() {
+        return firstOffset;
+    }
+
+    public int eventCount() {
+        return eventCount;
     }
 
     /** Returns the offset of the last event, or {@code firstOffset - 1} if there is none. */
     public long getLastOffset() {
-        return firstOffset + events.size() - 1;
+        return firstOffset + eventCount - 1;
     }
 
+    /** Returns the size of {@link #block}. */
     public long countBytes() {
-        long byteCount = 0;
-        for (ByteString event : events) {
-            byteCount += event.size();
-        }
-        return byteCount;
+        return (long) getPrefixPosition(eventCount) - getPrefixPosition(0);
+    }
+
+    /** Returns the array that {@link #getStart} refers to. The caller must not modify it. */
+    public byte[] getArray() {
+        return array;
+    }
+
+    public int getStart(int index) {
+        return positions[2 * (firstIndex + index) + 1];
+    }
+
+    public int getLength(int index) {
+        return getPrefixPosition(index + 1) - getStart(index);
+    }
+
+    public ByteString getEvent(int index) {
+        return UnsafeByteOperations.unsafeWrap(array, getStart(index), getLength(index));
+    }
+
+    /** Returns a view of the events. */
+    public List<ByteString> events() {
+        return new ComputedList<>(eventCount, this::getEvent);
+    }
+
+    /** Returns a view of the events, each after its length. */
+    public ByteString block() {
+        return UnsafeByteOperations.unsafeWrap(array, getPrefixPosition(0), (int) countBytes());
+    }
+
+    /** Returns the events from {@code fromIndex} to before {@code toIndex}, with no copy. */
+    public EventBatch slice(int fromIndex, int toIndex) {
+        Objects.checkFromToIndex(fromIndex, toIndex, eventCount);
+        return new EventBatch(firstOffset + fromIndex, array, positions, firstIndex + fromIndex, toIndex - fromIndex);
     }
 
     /** Returns the events whose offset is above {@code offset}. */
     public EventBatch sliceAfter(long offset) {
-        int skippedCount = Math.clamp(offset + 1 - firstOffset, 0, events.size());
-        return skippedCount == 0
-                ? this
-                : new EventBatch(firstOffset + skippedCount, events.subList(skippedCount, events.size()));
+        return slice(countEventsThrough(offset), eventCount);
+    }
+
+    /** Returns the events whose offset is at most {@code offset}. */
+    public EventBatch sliceThrough(long offset) {
+        return slice(0, countEventsThrough(offset));
+    }
+
+    /** Returns the shortest prefix of at least {@code byteCount} bytes, or else the whole batch. */
+    public EventBatch slicePrefix(long byteCount) {
+        int count = countBytes() <= byteCount ? eventCount : 0;
+        while (count < eventCount && getPrefixPosition(count) - getPrefixPosition(0) < byteCount) {
+            count++;
+        }
+        return slice(0, count);
+    }
+
+    /** Returns the same events, numbered from {@code offset}. */
+    public EventBatch withFirstOffset(long offset) {
+        return offset == firstOffset ? this : new EventBatch(offset, array, positions, firstIndex, eventCount);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof EventBatch batch && firstOffset == batch.firstOffset && block().equals(batch.block());
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(firstOffset, eventCount);
+    }
+
+    private int countEventsThrough(long offset) {
+        return offset >= getLastOffset() ? eventCount : (int) Math.max(0, offset + 1 - firstOffset);
+    }
+
+    private int getPrefixPosition(int index) {
+        return positions[2 * (firstIndex + index)];
+    }
+
+    private static byte[] encodeBlock(List<ByteString> events) {
+        var block = new EventBlockBuilder();
+        events.forEach(block::addEvent);
+        return block.takeBlock();
+    }
+
+    private static int[] findPositions(byte[] block, int eventCount) {
+        int[] positions = new int[2 * eventCount + 1];
+        CodedInputStream input = CodedInputStream.newInstance(block);
+        try {
+            for (int index = 0; index < eventCount; index++) {
+                int length = input.readRawVarint32();
+                positions[2 * index + 1] = input.getTotalBytesRead();
+                input.skipRawBytes(length);
+                positions[2 * index + 2] = input.getTotalBytesRead();
+            }
+        } catch (IOException exception) {
+            throw new IllegalStateException(
+                    "A block of " + block.length + " bytes holds fewer than " + eventCount + " events", exception);
+        }
+        if (input.getTotalBytesRead() != block.length) {
+            throw new IllegalStateException(
+                    "A block of " + block.length + " bytes holds more than " + eventCount + " events");
+        }
+        return positions;
     }
 }

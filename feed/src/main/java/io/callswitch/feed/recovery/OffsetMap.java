@@ -29,11 +29,11 @@ public record OffsetMap(OffsetHistory history) {
     }
 
     public EventBatch toStoredBatch(EventBatch batch) {
-        return new EventBatch(toStored(batch.firstOffset()), batch.events());
+        return batch.withFirstOffset(toStored(batch.firstOffset()));
     }
 
     public EventBatch toPublicBatch(EventBatch batch) {
-        return new EventBatch(toPublic(batch.firstOffset()), batch.events());
+        return batch.withFirstOffset(toPublic(batch.firstOffset()));
     }
 
     public JournalPage toPublicPage(JournalPage page) {

@@ -106,7 +106,7 @@ final class CommandHandler {
                     task,
                     addressed,
                     ShardEntry.newBuilder(),
-                    CallEngine.joinCalls(addressed, other, command, proposer));
+                    CallEngine.joinCalls(addressed, other, /* otherEventIndex= */ 0, command, proposer));
         }
     }
 }

@@ -243,7 +243,11 @@ final class JoinCoordinator {
             Transition transition;
             try {
                 transition = CallEngine.joinCalls(
-                        addressed, prepared.getSource(), task.getRequest().getCommand(), proposer);
+                        addressed,
+                        prepared.getSource(),
+                        prepared.getLastEventIndex(),
+                        task.getRequest().getCommand(),
+                        proposer);
             } catch (ProblemException exception) {
                 rejectJoin(addressed, Failures.toFailure(exception.getProblem()));
                 return;

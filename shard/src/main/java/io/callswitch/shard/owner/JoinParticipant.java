@@ -204,6 +204,8 @@ final class JoinParticipant {
                             createMessage(transaction)
                                     .setPrepared(Prepared.newBuilder()
                                             .setSource(source)
+                                            .setLastEventIndex(
+                                                    state.getBacklog().getLastEventIndex())
                                             .setOutcomes(outcomes.encodeLog())));
         }
 
