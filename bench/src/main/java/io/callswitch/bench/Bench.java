@@ -90,7 +90,11 @@ public final class Bench {
                         options,
                         workload,
                         cluster,
-                        new Checker(CheckerSettings.createDefault(), history, checkerPool),
+                        new Checker(
+                                CheckerSettings.createDefault(),
+                                history,
+                                checkerPool,
+                                options.partition().createForeignInteractionTest()),
                         listener)) {
             return run.runStages(faults);
         } catch (IOException exception) {

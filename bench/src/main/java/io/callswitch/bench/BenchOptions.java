@@ -4,6 +4,7 @@ import io.callswitch.bench.traffic.Partition;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LaunchException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param threadCount the number of consumer threads, and the limit on generator threads
  * @param injectFaults false to leave the workload's faults out
  * @param historyFile where to record everything that the checker sees
+ * @param startTime when the traffic starts, or null to start it once the consumers are connected
  */
 public record BenchOptions(
         String workload,
@@ -25,7 +27,8 @@ public record BenchOptions(
         int threadCount,
         boolean injectFaults,
         @Nullable Path historyFile,
-        Partition partition) {
+        Partition partition,
+        @Nullable Instant startTime) {
     public BenchOptions {
         if (!(scale > 0 && scale <= 100)) {
             throw new LaunchException("The scale must be above 0 and at most 100, but is " + scale + ".");
@@ -48,7 +51,17 @@ public record BenchOptions(
             int threadCount,
             boolean injectFaults,
             @Nullable Path historyFile) {
-        this(workload, target, scale, durationSeconds, seed, threadCount, injectFaults, historyFile, Partition.WHOLE);
+        this(
+                workload,
+                target,
+                scale,
+                durationSeconds,
+                seed,
+                threadCount,
+                injectFaults,
+                historyFile,
+                Partition.WHOLE,
+                null);
     }
 
     /** The cluster to load. */

@@ -14,6 +14,7 @@ import io.callswitch.bench.workload.Workload;
 import io.callswitch.checker.Checker;
 import io.callswitch.checker.Verdict;
 import io.callswitch.launcher.LaunchException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,12 +32,13 @@ final class BenchRun implements AutoCloseable {
     private static final int MAX_WAIT_SECONDS = 600;
     private static final int SCRAPE_INTERVAL_SECONDS = 5;
     private static final int SECONDS_AFTER_LAST_FAULT = 3;
+    private static final int MAX_PARTITION_SKEW_SECONDS = 2;
     private static final int COLD_START_SECONDS = 60;
 
     private final BenchOptions options;
     private final Checker checker;
     private final BenchListener listener;
-    private final RunClock clock = new RunClock();
+    private final RunClock clock;
     private final TrafficPlan plan;
     private final ConsumerFleet consumers;
     private final Traffic traffic;
@@ -50,6 +52,7 @@ final class BenchRun implements AutoCloseable {
         this.options = options;
         this.checker = checker;
         this.listener = listener;
+        clock = new RunClock(Objects.requireNonNullElseGet(options.startTime(), Instant::now));
         plan = new TrafficPlan(
                 workload,
                 options.scale(),
@@ -66,6 +69,7 @@ final class BenchRun implements AutoCloseable {
     BenchResult runStages(List<Fault> faults) {
         listener.onStatus("Connecting the consumers");
         consumers.connectConsumers();
+        clock.sleepUntil(0);
         int firstSecond = RunClock.toSecondIndex(clock.getMicros());
         warmUp();
         Measurements.Interval interval = measureInterval(faults);
@@ -77,7 +81,7 @@ final class BenchRun implements AutoCloseable {
                 traffic.collectStatistics(),
                 consumers.collectStatistics(),
                 consumers.getFeedCounts(),
-                consumers.getLatency(firstSecond, firstSecond + COLD_START_SECONDS - 1),
+                consumers.collectLatencies(firstSecond, firstSecond + COLD_START_SECONDS - 1),
                 injector.collectResults(endMicros),
                 timeline.collectSeconds());
         return measurements.createResult(options.workload(), plan, options.seed(), verdict, errors);
@@ -136,6 +140,8 @@ final class BenchRun implements AutoCloseable {
     private Verdict finishHistory() {
         listener.onStatus("Ending the calls and checking the history");
         if (waitUntil("the outcome of every action", () -> traffic.getPendingActionCount() == 0)) {
+            // The burst of hangups must not reach into another partition's measurement.
+            clock.sleepFor(options.partition().count() == 1 ? 0 : MAX_PARTITION_SKEW_SECONDS);
             traffic.hangUpCalls();
             waitUntil("the release of every phone", () -> traffic.getPendingActionCount() + traffic.getLegCount() == 0);
         }
@@ -143,6 +149,11 @@ final class BenchRun implements AutoCloseable {
         long headOffset = checker.getHeadOffset();
         waitUntil("every consumer to reach offset " + headOffset, () -> checker.hasDeliveredThrough(headOffset));
         try {
+            // Other clients may still cause events, and the checker needs each one that a filtered consumer got.
+            consumers.stopAllButHistoryConsumer();
+            long deliveredOffset = checker.getHighestDeliveredOffset();
+            waitUntil(
+                    "the history to reach offset " + deliveredOffset, () -> checker.getHeadOffset() >= deliveredOffset);
             consumers.stopConsumers();
         } catch (CompletionException failure) {
             errors.add("Cannot read the subscriptions' cursors: " + failure.getMessage());

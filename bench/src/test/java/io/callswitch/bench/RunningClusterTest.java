@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.callswitch.bench.report.BenchResult;
 import io.callswitch.bench.report.HtmlReport;
+import io.callswitch.bench.report.ResultMerger;
 import io.callswitch.bench.report.TextReport;
 import io.callswitch.bench.traffic.Partition;
 import io.callswitch.checker.CheckerSettings;
@@ -33,6 +34,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The SDK and the load generator against real processes, with TLS. */
 class RunningClusterTest {
@@ -203,8 +207,9 @@ class RunningClusterTest {
     @Test
     void dividesAWorkloadAmongConcurrentPartitions() throws IOException {
         String file = writeWorkload("{extends: demo, fill_seconds: 1, warm_up_seconds: 0, faults: []}");
+        Instant startTime = Instant.now().plusSeconds(2);
         List<BenchResult> results = Stream.of(new Partition(1, 2), new Partition(2, 2))
-                .map(partition -> new BenchOptions(file, getTarget(), 0.2, 2.0, 1, 1, true, null, partition))
+                .map(partition -> new BenchOptions(file, getTarget(), 0.2, 2.0, 1, 1, true, null, partition, startTime))
                 .gather(Gatherers.mapConcurrent(2, options -> Bench.runWorkload(options, new BenchListener() {})))
                 .toList();
 
@@ -213,6 +218,27 @@ class RunningClusterTest {
             assertThat(result.consumerCount()).isEqualTo(12);
             assertThat(result.checked().phones()).isPositive();
         });
+        List<BenchResult> reread = new ArrayList<>();
+        for (BenchResult result : results) {
+            reread.add(BenchResult.readFile(Files.writeString(directory.resolve("result.json"), result.toJson())));
+        }
+        BenchResult merged = ResultMerger.mergeResults(reread.reversed());
+        assertThat(merged.passed()).isTrue();
+        assertThat(merged.consumerCount()).isEqualTo(24);
+        assertThat(merged.checked().unverifiedByCause()).isEmpty();
+        assertThat(merged.commandLatencyMs().max())
+                .isEqualTo(Math.max(
+                        results.getFirst().commandLatencyMs().max(),
+                        results.getLast().commandLatencyMs().max()));
+        assertThatThrownBy(() -> ResultMerger.mergeResults(List.of(results.getFirst(), results.getFirst())))
+                .hasMessageContaining("partitions 1 to 2 once each, but got [1, 1]");
+
+        ObjectNode failed = Json.MAPPER.valueToTree(results.getLast());
+        failed.put("passed", false).put("violations", 3).withArray("errors").add("timeout");
+        assertThat(ResultMerger.mergeResults(
+                        List.of(results.getFirst(), Json.MAPPER.treeToValue(failed, BenchResult.class))))
+                .extracting(BenchResult::passed, BenchResult::violations, BenchResult::errors)
+                .containsExactly(false, 3L, List.of("Partition 2: timeout"));
     }
 
     @Test

@@ -10,6 +10,7 @@ final class Acknowledgments {
 
     private final SequencedMap<String, CallAck> calls = new LinkedHashMap<>();
     private long connectionNumber;
+    private volatile boolean hasCallAcks;
 
     /** Returns the number of the new connection. */
     synchronized long startConnection() {
@@ -17,6 +18,7 @@ final class Acknowledgments {
     }
 
     synchronized void addCallAck(String callId, long sequence, boolean confirmed) {
+        hasCallAcks = true;
         CallAck ack = calls.getOrDefault(callId, new CallAck(0, 0, 0));
         long sentSequence = Math.max(ack.sentSequence, sequence);
         calls.putLast(
@@ -29,8 +31,8 @@ final class Acknowledgments {
         }
     }
 
-    synchronized boolean hasCallAcks() {
-        return !calls.isEmpty();
+    boolean hasCallAcks() {
+        return hasCallAcks;
     }
 
     /** Returns whether a stream may omit {@code event}, because an acknowledgment of it may have been saved. */

@@ -8,11 +8,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Checks sequences, ownership and the causality of joins and splits, over the events in offset order. */
 final class CallLedger {
     private static final int ENDED = 1;
     private static final int SUPERSEDED = 2;
+    private static final int DELEGATED = 3;
     private static final Set<String> SPLIT_REASONS = Set.of("blind_transfer", "leave_conference");
 
     private final Findings findings;
@@ -46,6 +48,24 @@ final class CallLedger {
             } else if (event.type().equals("call.ended")) {
                 closeCall(event.callId(), ENDED);
             }
+        }
+        return new EventSummary(event.offset(), event.callId(), event.sequence(), event.type(), subjects);
+    }
+
+    /** Summarizes an event of another checker's call, and checks only that no call of this ledger has its call id. */
+    EventSummary applyDelegatedEvent(Event event) {
+        if (event.sequence() == 1 && !reportIfClosed(event.callId(), event)) {
+            if (liveCalls.containsKey(event.callId())) {
+                findings.report(Rule.SEQUENCE_MISMATCH, event + " reuses the id of a live call");
+            }
+            closedCalls.putValue(event.callId(), DELEGATED);
+        }
+        Lineage lineage = createLineage(event, List.of());
+        List<Subject> subjects = new ArrayList<>(1);
+        subjects.add(new Subject(lineage, event.agentIds(), event.queue()));
+        if (event.isJoinOrSplit()) {
+            Stream.concat(event.data().sources().stream(), event.data().targets().stream())
+                    .forEach(related -> subjects.add(new Subject(lineage, related.agentIds(), related.queue())));
         }
         return new EventSummary(event.offset(), event.callId(), event.sequence(), event.type(), subjects);
     }
@@ -173,6 +193,8 @@ final class CallLedger {
             findings.report(Rule.EVENT_AFTER_JOIN, event + " follows the join or split of " + callId);
         } else if (status == ENDED) {
             findings.report(Rule.EVENT_AFTER_END, event + " follows the end of " + callId);
+        } else if (status == DELEGATED) {
+            findings.report(Rule.SEQUENCE_MISMATCH, event + " names " + callId + ", a call of another interaction");
         }
         return status != FinishedIds.ABSENT;
     }

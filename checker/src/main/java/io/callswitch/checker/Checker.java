@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ public final class Checker {
 
     private final Findings findings = new Findings();
     private final HistorySink history;
+    private final boolean knowsAllLineages;
     private final EventWindow window;
     private final Stages stages;
     private final Pipeline pipeline;
@@ -38,18 +40,33 @@ public final class Checker {
 
     /** Also writes all input to {@code historyOutput}, for {@link HistoryFile}. The caller closes it after finishing. */
     public Checker(CheckerSettings settings, @Nullable OutputStream historyOutput) {
-        this(settings, historyOutput, Runnable::run, 1);
+        this(settings, historyOutput, Runnable::run, null, 1);
     }
 
-    /** Creates a checker that parses and applies the rules on {@code executor}, so that recording is cheap. */
-    public Checker(CheckerSettings settings, @Nullable OutputStream historyOutput, Executor executor) {
-        this(settings, historyOutput, executor, PARALLEL_BATCH_SIZE);
+    /**
+     * Creates a checker that parses and applies the rules on {@code executor}, so that recording is cheap.
+     *
+     * @param isDelegated selects the interaction ids whose calls another checker judges, or is null if there is no other.
+     *     Calls that are joined must have one checker. The rules about streams and commands still read every event.
+     */
+    public Checker(
+            CheckerSettings settings,
+            @Nullable OutputStream historyOutput,
+            Executor executor,
+            @Nullable Predicate<String> isDelegated) {
+        this(settings, historyOutput, executor, isDelegated, PARALLEL_BATCH_SIZE);
     }
 
-    private Checker(CheckerSettings settings, @Nullable OutputStream historyOutput, Executor executor, int batchSize) {
+    private Checker(
+            CheckerSettings settings,
+            @Nullable OutputStream historyOutput,
+            Executor executor,
+            @Nullable Predicate<String> isDelegated,
+            int batchSize) {
+        knowsAllLineages = isDelegated == null;
         history = new HistorySink(historyOutput);
         window = new EventWindow(settings);
-        stages = new Stages(settings, findings, history, window);
+        stages = new Stages(settings, findings, history, window, isDelegated);
         pipeline = new Pipeline(stages, executor, batchSize);
         commands = stages.getCommands();
         legPartitions = stages.getLegPartitions();
@@ -57,6 +74,11 @@ public final class Checker {
 
     /** Adds a consumer that must get every event after {@code afterOffset} that {@code filter} matches. */
     public synchronized ConsumerRecorder addConsumer(String name, EventFilter filter, long afterOffset) {
+        if (!knowsAllLineages
+                && !(filter.callIds().isEmpty() && filter.interactionIds().isEmpty())) {
+            throw new IllegalArgumentException(
+                    "consumer " + name + " filters by call_ids or interaction_ids, but this checker delegates calls");
+        }
         var observation = new Observation.Consumer(name, filter, afterOffset);
         var consumer = new ConsumerRecorder(this, findings, history, consumers.size(), observation);
         history.write(observation);
@@ -126,12 +148,17 @@ public final class Checker {
                 && streams.stream().allMatch(stream -> stream.findUndeliveredOffset(offset) == 0));
     }
 
-    /** Ends a quiescent history, in which every consumer must have caught up with every other. */
-    public Verdict finish() {
-        return finish(copyConsumers().stream()
+    /** Returns the highest offset that any consumer has received. A filtered one can be ahead of the head. */
+    public long getHighestDeliveredOffset() {
+        return copyConsumers().stream()
                 .mapToLong(ConsumerRecorder::getHighestDeliveredOffset)
                 .max()
-                .orElse(0));
+                .orElse(0);
+    }
+
+    /** Ends a quiescent history, in which every consumer must have caught up with every other. */
+    public Verdict finish() {
+        return finish(getHighestDeliveredOffset());
     }
 
     /** Ends the history, once. Every consumer must have received its events through {@code requiredOffset}. */
@@ -209,6 +236,6 @@ public final class Checker {
                 commands.getCommandCount(),
                 legPartitions.stream().mapToLong(LegLedger::getSignalCount).sum(),
                 legPartitions.stream().mapToLong(LegLedger::getPhoneCount).sum(),
-                findings.getUnverifiedCount());
+                findings.getUnverifiedCounts());
     }
 }

@@ -96,9 +96,12 @@ final class CommandLedger {
                 findings.report(Rule.RESULT_MISMATCH, command.type + " " + requestId + " has the result " + event);
             }
             finishIfComplete(requestId, command);
-        } else if (command != null || finishedOutcomes.getValue(requestId) > 0) {
+            return;
+        }
+        int fingerprint = finishedOutcomes.getValue(requestId);
+        if (command != null || fingerprint > 0) {
             findings.report(Rule.DUPLICATE_RESULT, "request " + requestId + " has a second result, " + event);
-        } else if (finishedOutcomes.getValue(requestId) < 0) {
+        } else if (fingerprint < 0) {
             findings.report(Rule.FAILED_COMMAND_APPLIED, "rejected request " + requestId + " has the result " + event);
         }
     }
@@ -119,7 +122,7 @@ final class CommandLedger {
 
     private void compareOutcomes(String requestId, int originalFingerprint, Response response) {
         if (originalFingerprint == FinishedIds.ABSENT) {
-            findings.countUnverified();
+            findings.countUnverified(UnverifiedCause.FINISHED_ID_WINDOW);
         } else if (originalFingerprint != response.fingerprint()) {
             String original = originalFingerprint > 0 ? "success" : "rejection";
             findings.report(

@@ -40,6 +40,10 @@ record Event(
         return instant == null ? 0 : ChronoUnit.MICROS.between(Instant.EPOCH, instant);
     }
 
+    boolean isJoinOrSplit() {
+        return type.equals("call.joined") || type.equals("call.split");
+    }
+
     /** Returns the time that billing uses. */
     long getEffectiveMicros() {
         return toMicros(data.occurredAt == null ? Timestamps.parseInstant(time) : data.occurredAt);

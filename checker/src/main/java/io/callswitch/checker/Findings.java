@@ -12,7 +12,7 @@ final class Findings {
 
     private final Map<Rule, Long> countsByRule = new EnumMap<>(Rule.class);
     private final List<Violation> examples = new ArrayList<>();
-    private long unverifiedCount;
+    private final Map<UnverifiedCause, Long> unverifiedCounts = new EnumMap<>(UnverifiedCause.class);
 
     synchronized void report(Rule rule, String detail) {
         if (countsByRule.merge(rule, 1L, Long::sum) <= MAX_EXAMPLES_PER_RULE) {
@@ -20,12 +20,12 @@ final class Findings {
         }
     }
 
-    synchronized void countUnverified() {
-        unverifiedCount++;
+    synchronized void countUnverified(UnverifiedCause cause) {
+        unverifiedCounts.merge(cause, 1L, Long::sum);
     }
 
-    synchronized long getUnverifiedCount() {
-        return unverifiedCount;
+    synchronized Map<UnverifiedCause, Long> getUnverifiedCounts() {
+        return Collections.unmodifiableMap(new EnumMap<>(unverifiedCounts));
     }
 
     synchronized List<Violation> getExamples() {

@@ -24,7 +24,7 @@ public final class HistoryFile {
     private final List<ConsumerRecorder> consumers = new ArrayList<>();
 
     private HistoryFile(CheckerSettings settings) {
-        checker = new Checker(settings, null, ForkJoinPool.commonPool());
+        checker = new Checker(settings, null, ForkJoinPool.commonPool(), null);
     }
 
     /**

@@ -33,6 +33,9 @@ abstract sealed class Input {
         final byte[] json;
         final int contentHash;
 
+        /** Whether another checker judges the event's call. Then only a join or split has its {@code data} parsed. */
+        boolean delegated;
+
         /** Null if the JSON is malformed. */
         @Nullable
         Event parsed;

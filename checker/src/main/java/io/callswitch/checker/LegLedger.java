@@ -94,7 +94,7 @@ final class LegLedger {
         if (leg != null) {
             leg.checkPhone(phone);
         } else if (hasEnded(phone.legId())) {
-            findings.countUnverified();
+            findings.countUnverified(UnverifiedCause.PHONE_WINDOW);
         } else {
             phonesAwaitingHangup.put(phone.legId(), phone);
         }
@@ -111,7 +111,7 @@ final class LegLedger {
             if (window.isComplete() || liveLegs.containsKey(legId)) {
                 findings.report(Rule.PHONE_WITHOUT_HANGUP, "the phone of leg " + legId + " ended with no leg.hangup");
             } else {
-                findings.countUnverified();
+                findings.countUnverified(UnverifiedCause.PHONE_WINDOW);
             }
         }
     }

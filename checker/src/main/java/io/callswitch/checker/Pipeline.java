@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * order, while the other stages work on other batches. Thread-safe: only the thread that completes a batch takes the lock.
  */
 final class Pipeline {
-    private static final int MAX_BATCHES_IN_FLIGHT = 128;
+    private static final int MAX_BATCHES_IN_FLIGHT = 1024;
 
     private final Stages stages;
     private final Executor executor;

@@ -3,10 +3,14 @@ package io.callswitch.checker;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -30,6 +34,7 @@ final class PublicJson {
             }))
             .build();
     private static final ObjectReader EVENT_READER = MAPPER.readerFor(Event.class);
+    private static final Event.Data EMPTY_DATA = MAPPER.readValue("{}", Event.Data.class);
     private static final byte[] OFFSET_PREFIX = "{\"offset\":".getBytes(US_ASCII);
     private static final int MAX_OFFSET_DIGITS = 18;
 
@@ -37,6 +42,54 @@ final class PublicJson {
 
     static Event parseEvent(byte[] json) {
         return EVENT_READER.readValue(json);
+    }
+
+    /** Parses the fields that identify an event and that filters read. It stops at {@code data}, the last field. */
+    static Event parseEnvelope(byte[] json) {
+        long offset = 0;
+        long sequence = 0;
+        String callId = "";
+        String type = "";
+        String interactionId = "";
+        String queue = "";
+        String requestId = "";
+        List<String> agentIds = new ArrayList<>(2);
+        try (JsonParser parser = MAPPER.tokenStreamFactory().createParser(ObjectReadContext.empty(), json)) {
+            parser.nextToken();
+            for (String name = parser.nextName(); name != null && !name.equals("data"); name = parser.nextName()) {
+                parser.nextToken();
+                switch (name) {
+                    case "offset" -> offset = parser.getLongValue();
+                    case "sequence" -> sequence = parser.getLongValue();
+                    case "call_id" -> callId = parser.getString();
+                    case "type" -> type = parser.getString();
+                    case "interaction_id" -> interactionId = parser.getString();
+                    case "queue" -> queue = parser.getString();
+                    case "request_id" -> requestId = parser.getString();
+                    case "agent_ids" -> {
+                        while (parser.nextToken() == JsonToken.VALUE_STRING) {
+                            agentIds.add(parser.getString());
+                        }
+                    }
+                    default -> parser.skipChildren();
+                }
+            }
+        }
+        return new Event(
+                offset,
+                callId,
+                sequence,
+                0,
+                "",
+                type,
+                "",
+                interactionId,
+                "",
+                agentIds,
+                queue,
+                requestId,
+                0,
+                EMPTY_DATA);
     }
 
     /** Returns a missing node if {@code json} is malformed. */

@@ -7,7 +7,9 @@ import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** The steps that check one input. No two stages share mutable state, except for thread-safe {@link Findings}. */
@@ -15,13 +17,20 @@ final class Stages {
     private final Findings findings;
     private final HistorySink history;
     private final EventWindow window;
+    private final @Nullable Predicate<String> isDelegated;
     private final CallLedger calls;
     private final CommandLedger commands;
     private final List<LegLedger> legPartitions;
     private final FilterIndex filters = new FilterIndex();
     private final List<LegUpdate> legUpdates = new ArrayList<>();
 
-    Stages(CheckerSettings settings, Findings findings, HistorySink history, EventWindow window) {
+    Stages(
+            CheckerSettings settings,
+            Findings findings,
+            HistorySink history,
+            EventWindow window,
+            @Nullable Predicate<String> isDelegated) {
+        this.isDelegated = isDelegated;
         this.findings = findings;
         this.history = history;
         this.window = window;
@@ -45,7 +54,7 @@ final class Stages {
             response.parsed = CommandLedger.Response.parse(response.observation.status(), response.observation.body());
         } else if (input instanceof Input.FeedEvent event) {
             try {
-                event.parsed = PublicJson.parseEvent(event.json);
+                parseEvent(event);
             } catch (JacksonException cause) {
                 long offset = PublicJson.parseOffset(event.json, 0, event.json.length);
                 findings.report(Rule.MALFORMED_MESSAGE, "offset " + offset + ": " + cause.getOriginalMessage());
@@ -55,7 +64,10 @@ final class Stages {
 
     void checkCalls(Input input) {
         if (input instanceof Input.FeedEvent event) {
-            checkEvent(event, parsed -> event.summary = calls.applyEvent(parsed));
+            checkEvent(
+                    event,
+                    parsed -> event.summary =
+                            event.delegated ? calls.applyDelegatedEvent(parsed) : calls.applyEvent(parsed));
             event.legUpdates = List.copyOf(legUpdates);
             legUpdates.clear();
         }
@@ -123,6 +135,18 @@ final class Stages {
                         case Input.FeedEvent event -> new Observation.EventContent(new String(event.json, UTF_8));
                     });
         }
+    }
+
+    private void parseEvent(Input.FeedEvent event) {
+        if (isDelegated != null) {
+            Event envelope = PublicJson.parseEnvelope(event.json);
+            event.delegated = isDelegated.test(envelope.interactionId());
+            if (event.delegated && !envelope.isJoinOrSplit()) {
+                event.parsed = envelope;
+                return;
+            }
+        }
+        event.parsed = PublicJson.parseEvent(event.json);
     }
 
     private void checkEvent(Input.FeedEvent event, Consumer<Event> rules) {

@@ -53,7 +53,7 @@ final class StreamVerifier {
         }
         if (!expectedOffsets.isEmpty() && expectedOffsets.firstLong() <= window.getHashFloor()) {
             matchFloor = expectedOffsets.dequeueLong();
-            findings.countUnverified();
+            findings.countUnverified(UnverifiedCause.HASH_WINDOW);
         }
     }
 
@@ -92,7 +92,9 @@ final class StreamVerifier {
         if (offset != 0) {
             report(Rule.TRUNCATED_TAIL, "never got offset " + offset + " of " + requiredOffset);
         }
-        waitingSteps.stream().filter(Step::delivered).forEach(_ -> findings.countUnverified());
+        waitingSteps.stream()
+                .filter(Step::delivered)
+                .forEach(_ -> findings.countUnverified(UnverifiedCause.BEYOND_HEAD));
     }
 
     private void addStep(Step step) {
@@ -100,7 +102,7 @@ final class StreamVerifier {
         verifyWaitingSteps();
         if (waitingSteps.size() > MAX_WAITING_STEP_COUNT) {
             skipThrough(waitingSteps.remove().offset);
-            findings.countUnverified();
+            findings.countUnverified(UnverifiedCause.BEYOND_HEAD);
         }
     }
 
@@ -126,7 +128,7 @@ final class StreamVerifier {
     private void verifyDelivery(Step step) {
         int expectedHash = window.getContentHash(step.offset);
         if (step.offset <= window.getHashFloor()) {
-            findings.countUnverified();
+            findings.countUnverified(UnverifiedCause.HASH_WINDOW);
             return;
         }
         if (step.contentHash != expectedHash) {
@@ -137,7 +139,7 @@ final class StreamVerifier {
             report(Rule.ACKNOWLEDGED_REDELIVERY, "had acknowledged " + describeEvent(step.offset));
         }
         if (filtered && step.offset <= matchFloor) {
-            findings.countUnverified();
+            findings.countUnverified(UnverifiedCause.REPLAY_WINDOW);
         } else if (filtered && (expectedOffsets.isEmpty() || expectedOffsets.firstLong() != step.offset)) {
             report(Rule.NON_MATCH_DELIVERED, "got " + describeEvent(step.offset) + ", which its filter excludes");
         }
@@ -174,7 +176,7 @@ final class StreamVerifier {
         }
         EventSummary event = window.findSummary(offset);
         if (event == null) {
-            findings.countUnverified();
+            findings.countUnverified(UnverifiedCause.REPLAY_WINDOW);
             return false;
         }
         return !acknowledgments.permitsOmission(event);

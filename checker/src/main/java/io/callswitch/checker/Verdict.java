@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param violationCounts the count for every promise
  * @param examples the first violations of each rule
- * @param unverifiedCount the observations that lay outside the recorded events or a window of {@link CheckerSettings}
+ * @param unverifiedCounts the observations that lay outside the recorded events or a window of {@link CheckerSettings}
  */
 public record Verdict(
         Map<Promise, Long> violationCounts,
@@ -19,7 +19,11 @@ public record Verdict(
         long commandCount,
         long signalCount,
         long phoneCount,
-        long unverifiedCount) {
+        Map<UnverifiedCause, Long> unverifiedCounts) {
+    public long getUnverifiedCount() {
+        return unverifiedCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
     public long getViolationCount() {
         return violationCounts.values().stream().mapToLong(Long::longValue).sum();
     }
@@ -38,7 +42,7 @@ public record Verdict(
                 commandCount,
                 signalCount,
                 phoneCount,
-                unverifiedCount));
+                getUnverifiedCount()));
         violationCounts.forEach((promise, count) -> report.append(
                 count == 0
                         ? "  PASS  %s%n".formatted(promise.getDescription())

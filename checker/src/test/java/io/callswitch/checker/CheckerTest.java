@@ -60,13 +60,13 @@ class CheckerTest {
         deliverLongCall(checker.addConsumer("slow", EventFilter.ALL, 0), 30_000, 1);
         Verdict verdict = checker.finish();
         assertThat(verdict.examples()).isEmpty();
-        assertThat(verdict.unverifiedCount()).isEqualTo(29_000);
+        assertThat(verdict.getUnverifiedCount()).isEqualTo(29_000);
     }
 
     @Test
     void verifiesConcurrentConsumersAndReplaysTheirHistory() throws InterruptedException {
         var file = new ByteArrayOutputStream();
-        var checker = new Checker(CheckerSettings.createDefault(), file, ForkJoinPool.commonPool());
+        var checker = new Checker(CheckerSettings.createDefault(), file, ForkJoinPool.commonPool(), null);
         List<Thread> threads = new ArrayList<>();
         for (int index = 0; index < 6; index++) {
             int step = 1 + index % 2;
@@ -78,7 +78,7 @@ class CheckerTest {
         }
         Verdict verdict = checker.finish();
         assertThat(verdict.examples()).isEmpty();
-        assertThat(verdict.unverifiedCount()).isZero();
+        assertThat(verdict.getUnverifiedCount()).isZero();
         assertThat(verdict.deliveryCount()).isEqualTo(135_000);
         assertThat(HistoryFile.check(new ByteArrayInputStream(file.toByteArray()), CheckerSettings.createDefault()))
                 .isEqualTo(verdict);

@@ -18,6 +18,7 @@ import io.callswitch.cli.support.ErrorPrinter;
 import io.callswitch.cli.testing.BenchCommand;
 import io.callswitch.cli.testing.CheckCommand;
 import io.callswitch.cli.testing.DemoCommand;
+import io.callswitch.cli.testing.MergeResultsCommand;
 import io.callswitch.cli.testing.SimulateCommand;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -49,6 +50,7 @@ import picocli.CommandLine.Command;
             TailCommand.class,
             JournalCommand.class,
             BenchCommand.class,
+            MergeResultsCommand.class,
             CheckCommand.class,
             SimulateCommand.class,
             AutoComplete.GenerateCompletion.class,

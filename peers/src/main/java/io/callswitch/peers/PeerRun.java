@@ -119,7 +119,8 @@ final class PeerRun {
                 deliveriesPerSecond / receivers.size(),
                 deliveriesPerSecond,
                 publisher.getMeanEventBytes(),
-                Latency.fromHistogram(latencies, eventCount * receivers.size() - latencies.getTotalCount()),
+                Latency.fromHistogram(
+                        Latency.addInfinite(latencies, eventCount * receivers.size() - latencies.getTotalCount())),
                 publisher.getSchedulingDelay(),
                 serverUsage.getCpuSeconds() / seconds,
                 serverUsage.getPeakRssMib(),

@@ -7,6 +7,7 @@ import io.callswitch.client.consumer.ConsumerListener;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Event;
 import java.net.URI;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** One consumer whose connections, events and acknowledgments are recorded in the checker. */
@@ -48,6 +49,11 @@ final class CheckedConsumer {
             measurement.accept(event);
             recorder.recordEvent(event.getBytes());
         });
+    }
+
+    /** A failure is reported from the consumer's completion instead. */
+    CompletableFuture<?> stopConsuming() {
+        return consumer.stop().exceptionally(_ -> 0L);
     }
 
     long getLastConnectionMicros() {

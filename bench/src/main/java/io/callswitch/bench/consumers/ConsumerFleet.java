@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -141,13 +142,18 @@ public final class ConsumerFleet implements AutoCloseable {
 
     /** Returns the live groups' latency for the actions scheduled from {@code firstSecond} through {@code lastSecond}. */
     public Latency getLatency(int firstSecond, int lastSecond) {
+        return Latency.fromHistogram(collectLatencies(firstSecond, lastSecond));
+    }
+
+    /** Returns the distribution that {@link #getLatency} summarizes. */
+    public Histogram collectLatencies(int firstSecond, int lastSecond) {
         var total = Latency.createHistogram();
         threads.forEach(thread -> thread.scheduler().runAndWait(() -> {
             for (int second = firstSecond; second <= lastSecond; second++) {
                 total.add(thread.statistics().getSecond(second));
             }
         }));
-        return Latency.fromHistogram(total);
+        return total;
     }
 
     /** Returns the live groups' latency for the deliveries since the previous call. */
@@ -173,9 +179,13 @@ public final class ConsumerFleet implements AutoCloseable {
                 .toList();
     }
 
+    public void stopAllButHistoryConsumer() {
+        runInBatches(consumers.subList(1, consumers.size()), CheckedConsumer::stopConsuming);
+    }
+
     /** Stops the consumers, and gives the checker their stored cursors. */
     public void stopConsumers() {
-        runInBatches(consumers, checked -> checked.consumer.stop().exceptionally(_ -> 0L));
+        runInBatches(consumers, CheckedConsumer::stopConsuming);
         runInBatches(
                 consumers.stream()
                         .filter(checked -> startOffsetsBySubscription.containsKey(checked.name))

@@ -21,13 +21,13 @@ public record Latency(double p50, double p99, double p999, double max) {
                 micros.getMaxValue() / 1e3);
     }
 
-    /** Summarizes {@code micros} after adding {@code unfinishedCount} infinite latencies. */
-    public static Latency fromHistogram(Histogram micros, long unfinishedCount) {
+    /** Returns a copy of {@code micros} with {@code unfinishedCount} infinite latencies added. */
+    public static Histogram addInfinite(Histogram micros, long unfinishedCount) {
         Histogram total = createHistogram();
         total.add(micros);
         if (unfinishedCount > 0) {
             total.recordValueWithCount(INFINITE_MICROS, unfinishedCount);
         }
-        return fromHistogram(total);
+        return total;
     }
 }

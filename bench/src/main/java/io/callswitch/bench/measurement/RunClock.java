@@ -1,6 +1,8 @@
 package io.callswitch.bench.measurement;
 
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -9,10 +11,20 @@ import java.util.concurrent.locks.LockSupport;
 public final class RunClock {
     public static final long MICROS_PER_SECOND = 1_000_000;
 
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
     private final Stamps stamps = new Stamps((char) new SecureRandom().nextInt());
     private volatile long measurementStartMicros = Long.MAX_VALUE;
     private volatile long measurementEndMicros = Long.MAX_VALUE;
+
+    public RunClock() {
+        this(Instant.now());
+    }
+
+    /** The clock is negative before {@code startTime}. */
+    public RunClock(Instant startTime) {
+        startNanos =
+                System.nanoTime() + Duration.between(Instant.now(), startTime).toNanos();
+    }
 
     public static long toMicros(double seconds) {
         return (long) (seconds * MICROS_PER_SECOND);

@@ -1,8 +1,14 @@
 package io.callswitch.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.client.model.Json;
+import io.callswitch.launcher.LaunchException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /** The result of a run. {@code docs/workloads.md} defines each field. */
 public record BenchResult(
@@ -37,7 +43,11 @@ public record BenchResult(
         List<PromiseResult> promises,
         List<String> violationExamples,
         List<String> errors,
-        List<Second> timeline) {
+        List<Second> timeline,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionResult partition) {
+    /** Which of several generators a result is from, and the encoded histograms from which {@link ResultMerger} works. */
+    public record PartitionResult(int number, int count, Map<String, String> histograms) {}
+
     /** One injected fault. */
     public record FaultResult(
             String type,
@@ -63,13 +73,28 @@ public record BenchResult(
     public record NodeResult(String id, double cpuCores, double rssMib) {}
 
     /** How much the checker saw during the whole run. */
-    public record Checked(long events, long deliveries, long commands, long signals, long phones, long unverified) {}
+    public record Checked(
+            long events,
+            long deliveries,
+            long commands,
+            long signals,
+            long phones,
+            long unverified,
+            Map<String, Long> unverifiedByCause) {}
 
     /** The verdict on one promise. */
     public record PromiseResult(String name, String description, long violations) {}
 
     /** One second of the run: the events that arrived in it, and the latency of the actions scheduled in it. */
     public record Second(int second, boolean measured, int liveCalls, long events, Latency latencyMs) {}
+
+    public static BenchResult readFile(Path file) {
+        try {
+            return Json.MAPPER.readValue(file, BenchResult.class);
+        } catch (JacksonException cause) {
+            throw new LaunchException("Cannot read the result " + file + ": " + cause.getOriginalMessage(), cause);
+        }
+    }
 
     public String toJson() {
         return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n";

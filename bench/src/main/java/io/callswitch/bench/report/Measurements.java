@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 
@@ -25,7 +26,7 @@ public record Measurements(
         ActionStatistics actions,
         DeliveryStatistics deliveries,
         FeedCounts finalCounts,
-        Latency coldStartLatency,
+        Histogram coldStartLatencies,
         List<BenchResult.FaultResult> faults,
         List<Second> timeline) {
     private static final double BYTES_PER_MIB = 1 << 20;
@@ -40,15 +41,19 @@ public record Measurements(
 
     public BenchResult createResult(
             String workloadName, TrafficPlan plan, long seed, Verdict verdict, List<String> runErrors) {
+        var histograms = new LatencyHistograms();
+        histograms.addHistogram(LatencyHistograms.COMMANDS, actions.getCommandLatencies());
+        histograms.addHistogram(LatencyHistograms.SCHEDULING, actions.getSchedulingDelays());
+        histograms.addHistogram(LatencyHistograms.COLD_START, coldStartLatencies);
         List<GroupResult> groups = plan.workload().consumers().keySet().stream()
-                .map(name -> summarizeGroup(name, plan.workload().isLiveGroup(name)))
-                .filter(group -> group.consumerCount() > 0)
+                .filter(name -> deliveries.getGroup(name).getConsumerCount() > 0)
+                .map(name -> summarizeGroup(name, plan.workload().isLiveGroup(name), histograms))
                 .toList();
         List<NodeResult> nodes = interval.usageByNodeId().entrySet().stream()
                 .map(node -> new NodeResult(
                         node.getKey(),
                         toRate(node.getValue().cpuSeconds()),
-                        round(node.getValue().residentBytes() / BYTES_PER_MIB)))
+                        roundToThousandths(node.getValue().residentBytes() / BYTES_PER_MIB)))
                 .toList();
         List<String> errors = new ArrayList<>(runErrors);
         if (actions.getFailureCount() > 0) {
@@ -62,7 +67,7 @@ public record Measurements(
                 workloadName,
                 plan.scale(),
                 seed,
-                round(interval.seconds()),
+                roundToThousandths(interval.seconds()),
                 verdict.isValid() && errors.isEmpty() && countUnfinishedActions() == 0,
                 verdict.getViolationCount(),
                 Math.round(timeline.stream()
@@ -73,7 +78,7 @@ public record Measurements(
                 groups.stream().mapToInt(GroupResult::consumerCount).sum(),
                 toRate(end.actionCount() - start.actionCount()),
                 toRate(eventCount),
-                round(groups.stream()
+                roundToThousandths(groups.stream()
                         .mapToDouble(GroupResult::deliveriesPerSecond)
                         .sum()),
                 toRate(end.crossNodeTransferCount() - start.crossNodeTransferCount()),
@@ -81,64 +86,78 @@ public record Measurements(
                 actions.getSkippedActivityCount(),
                 findWorstLatency(groups, GroupResult::latencyMs),
                 findWorstLatency(groups, GroupResult::transferLatencyMs),
-                actions.getCommandLatency(),
-                actions.getSchedulingDelay(),
-                coldStartLatency,
-                round(nodes.stream().mapToDouble(NodeResult::cpuCores).sum()),
-                round(nodes.stream().mapToDouble(NodeResult::rssMib).sum()),
+                histograms.getLatency(LatencyHistograms.COMMANDS),
+                histograms.getLatency(LatencyHistograms.SCHEDULING),
+                histograms.getLatency(LatencyHistograms.COLD_START),
+                roundToThousandths(
+                        nodes.stream().mapToDouble(NodeResult::cpuCores).sum()),
+                roundToThousandths(
+                        nodes.stream().mapToDouble(NodeResult::rssMib).sum()),
                 toRate(interval.generatorCpuSeconds()),
-                round((double) (end.eventBytes() - start.eventBytes()) / Math.max(1, eventCount)),
+                roundToThousandths((double) (end.eventBytes() - start.eventBytes()) / Math.max(1, eventCount)),
                 interval.usageByNodeId().values().stream()
                         .mapToLong(ServerMetrics.Usage::electionCount)
                         .sum(),
                 faults,
                 groups,
                 nodes,
-                new BenchResult.Checked(
-                        verdict.eventCount(),
-                        verdict.deliveryCount(),
-                        verdict.commandCount(),
-                        verdict.signalCount(),
-                        verdict.phoneCount(),
-                        verdict.unverifiedCount()),
+                summarizeChecked(verdict),
                 listPromises(verdict),
                 verdict.examples().stream().map(Object::toString).toList(),
                 errors,
-                timeline);
+                timeline,
+                plan.partition().count() == 1
+                        ? null
+                        : new BenchResult.PartitionResult(
+                                plan.partition().number(), plan.partition().count(), histograms.encodeAll()));
     }
 
     private long countUnfinishedActions() {
         return Math.max(0, actions.getActionCount() - finalCounts.finishedMeasuredActionCount());
     }
 
-    private GroupResult summarizeGroup(String name, boolean live) {
+    private GroupResult summarizeGroup(String name, boolean live, LatencyHistograms histograms) {
         DeliveryStatistics.Group group = deliveries.getGroup(name);
-        return new GroupResult(
-                name,
-                group.getConsumerCount(),
-                live,
-                toRate(group.getDeliveryCount()),
-                summarizeLatencies(
-                        group.getLatencies(), actions.getActionCount(), finalCounts.finishedMeasuredActionCount()),
-                summarizeLatencies(
+        histograms.addHistogram(
+                LatencyHistograms.GROUP_PREFIX + name,
+                addUnfinishedActions(
+                        group.getLatencies(), actions.getActionCount(), finalCounts.finishedMeasuredActionCount()));
+        histograms.addHistogram(
+                LatencyHistograms.GROUP_TRANSFERS_PREFIX + name,
+                addUnfinishedActions(
                         group.getTransferLatencies(),
                         actions.getTransferCount(),
                         finalCounts.finishedMeasuredTransferCount()));
+        return histograms.createGroupResult(name, group.getConsumerCount(), live, toRate(group.getDeliveryCount()));
     }
 
     /** Counts each unfinished action as infinite, with as many deliveries as the average finished one. */
-    static Latency summarizeLatencies(Histogram latencies, long startedCount, long finishedCount) {
+    static Histogram addUnfinishedActions(Histogram latencies, long startedCount, long finishedCount) {
         double deliveriesPerAction = finishedCount == 0 ? 1 : (double) latencies.getTotalCount() / finishedCount;
-        return Latency.fromHistogram(
+        return Latency.addInfinite(
                 latencies, (long) Math.ceil(deliveriesPerAction * (double) (startedCount - finishedCount)));
     }
 
-    private static Latency findWorstLatency(List<GroupResult> groups, Function<GroupResult, Latency> latency) {
+    static Latency findWorstLatency(List<GroupResult> groups, Function<GroupResult, Latency> latency) {
         return groups.stream()
                 .filter(GroupResult::live)
                 .map(latency)
                 .max(Comparator.comparingDouble(Latency::p99))
                 .orElseThrow();
+    }
+
+    private static BenchResult.Checked summarizeChecked(Verdict verdict) {
+        Map<String, Long> unverifiedByCause = new TreeMap<>();
+        verdict.unverifiedCounts()
+                .forEach((cause, count) -> unverifiedByCause.put(cause.name().toLowerCase(Locale.ROOT), count));
+        return new BenchResult.Checked(
+                verdict.eventCount(),
+                verdict.deliveryCount(),
+                verdict.commandCount(),
+                verdict.signalCount(),
+                verdict.phoneCount(),
+                verdict.getUnverifiedCount(),
+                unverifiedByCause);
     }
 
     private static List<PromiseResult> listPromises(Verdict verdict) {
@@ -155,10 +174,10 @@ public record Measurements(
     }
 
     private double toRate(double amount) {
-        return round(amount / interval.seconds());
+        return roundToThousandths(amount / interval.seconds());
     }
 
-    private static double round(double value) {
+    static double roundToThousandths(double value) {
         return Math.rint(value * 1e3) / 1e3;
     }
 }

@@ -88,13 +88,14 @@ public final class TextReport {
     private static void formatVerdict(Formatter text, BenchResult result) {
         BenchResult.Checked checked = result.checked();
         text.format(
-                "%nChecked %,d events, %,d deliveries, %,d commands, %,d signals and %,d phones; %,d unverified%n",
+                "%nChecked %,d events, %,d deliveries, %,d commands, %,d signals and %,d phones; %,d unverified%s%n",
                 checked.events(),
                 checked.deliveries(),
                 checked.commands(),
                 checked.signals(),
                 checked.phones(),
-                checked.unverified());
+                checked.unverified(),
+                checked.unverified() == 0 ? "" : " " + checked.unverifiedByCause());
         result.promises()
                 .forEach(promise ->
                         text.format("  %s  %s%n", promise.violations() == 0 ? "PASS" : "FAIL", promise.description()));

@@ -64,11 +64,11 @@ public final class ActionStatistics {
         return List.copyOf(failureExamples);
     }
 
-    public Latency getSchedulingDelay() {
-        return Latency.fromHistogram(schedulingDelays);
+    public Histogram getSchedulingDelays() {
+        return schedulingDelays;
     }
 
-    public Latency getCommandLatency() {
-        return Latency.fromHistogram(commandLatencies);
+    public Histogram getCommandLatencies() {
+        return commandLatencies;
     }
 }

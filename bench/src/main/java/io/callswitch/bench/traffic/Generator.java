@@ -47,7 +47,8 @@ final class Generator {
                         random,
                         workload.retries().duplicateFraction()),
                 new CheckedPhones(runtime, trunkName, context.checker()),
-                new ActionStatistics());
+                new ActionStatistics(),
+                context.plan().partition());
         sessions = new Sessions(
                 context.plan(),
                 1.0 / context.threadCount() / context.plan().partition().count(),

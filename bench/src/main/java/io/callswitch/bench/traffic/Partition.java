@@ -1,6 +1,11 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.launcher.LaunchException;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a workload that one of {@code count} generator processes runs.
@@ -10,11 +15,34 @@ import io.callswitch.launcher.LaunchException;
 public record Partition(int number, int count) {
     public static final Partition WHOLE = new Partition(1, 1);
 
+    private static final String INTERACTION_PREFIX = "bp";
+    private static final char INTERACTION_SEPARATOR = '_';
+
     public Partition {
         if (number < 1 || number > count) {
             throw new LaunchException(
                     "The partition number must be from 1 to the partition count " + count + ", but is " + number + ".");
         }
+    }
+
+    /** Returns an interaction id that names this partition, and is about as long as one that the server assigns. */
+    String formatInteractionId(int serial) {
+        return INTERACTION_PREFIX
+                + number
+                + INTERACTION_SEPARATOR
+                + Integer.toUnsignedString(serial, Character.MAX_RADIX);
+    }
+
+    /** Returns the test for the interaction ids of the other partitions, or null if there are none. */
+    public @Nullable Predicate<String> createForeignInteractionTest() {
+        if (count == 1) {
+            return null;
+        }
+        Set<String> prefixes = IntStream.rangeClosed(1, count)
+                .filter(other -> other != number)
+                .mapToObj(other -> INTERACTION_PREFIX + other + INTERACTION_SEPARATOR)
+                .collect(Collectors.toSet());
+        return id -> prefixes.contains(id.substring(0, id.indexOf(INTERACTION_SEPARATOR) + 1));
     }
 
     /** Returns whether the item at {@code index} of a list belongs to this partition. */

@@ -17,7 +17,8 @@ record StepRunner(
         RandomValues random,
         CheckedCommands commands,
         CheckedPhones phones,
-        ActionStatistics statistics) {
+        ActionStatistics statistics,
+        Partition partition) {
     /** Receives the end of a list of steps. */
     interface Completion {
         void onFinished(boolean succeeded);
@@ -61,10 +62,17 @@ record StepRunner(
                     : variables.resolveTemplate(step.call()).toString();
             commands.sendCommand(
                     callId,
-                    callId == null ? command.withTrunk(phones.getTrunkName()) : command,
+                    callId == null ? addCallFields(command) : command,
                     result -> handleResult(step, result),
                     failure -> fail(
                             step.getType() + (callId == null ? "" : " on " + callId) + ": " + failure.getMessage()));
+        }
+
+        private Command addCallFields(Command creation) {
+            Command command = creation.withTrunk(phones.getTrunkName());
+            return partition.count() == 1
+                    ? command
+                    : command.withInteractionId(partition.formatInteractionId(random.random.nextInt()));
         }
 
         private void handleResult(Step step, CommandResult result) {

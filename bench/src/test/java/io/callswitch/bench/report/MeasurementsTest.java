@@ -11,7 +11,11 @@ class MeasurementsTest {
         var latencies = Latency.createHistogram();
         latencies.recordValueWithCount(2_000, 98 * 10);
 
-        assertThat(Measurements.summarizeLatencies(latencies, 98, 98).max()).isEqualTo(2);
-        assertThat(Measurements.summarizeLatencies(latencies, 100, 98).p99()).isGreaterThanOrEqualTo(3_600_000);
+        assertThat(Latency.fromHistogram(Measurements.addUnfinishedActions(latencies, 98, 98))
+                        .max())
+                .isEqualTo(2);
+        assertThat(Latency.fromHistogram(Measurements.addUnfinishedActions(latencies, 100, 98))
+                        .p99())
+                .isGreaterThanOrEqualTo(3_600_000);
     }
 }

@@ -4,17 +4,15 @@ import io.callswitch.bench.Bench;
 import io.callswitch.bench.BenchListener;
 import io.callswitch.bench.BenchOptions;
 import io.callswitch.bench.report.BenchResult;
-import io.callswitch.bench.report.HtmlReport;
-import io.callswitch.bench.report.TextReport;
 import io.callswitch.bench.traffic.Partition;
 import io.callswitch.bench.workload.Workloads;
 import io.callswitch.cli.support.CommandException;
 import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.TlsPlan;
-import io.callswitch.transport.disk.FileOperations;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -24,6 +22,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -72,14 +71,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--no-faults", description = "Leave out the workload's faults.")
     private boolean skipFaults;
 
-    @Option(names = "--json", paramLabel = "FILE", description = "Write the result as JSON.")
-    private @Nullable Path jsonFile;
-
-    @Option(
-            names = "--report",
-            paramLabel = "FILE",
-            description = "Write an HTML report with plots of latency over time.")
-    private @Nullable Path reportFile;
+    @Mixin
+    private ResultOutput output = new ResultOutput();
 
     @Option(names = "--history", paramLabel = "FILE", description = "Record everything sent and received, for 'check'.")
     private @Nullable Path historyFile;
@@ -101,6 +94,12 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--partition", paramLabel = "NUMBER", description = "Which of those processes this is, from 1.")
     private int partitionNumber = 1;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "TIME",
+            description = "When the traffic starts, such as 2027-01-08T09:00:00Z. Give all partitions the same time.")
+    private @Nullable Instant startTime;
 
     @Option(names = "--nodes", paramLabel = "N", description = "A new cluster's number of switch nodes.")
     private int switchCount = 3;
@@ -148,19 +147,16 @@ public final class BenchCommand implements Callable<Integer> {
                 threadCount,
                 !skipFaults,
                 historyFile,
-                new Partition(partitionNumber, partitionCount));
-        checkWritable(jsonFile);
-        checkWritable(reportFile);
-        checkWritable(historyFile);
+                new Partition(partitionNumber, partitionCount),
+                startTime);
+        output.checkFiles();
+        ResultOutput.checkWritable(historyFile);
         BenchResult result = Bench.runWorkload(
                 options,
                 quiet
                         ? new BenchListener() {}
                         : new ProgressPrinter(spec.commandLine().getErr()));
-        spec.commandLine().getOut().printf("%s", TextReport.formatResult(result));
-        writeFile(jsonFile, result.toJson());
-        writeFile(reportFile, HtmlReport.formatResult(result));
-        return result.passed() ? 0 : 1;
+        return output.writeResult(result, spec.commandLine().getOut());
     }
 
     private BenchOptions.Target selectTarget() {
@@ -178,21 +174,6 @@ public final class BenchCommand implements Callable<Integer> {
         }
         return new BenchOptions.RunningCluster(
                 Files.isDirectory(clusterPath) ? new ClusterDirectory(clusterPath).getClusterFile() : clusterPath);
-    }
-
-    /** Refuses a wrong path before the run, whose result would otherwise be lost. */
-    private static void checkWritable(@Nullable Path file) {
-        if (file != null
-                && (Files.isDirectory(file)
-                        || !Files.isWritable(Files.exists(file) ? file : file.resolveSibling(".")))) {
-            throw new CommandException("Cannot write " + file + ". Name a file in a writable directory that exists.");
-        }
-    }
-
-    private static void writeFile(@Nullable Path file, String content) {
-        if (file != null) {
-            FileOperations.runUnchecked("write", file, () -> Files.writeString(file, content));
-        }
     }
 
     static final class WorkloadNames implements Iterable<String> {

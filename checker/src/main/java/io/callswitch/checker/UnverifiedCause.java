@@ -1,0 +1,15 @@
+package io.callswitch.checker;
+
+/** Why an observation could not be judged. */
+public enum UnverifiedCause {
+    /** A consumer was further from the recorded events than {@link CheckerSettings#hashWindow}. */
+    HASH_WINDOW,
+    /** A filtered stream or a call's acknowledgment reached further back than {@link CheckerSettings#replayWindow}. */
+    REPLAY_WINDOW,
+    /** A consumer got an event that no unfiltered consumer had received. */
+    BEYOND_HEAD,
+    /** A response arrived after {@link CheckerSettings#finishedIdWindow}. */
+    FINISHED_ID_WINDOW,
+    /** A phone's record arrived after {@link CheckerSettings#phoneWindow}, or its leg is older than the history. */
+    PHONE_WINDOW
+}
