@@ -6,8 +6,8 @@ One consumer has to run in Node.js and in browsers, handle 100,000 events/s, and
 
 ## Options
 
-- **WebSocket.** Not built for events. A browser's WebSocket has no read backpressure and hides the status of a failed upgrade, so
-  the SDK could not tell `cursor_expired` from a dead gateway. Only pipelined commands use one, in Node.js.
+- **WebSocket.** Not the general transport. A browser's WebSocket has no read backpressure and hides the status of a failed upgrade, so
+  the SDK could not tell `cursor_expired` from a dead gateway. Pipelined commands use one in Node.js, and so do [pages](#websocket-in-pages).
 - **`EventSource`.** Not built: it has the same two faults, and cannot move to another gateway.
 - **Server-sent events through `fetch` everywhere.** Built first (commit d9ccb6e), and it passed every test.
 - **`fetch` in browsers, `node:http` in Node.js.** Chosen.
@@ -16,6 +16,13 @@ Some releases of undici, which implements Node.js's `fetch`, throw an uncatchabl
 paused (nodejs/undici#5360). That is a slow consumer whose gateway restarts. The first test for it passed even on an affected version,
 because the pause has to begin with the very last chunk. Closing after each multiple of 32 KiB reproduced the crash with undici 8.3.0,
 though not with the versions inside Node.js 20.20, 24.16 and 26.5. The SDK cannot choose its user's runtime, and `node:http` took 15 lines.
+
+## WebSocket in pages
+
+Server-sent events alone were a wrong choice for pages. A gateway speaks HTTP/1.1, and a browser's tabs share six connections to a host, so
+an agent's seventh tab never connects. `consumeWithTickets` now uses a WebSocket, with a remedy for each fault: it closes the socket at a
+4 MiB backlog and resumes by offset, and it repeats a failed upgrade as an HTTP request to read the error. Node.js has no such limit, so it
+keeps one transport.
 
 ## Measurements
 

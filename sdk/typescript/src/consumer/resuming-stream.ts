@@ -1,10 +1,9 @@
-import { createParser } from "eventsource-parser";
 import { v4 as generateUuid } from "uuid";
 import { CallswitchError, convertFailure } from "../errors.js";
 import type { CallEvent, ControlMessage } from "../generated/schemas.js";
 import type { Endpoints } from "../transport/endpoints.js";
-import { fetchResponse, type HttpResponse } from "../transport/http.js";
 import { appendQuery } from "../transport/paths.js";
+import { openEventStream, openWebSocketStream, type StreamReader } from "../transport/stream-readers.js";
 import { AttemptController, getBackoffMs, waitForDelay } from "../transport/timers.js";
 
 const MAX_BACKOFF_MS = 1000;
@@ -12,6 +11,7 @@ const MAX_BACKOFF_MS = 1000;
 export interface StreamSource {
   gateways: Endpoints;
   headers: Record<string, string>;
+  usesWebSocket?: boolean;
   /** Returns the path and query of the next connection. */
   getPath(): Promise<string>;
 }
@@ -32,9 +32,7 @@ export interface StreamSink {
   onDisconnected(error: CallswitchError): void;
 }
 
-type StreamMessage = CallEvent | ControlMessage;
-
-/** One sequence of events over successive server-sent event connections, with no gap or repeat. */
+/** One sequence of events over successive connections, with no gap or repeat. */
 export class ResumingStream {
   /** The current connection, from its `ready` message until it fails. */
   connection: Connection | undefined;
@@ -73,32 +71,35 @@ export class ResumingStream {
   }
 
   async #readConnection(url: string, attempt: AttemptController): Promise<never> {
-    const response = await attempt.runWithTimeout(this.idleTimeoutMs, () => this.#openConnection(url, attempt.signal));
-    const messages: StreamMessage[] = [];
-    const parser = createParser({ onEvent: ({ data }) => messages.push(JSON.parse(data) as StreamMessage) });
+    const readMessages = await attempt.runWithTimeout(this.idleTimeoutMs, () =>
+      this.#openConnection(url, attempt.signal),
+    );
     for (;;) {
       // The timeout runs only during a read, so a slow handler does not look like a silent gateway.
-      const chunk = await attempt.runWithTimeout(this.idleTimeoutMs, () => response.readChunk());
-      if (chunk === undefined) throw new CallswitchError("unavailable", "refused", `${url} closed the stream`);
-      parser.feed(chunk);
-      await this.#handleMessages(url, messages.splice(0));
+      const messages = await attempt.runWithTimeout(this.idleTimeoutMs, readMessages);
+      if (!messages) throw new CallswitchError("unavailable", "refused", `The stream from ${url} has ended`);
+      await this.#handleMessages(url, messages);
     }
   }
 
-  async #openConnection(url: string, signal: AbortSignal): Promise<HttpResponse> {
-    const path = appendQuery(await this.source.getPath(), {
-      after_offset: this.sink.getResumeOffset(),
-      instance_id: this.#instanceId,
-      attempt: ++this.#attemptCount,
-    });
-    const headers = { ...this.source.headers, accept: "text/event-stream" };
-    return fetchResponse(url + path, headers.accept, { method: "GET", headers, signal });
+  async #openConnection(url: string, signal: AbortSignal): Promise<StreamReader> {
+    const path = await this.source.getPath();
+    const createAttemptUrl = () =>
+      appendQuery(url + path, {
+        after_offset: this.sink.getResumeOffset(),
+        instance_id: this.#instanceId,
+        attempt: ++this.#attemptCount,
+      });
+    // After a failed upgrade, the same request by HTTP gets the gateway's error.
+    const reader = this.source.usesWebSocket ? await openWebSocketStream(createAttemptUrl(), signal) : undefined;
+    return reader ?? openEventStream(createAttemptUrl(), this.source.headers, signal);
   }
 
-  async #handleMessages(url: string, messages: StreamMessage[]): Promise<void> {
+  async #handleMessages(url: string, messages: string[]): Promise<void> {
     const events: CallEvent[] = [];
     let offset = this.receivedOffset;
-    for (const message of messages) {
+    for (const json of messages) {
+      const message = JSON.parse(json) as CallEvent | ControlMessage;
       if ("offset" in message) {
         // A new connection repeats the events that were received but not yet handled.
         if (offset === undefined || message.offset > offset) {

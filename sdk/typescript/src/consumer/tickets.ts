@@ -1,5 +1,6 @@
 import { CallswitchError } from "../errors.js";
 import { Endpoints } from "../transport/endpoints.js";
+import { IS_NODE } from "../transport/http.js";
 import type { EventHandler } from "./dispatcher.js";
 import { type ConsumerOptions, EventConsumer } from "./event-consumer.js";
 
@@ -8,10 +9,17 @@ export interface TicketConsumerOptions extends ConsumerOptions {
   urls: readonly string[];
   /** Gets the `path` of a new ticket from the application's server, for each connection. A failure is retried. */
   getTicketPath: () => Promise<string>;
+  /** The default is `websocket` in a browser, whose tabs share six HTTP connections to a host. Node.js has only `sse`. */
+  transport?: "websocket" | "sse";
 }
 
 /** Consumes events with no token, as a browser page should. The tickets determine the filter. */
 export function consumeWithTickets(handler: EventHandler, options: TicketConsumerOptions): EventConsumer {
+  const { transport = IS_NODE ? "sse" : "websocket" } = options;
+  const usesWebSocket = transport === "websocket";
+  if (usesWebSocket ? IS_NODE : transport !== "sse") {
+    throw new TypeError(`transport must be "sse", or "websocket" in a browser, not "${transport}"`);
+  }
   async function getPath(): Promise<string> {
     const path = await options.getTicketPath();
     if (typeof path === "string" && path.startsWith("/v1/")) return path;
@@ -21,5 +29,9 @@ export function consumeWithTickets(handler: EventHandler, options: TicketConsume
       'getTicketPath must return a string that starts with "/v1/"',
     );
   }
-  return new EventConsumer({ gateways: new Endpoints(options.urls), headers: {}, getPath }, handler, options);
+  return new EventConsumer(
+    { gateways: new Endpoints(options.urls), headers: {}, usesWebSocket, getPath },
+    handler,
+    options,
+  );
 }
