@@ -21,7 +21,7 @@ public final class ErrorPrinter implements CommandLine.IExecutionExceptionHandle
             default -> throw exception;
         };
         commandLine.getErr().println("error: " + message);
-        return 1;
+        return cause instanceof ConfigException ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
     }
 
     private static String describeFailure(CallswitchException failure) {
