@@ -93,10 +93,15 @@ tests:
     input_series:
       - {series: 'callswitch_subscription_lag_seconds{application="crm", subscription="failing"}', values: 90x20}
       - {series: 'callswitch_subscription_lag_seconds{application="crm", subscription="healthy"}', values: 1x20}
+      - {series: 'callswitch_subscription_lag_seconds{instance="scraped-without-token"}', values: 90x20}
     alert_rule_test:
       - alertname: CallswitchSubscriptionLagging
         eval_time: 15m
         exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A subscription is over a minute behind.
+              description: Check its consumer, or delete the subscription if it is unused.
           - exp_labels: {severity: warning, application: crm, subscription: failing}
             exp_annotations:
               summary: crm/failing is over a minute behind.
@@ -199,3 +204,15 @@ tests:
       - {series: callswitch_trunk_timeouts_total, values: 0x20}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_quarantine_bytes{job="callswitch", instance="failing"}', values: 200000000x20}
+      - {series: 'callswitch_quarantine_bytes{job="callswitch", instance="healthy"}', values: 4096x20}
+    alert_rule_test:
+      - alertname: CallswitchQuarantineLarge
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: failing keeps over 100 MiB of quarantined data.
+              description: Once every node is online, delete it as docs/operations.md describes. The node never does.

@@ -55,14 +55,14 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.application }}/{{ $labels.subscription }} is over a minute behind."
+          summary: "{{ with $labels.subscription }}{{ $labels.application }}/{{ . }}{{ else }}A subscription{{ end }} is over a minute behind."
           description: Check its consumer, or delete the subscription if it is unused.
       - alert: CallswitchSubscriptionNearExpiry
         expr: max by (application, subscription) (callswitch_subscription_retention_used_ratio) > 0.8
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Retention will soon remove events that {{ $labels.application }}/{{ $labels.subscription }} has not acknowledged."
+          summary: "Retention will soon remove events that {{ with $labels.subscription }}{{ $labels.application }}/{{ . }}{{ else }}a subscription{{ end }} has not acknowledged."
           description: Restore its consumer, or raise settings.feed.max_stored_bytes.
       - alert: CallswitchElectionsRepeated
         expr: sum(increase(callswitch_elections_total[5m])) > 0
@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has set aside corrupt or old data since it started."
           description: The node rebuilds its replicas by itself. Check its disk; a restart clears the alert.
+      - alert: CallswitchQuarantineLarge
+        expr: callswitch_quarantine_bytes > 100 * 2^20
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps over 100 MiB of quarantined data."
+          description: Once every node is online, delete it as docs/operations.md describes. The node never does.
       - alert: CallswitchTrunkLost
         expr: sum(increase(callswitch_trunk_timeouts_total[5m])) > 0
         labels: {severity: critical}

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { CallswitchClient } from "@callswitch/sdk";
@@ -16,7 +16,53 @@ const cluster = await startCluster({ switchCount: 1, gatewayCount: 1 });
 const client = new CallswitchClient({ urls: cluster.gatewayUrls, token: cluster.token });
 after(() => client.close().finally(() => cluster.stop()));
 await client.createSubscription("crm");
-const scrapes = await Promise.all(cluster.nodes.map(async ({ url }) => (await fetch(`${url}/metrics`)).text()));
+const scrapes = await Promise.all(
+  cluster.nodes.flatMap(({ url }) => [scrapeMetrics(url), scrapeMetrics(url, cluster.token)]),
+);
+
+async function scrapeMetrics(url: string, token?: string): Promise<string> {
+  return (await fetch(`${url}/metrics`, { headers: token ? { authorization: `Bearer ${token}` } : {} })).text();
+}
+
+test("only a token with the metrics scope sees the names of applications and subscriptions", async () => {
+  const url = cluster.gatewayUrls[0]!;
+  async function scrapeWithScope(scope: string): Promise<string> {
+    const { token } = await client.sendRequest<{ token: string }>("POST", "/v1/tokens", {
+      application: "prometheus",
+      scopes: [scope],
+    });
+    return scrapeMetrics(url, token);
+  }
+
+  assert.match(
+    await scrapeWithScope("metrics"),
+    /^callswitch_subscription_lag_events{application="operator",subscription="crm"} 0/m,
+  );
+  for (const text of [await scrapeMetrics(url), await scrapeWithScope("events")]) {
+    assert.match(text, /^callswitch_subscription_lag_events 0/m);
+    assert.doesNotMatch(text, /"operator"|"crm"/);
+  }
+  assert.match(await scrapeMetrics(url, "unknown"), /"status":401/);
+});
+
+test("a gauge measures the quarantine of a corrupt disk until the manual's command deletes it", async (context) => {
+  const replicatedCluster = await startCluster({ gatewayCount: 1 });
+  context.after(() => replicatedCluster.stop());
+  const { id, url } = replicatedCluster.getNode("switch-1");
+  const nodeDirectory = join(replicatedCluster.directory, id);
+  const readGauge = async () => Number(/^callswitch_quarantine_bytes (.*)/m.exec(await scrapeMetrics(url))![1]);
+  await replicatedCluster.killNode(id);
+  const identityFile = join(nodeDirectory, "data/identity");
+  writeFileSync(identityFile, readFileSync(identityFile).reverse());
+
+  await replicatedCluster.restartNode(id);
+  assert.ok((await readGauge()) > 0);
+  runCommand(["bash", "-c", /^find .*quarantine.*/m.exec(readRepositoryFile("docs/operations.md"))![0]], {
+    cwd: nodeDirectory,
+  });
+
+  assert.equal(await readGauge(), 0);
+});
 
 test("every node's metrics pass promtool", () => {
   for (const input of scrapes) assert.equal(runCommand(["promtool", "check", "metrics"], { input }), "");

@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { CallswitchError } from "@callswitch/sdk";
-import { repeatUntilStopped, waitUntil } from "@callswitch/testing";
+import { repeatUntilStopped, ROOT_DIRECTORY, waitUntil } from "@callswitch/testing";
 import pg from "pg";
 import { startFixture } from "../support/test-fixture.js";
 
@@ -22,11 +23,12 @@ let legCount = 0;
 
 async function startRecordingPhones(): Promise<void> {
   const overridesFile = join(cluster.directory, "recorded-phones.yaml");
-  writeFileSync(overridesFile, JSON.stringify({ trunk: TRUNK, record_file: recordFile }));
+  writeFileSync(overridesFile, JSON.stringify({ record_file: recordFile }));
+  execFileSync("./callswitch", ["add-trunk", TRUNK, `--cluster=${cluster.directory}`], { cwd: ROOT_DIRECTORY });
   startProcess([
     "./callswitch",
     "phones",
-    `--config=${cluster.directory}/phones/phones.yaml`,
+    `--config=${cluster.directory}/trunks/${TRUNK}/trunk.yaml`,
     `--config=${overridesFile}`,
   ]);
   await waitUntil("the phone simulator has started", () => existsSync(recordFile));

@@ -260,14 +260,15 @@ test("a healthy cluster has nothing to recover", async () => {
 });
 
 test("each operation requires the documented scopes", async () => {
-  for (const scope of ["events", "commands", "trunk"]) {
+  for (const scope of ["events", "commands", "trunk", "metrics"]) {
     const body = { application: "crm", scopes: [scope] };
     const { token, token_id } = await http.sendRequest<api.NewToken>("createToken", { body });
     for (const { operationId, security } of http.operations.filter(
       (item) => item.operationId !== "openCommandSocket",
     )) {
       const scopes = security.flatMap((requirement) => requirement.token ?? []);
-      if (scopes.length > 0 && !scopes.includes(scope))
+      const needsToken = security.every((requirement) => requirement.token);
+      if (needsToken && scopes.length > 0 && !scopes.includes(scope))
         await http.sendRequest(operationId, { token, expectedStatus: 403 });
     }
     await http.sendRequest("revokeToken", { parameters: { token_id } });

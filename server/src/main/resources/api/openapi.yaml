@@ -397,8 +397,9 @@ paths:
     get:
       operationId: getMetrics
       summary: Read metrics
+      description: Without the `metrics` scope, each subscription metric is one unlabeled series with the maximum.
       tags: [node]
-      security: []
+      security: [{}, {token: [metrics]}]
       responses:
         '200':
           description: Metrics in the Prometheus text format.

@@ -1,5 +1,5 @@
 NodeRoles: {type: array, items: {type: string, enum: [switch, sequencer, gateway]}}
-Scopes: {type: array, items: {type: string, enum: [events, commands, trunk, admin]}}
+Scopes: {type: array, items: {type: string, enum: [events, commands, trunk, admin, metrics]}}
 NodeDefinition:
   type: object
   required: [roles, url, peer_address]

@@ -4,6 +4,7 @@ import io.callswitch.cli.application.CallCommand;
 import io.callswitch.cli.application.JournalCommand;
 import io.callswitch.cli.application.TailCommand;
 import io.callswitch.cli.cluster.AddNodeCommand;
+import io.callswitch.cli.cluster.AddTrunkCommand;
 import io.callswitch.cli.cluster.DrainCommand;
 import io.callswitch.cli.cluster.InitCommand;
 import io.callswitch.cli.cluster.NodeCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Command;
             UndrainCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,
+            AddTrunkCommand.class,
             RecoverCommand.class,
             TokenCommand.class,
             CallCommand.class,

@@ -131,6 +131,25 @@ class CommandLineTest {
     }
 
     @Test
+    void addsTrunkWhosePhonesAnswer() throws IOException {
+        var configFile = runJsonCommand("add-trunk", "carrier-a", "--key-version", "2")
+                .get("config_file")
+                .asString();
+        assertThat(Path.of(configFile))
+                .content()
+                .doesNotContain(ClusterFile.read(clusterFile).trunkSecret());
+        startCommand("phones", "--config", configFile);
+
+        var callId = runJsonCommand("call", "originate", "to=1", "trunk=carrier-a")
+                .get("call_id")
+                .asString();
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(runCommand("journal", callId).output()).contains("leg.answered"));
+    }
+
+    @Test
     void limitsTokenToItsScopesUntilRevoked() {
         var created = runJsonCommand("token", "create", "crm", "--scopes", "events");
         var token = "--token=" + created.get("token").asString();
@@ -147,6 +166,11 @@ class CommandLineTest {
         assertThat(runCommand("call", "hangup").errors()).contains("needs a call id");
         assertThat(runCommand("call", "originate", "to:={").errors()).contains("invalid JSON in to:={");
         assertThat(runCommand("drain", "switch-9").errors()).contains("no node switch-9");
+        assertThat(runCommand("add-trunk", "a/b").errors()).contains("trunk name \"a/b\"");
+        assertThat(runCommand("add-trunk", "a", "--certificate=a.pem").errors()).contains("Missing", "--private-key");
+        assertThat(runCommand("add-trunk", "a", "--certificate=a.pem", "--private-key=b.pem")
+                        .errors())
+                .contains("needs a cluster that uses TLS");
     }
 
     private static JsonNode getNodeStatus(String nodeId) {

@@ -35,6 +35,10 @@ public record ClusterDirectory(Path root) {
         return getNodeDirectory(nodeId).resolve(DATA_DIRECTORY);
     }
 
+    Path getTrunkDirectory(String trunkName) {
+        return root.resolve("trunks").resolve(trunkName);
+    }
+
     public Path getPhonesConfigFile() {
         return getNodeDirectory(PHONES).resolve("phones.yaml");
     }

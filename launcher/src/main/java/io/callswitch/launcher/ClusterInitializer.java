@@ -14,6 +14,7 @@ import io.callswitch.storage.StorageSettings;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.disk.FileDisk;
+import io.callswitch.transport.peer.TrunkKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -110,6 +111,36 @@ public final class ClusterInitializer {
         return nodes.getLast();
     }
 
+    /**
+     * Writes or replaces the directory of a trunk of the cluster in {@code root}, and returns its configuration file.
+     *
+     * @param providedFiles the trunk's own TLS files, or null to issue a certificate
+     */
+    public static Path addTrunk(Path root, String trunkName, int keyVersion, @Nullable TlsFiles providedFiles) {
+        if (!NodeConfig.isValidNodeId(trunkName) || trunkName.equals(Trunks.MANUAL)) {
+            throw new LaunchException("The trunk name \"%s\" %s, and must not be \"%s\"."
+                    .formatted(trunkName, NodeConfig.NODE_ID_RULE, Trunks.MANUAL));
+        }
+        if (keyVersion < TrunkKey.FIRST_VERSION) {
+            throw new LaunchException("The key version must be positive, but is " + keyVersion + ".");
+        }
+        var directory = new ClusterDirectory(root);
+        ClusterFile cluster = ClusterFile.read(directory.getClusterFile());
+        Path trunkDirectory = directory.getTrunkDirectory(trunkName);
+        if (cluster.tls() != null) {
+            if (providedFiles == null && !directory.getCertificateAuthority().hasPrivateKey()) {
+                throw new LaunchException(
+                        directory.root()
+                                + " has no certificate authority's key, so the trunk needs its own certificate and private key.");
+            }
+            TlsPlan tlsPlan = providedFiles == null ? new TlsPlan.Generated() : new TlsPlan.Provided(providedFiles);
+            installTlsFiles(tlsPlan, directory, trunkDirectory, trunkName, "localhost");
+        }
+        Path configFile = trunkDirectory.resolve("trunk.yaml");
+        writeTrunkConfig(TrunkConfig.createForCluster(cluster, trunkName, keyVersion), configFile);
+        return configFile;
+    }
+
     private static void writeGenesis(
             ClusterDirectory directory, List<ClusterNode> members, int shardCount, String token) {
         long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
@@ -125,7 +156,12 @@ public final class ClusterInitializer {
 
     private static ObjectNode createSharedConfig(ClusterPlan plan, ClusterFile cluster) {
         var section = new NodeConfig.Cluster(
-                cluster.clusterId(), Secrets.generateSecret(), cluster.trunkSecret(), plan.shardCount(), Map.of());
+                cluster.clusterId(),
+                Secrets.generateSecret(),
+                cluster.trunkSecret(),
+                Map.of(),
+                plan.shardCount(),
+                Map.of());
         ObjectNode config = ConfigFiles.toTree(Map.of("cluster", section));
         if (cluster.tls() != null) {
             config.set("tls", ConfigFiles.toTree(ClusterDirectory.TLS_FILES));
@@ -160,11 +196,17 @@ public final class ClusterInitializer {
     }
 
     private static void writePhonesConfig(ClusterFile cluster, ClusterDirectory directory) {
-        ObjectNode config = ConfigFiles.toTree(TrunkConfig.createForCluster(cluster, Trunks.SIMULATOR));
-        if (cluster.tls() != null) {
+        writeTrunkConfig(
+                TrunkConfig.createForCluster(cluster, Trunks.SIMULATOR, TrunkKey.FIRST_VERSION),
+                directory.getPhonesConfigFile());
+    }
+
+    private static void writeTrunkConfig(TrunkConfig trunk, Path file) {
+        ObjectNode config = ConfigFiles.toTree(trunk);
+        if (trunk.tls() != null) {
             config.set("tls", ConfigFiles.toTree(ClusterDirectory.TLS_FILES));
         }
-        PrivateFiles.writeFile(directory.getPhonesConfigFile(), CONFIG_HEADER + ConfigFiles.formatYaml(config));
+        PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
     }
 
     private static void installTlsFiles(

@@ -7,6 +7,7 @@ import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.peer.NetworkSettings;
 import io.callswitch.transport.peer.PeerCredentials;
 import io.callswitch.transport.peer.PeerNetwork;
+import io.callswitch.transport.peer.TrunkKey;
 import java.util.List;
 
 /** A trunk's thread and its connections to every switch node. An exception that escapes a task ends the process. */
@@ -19,7 +20,7 @@ public final class TrunkRuntime implements AutoCloseable {
 
     TrunkRuntime(TrunkConfig config) {
         String peerId = Trunks.toPeerId(config.trunk());
-        var credentials = new PeerCredentials(peerId, config.clusterId(), null, config.trunkSecret(), config.tls());
+        var credentials = new PeerCredentials(peerId, config.clusterId(), config.key(), config.tls());
         scheduler = EventLoopScheduler.start(peerId, CYCLE_INTERVAL_MICROS, ProcessLifecycle::haltAfterFatalError);
         network = new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), config.switchNodes());
         switchNodeIds = List.copyOf(config.switchNodes().keySet());
@@ -27,7 +28,7 @@ public final class TrunkRuntime implements AutoCloseable {
     }
 
     public static TrunkRuntime start(ClusterFile cluster, String trunkName) {
-        return new TrunkRuntime(TrunkConfig.createForCluster(cluster, trunkName));
+        return new TrunkRuntime(TrunkConfig.createForCluster(cluster, trunkName, TrunkKey.FIRST_VERSION));
     }
 
     public EventLoopScheduler getScheduler() {

@@ -8,6 +8,7 @@ import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.peer.NetworkSettings;
+import io.callswitch.transport.peer.NodeSecrets;
 import io.callswitch.transport.peer.PeerCredentials;
 import io.callswitch.transport.peer.PeerNetwork;
 import java.nio.file.Path;
@@ -54,7 +55,8 @@ class MutualTlsTest {
         var files = new TlsFiles(
                 getAuthority("trusted").getCertificateFile(), root.resolve(id + ".pem"), root.resolve(id + "-key.pem"));
         getAuthority(issuer).issueCertificate(id, List.of(host), files);
-        var credentials = new PeerCredentials(id, "cluster", "node-secret", "trunk-secret", files);
+        var credentials =
+                new PeerCredentials(id, "cluster", new NodeSecrets("node-secret", "trunk-secret", Map.of()), files);
         return new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), Map.of());
     }
 

@@ -11,6 +11,7 @@ import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.peer.NetworkSettings;
+import io.callswitch.transport.peer.NodeSecrets;
 import io.callswitch.transport.peer.PeerCredentials;
 import io.callswitch.transport.peer.PeerNetwork;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -98,7 +99,8 @@ final class BenchmarkNode {
     }
 
     private static PeerNetwork connectPeers(EventLoopScheduler scheduler, int index) {
-        var credentials = new PeerCredentials("node-" + index, "benchmark", "benchmark", "benchmark", null);
+        var credentials = new PeerCredentials(
+                "node-" + index, "benchmark", new NodeSecrets("benchmark", "benchmark", Map.of()), null);
         var network = new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), Map.of());
         network.listen(new HostPort("127.0.0.1", BASE_PORT + index));
         scheduler.runAndWait(() ->

@@ -23,12 +23,14 @@ import io.callswitch.server.gateway.GatewayRoutes;
 import io.callswitch.server.gateway.JournalRoutes;
 import io.callswitch.server.http.HttpServer;
 import io.callswitch.server.http.Router;
-import io.callswitch.server.monitoring.MonitoringRoutes;
+import io.callswitch.server.monitoring.HealthRoutes;
+import io.callswitch.server.monitoring.MetricsRoute;
 import io.callswitch.server.monitoring.PrometheusMetrics;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.peer.NetworkSettings;
+import io.callswitch.transport.peer.NodeSecrets;
 import io.callswitch.transport.peer.PeerCredentials;
 import io.callswitch.transport.peer.PeerNetwork;
 import io.netty.handler.ssl.ClientAuth;
@@ -81,8 +83,8 @@ final class NodeServer implements AutoCloseable {
             }
         }
         NodeConfig.Cluster cluster = config.cluster();
-        var credentials = new PeerCredentials(
-                config.nodeId(), cluster.id(), cluster.secret(), cluster.trunkSecret(), config.tls());
+        var secrets = new NodeSecrets(cluster.secret(), cluster.trunkSecret(), cluster.minTrunkKeyVersions());
+        var credentials = new PeerCredentials(config.nodeId(), cluster.id(), secrets, config.tls());
         network = new PeerNetwork(
                 core,
                 credentials,
@@ -178,7 +180,8 @@ final class NodeServer implements AutoCloseable {
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
         new TicketRoutes(access.tickets()).register(router);
-        new MonitoringRoutes(core, metrics, () -> warm && node.isReady()).register(router);
+        new HealthRoutes(core, () -> warm && node.isReady()).register(router);
+        new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);
         ApiDocumentRoutes.register(router);
         return router;
     }

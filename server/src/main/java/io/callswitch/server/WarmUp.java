@@ -88,7 +88,8 @@ final class WarmUp {
                         ? List.of(NodeRole.values())
                         : List.of(NodeRole.SWITCH, NodeRole.SEQUENCER),
                 directory,
-                new NodeConfig.Cluster(NAME, Secrets.generateSecret(), Secrets.generateSecret(), SHARD_COUNT, Map.of()),
+                new NodeConfig.Cluster(
+                        NAME, Secrets.generateSecret(), Secrets.generateSecret(), Map.of(), SHARD_COUNT, Map.of()),
                 new NodeConfig.Http(ANY_LOOPBACK_PORT, List.of(), TIMEOUT.toMillis(), 100),
                 new NodeConfig.Peer(ANY_LOOPBACK_PORT, Map.of()),
                 /* tls= */ null,

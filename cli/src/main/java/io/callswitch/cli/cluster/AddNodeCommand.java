@@ -11,7 +11,6 @@ import io.callswitch.launcher.NodePlan;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.transport.TlsFiles;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,7 +59,7 @@ public final class AddNodeCommand implements Runnable {
     private @Nullable String failureDomain;
 
     @ArgGroup(exclusive = false)
-    private @Nullable Identity identity;
+    private @Nullable CertificateOptions certificate;
 
     @Mixin
     private ConnectionOptions connection;
@@ -83,12 +82,13 @@ public final class AddNodeCommand implements Runnable {
                 httpPort,
                 httpPort + 1,
                 Objects.requireNonNullElse(failureDomain, NodePlan.getDefaultFailureDomain(nodeId, host)));
+        TlsFiles providedFiles = certificate == null ? null : certificate.toTlsFiles(cluster);
         // An earlier attempt may have written the directory and then failed to reach the cluster.
         ClusterFile.Node node = cluster.nodes().stream()
                 .filter(existing -> existing.id().equals(nodeId)
                         && URI.create(existing.url()).getHost().equals(host))
                 .findFirst()
-                .orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan, getProvidedFiles(cluster)));
+                .orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan, providedFiles));
         connection.excludeNode(nodeId);
         try (CallswitchClient client = connection.createClient()) {
             JsonNode result = client.getAdministration()
@@ -111,17 +111,6 @@ public final class AddNodeCommand implements Runnable {
         }
     }
 
-    private @Nullable TlsFiles getProvidedFiles(ClusterFile cluster) {
-        if (identity == null) {
-            return null;
-        }
-        TlsFiles tls = cluster.tls();
-        if (tls == null) {
-            throw new CommandException("--certificate needs a cluster that uses TLS.");
-        }
-        return new TlsFiles(tls.caCertificate(), identity.certificate, identity.privateKey);
-    }
-
     private int findFreePort(ClusterFile cluster) {
         return cluster.nodes().stream()
                 .map(node -> URI.create(node.url()))
@@ -129,21 +118,5 @@ public final class AddNodeCommand implements Runnable {
                 .mapToInt(url -> url.getPort() + 2)
                 .max()
                 .orElse(FIRST_HTTP_PORT);
-    }
-
-    private static final class Identity {
-        @Option(
-                names = "--certificate",
-                required = true,
-                paramLabel = "PEM_FILE",
-                description = "Its server and client certificate, if you use your own certificate authority.")
-        Path certificate;
-
-        @Option(
-                names = "--private-key",
-                required = true,
-                paramLabel = "PEM_FILE",
-                description = "The certificate's key.")
-        Path privateKey;
     }
 }

@@ -3,7 +3,6 @@ package io.callswitch.cli.cluster;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.TlsPlan;
-import io.callswitch.transport.TlsFiles;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -56,7 +55,7 @@ final class PlanOptions {
 
         TlsPlan toPlan() {
             if (files != null) {
-                return new TlsPlan.Provided(new TlsFiles(files.caCertificate, files.certificate, files.privateKey));
+                return new TlsPlan.Provided(files.certificate.toTlsFiles(files.caCertificate));
             }
             if (generated) {
                 return new TlsPlan.Generated();
@@ -73,18 +72,7 @@ final class PlanOptions {
                 description = "Your own certificate authority.")
         Path caCertificate;
 
-        @Option(
-                names = "--certificate",
-                required = true,
-                paramLabel = "PEM_FILE",
-                description = "A server and client certificate that names every host.")
-        Path certificate;
-
-        @Option(
-                names = "--private-key",
-                required = true,
-                paramLabel = "PEM_FILE",
-                description = "The certificate's key.")
-        Path privateKey;
+        @ArgGroup(exclusive = false, multiplicity = "1")
+        CertificateOptions certificate;
     }
 }

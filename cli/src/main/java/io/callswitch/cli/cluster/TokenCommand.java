@@ -27,7 +27,7 @@ public final class TokenCommand {
                             split = ",",
                             defaultValue = "events,commands",
                             paramLabel = "SCOPE",
-                            description = "Any of events, commands, trunk and admin.")
+                            description = "Any of events, commands, trunk, admin and metrics.")
                     List<String> scopes,
             @Mixin ConnectionOptions connection,
             @Mixin Output output) {

@@ -2,27 +2,22 @@ package io.callswitch.cli.support;
 
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.ClientBuilder;
-import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterFile;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** How a command reaches a running cluster: by its cluster file, or by URL and token. */
 public final class ConnectionOptions {
     public static final String DEFAULT_DATA_DIRECTORY = "data";
 
-    @Option(
-            names = {"--cluster", "--data-dir"},
-            paramLabel = "PATH",
-            defaultValue = "${env:CALLSWITCH_CLUSTER:-" + DEFAULT_DATA_DIRECTORY + "}",
-            description = "cluster.json, or the directory that holds it. Also CALLSWITCH_CLUSTER.")
-    private Path clusterPath;
+    @Mixin
+    private ClusterFileOption clusterOption;
 
     @Option(
             names = "--url",
@@ -64,12 +59,7 @@ public final class ConnectionOptions {
 
     /** Returns the path of {@code cluster.json}, which exists. */
     public Path getClusterFile() {
-        Path file = Files.isDirectory(clusterPath) ? new ClusterDirectory(clusterPath).getClusterFile() : clusterPath;
-        if (!Files.exists(file)) {
-            throw new CommandException(file
-                    + " does not exist. Start a cluster with 'callswitch up', or name one with --cluster or --url.");
-        }
-        return file;
+        return clusterOption.getClusterFile();
     }
 
     public boolean usesClusterFile() {

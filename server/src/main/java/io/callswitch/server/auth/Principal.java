@@ -9,7 +9,8 @@ import java.util.Set;
 
 /** The authenticated sender of a request. */
 public record Principal(String application, String tokenId, Set<Scope> scopes) {
-    public static final List<Scope> ALL_SCOPES = List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN);
+    public static final List<Scope> ALL_SCOPES =
+            List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN, Scope.METRICS);
 
     /** Returns false for a token with the {@code admin} scope, which could issue itself more applications anyway. */
     public boolean hasQuota() {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns tokens into principals, and tells open streams when their token is revoked. Thread-safe. */
 public final class TokenAuthenticator {
+    private static final String BEARER_PREFIX = "Bearer ";
+
     private final TokenRegistry registry;
     private final Map<Runnable, String> tokenIdsByRevocationListener = new ConcurrentHashMap<>();
 
@@ -20,10 +22,22 @@ public final class TokenAuthenticator {
         registry.addRevocationListener(this::runRevocationListeners);
     }
 
-    /** Returns the owner of a bearer token, or throws a {@link ProblemException}. */
-    public Principal authenticateToken(String token) {
+    /**
+     * Returns the owner of the bearer token in an {@code Authorization} header, or null if it has no bearer token.
+     *
+     * @throws ProblemException if the token is invalid or cannot be checked yet
+     */
+    public @Nullable Principal authenticateHeader(@Nullable String authorization) {
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            return null;
+        }
         requireLoaded();
-        return createPrincipal(registry.authenticate(token));
+        return createPrincipal(registry.authenticate(
+                authorization.substring(BEARER_PREFIX.length()).strip()));
+    }
+
+    public boolean isLoaded() {
+        return registry.isLoaded();
     }
 
     Principal getPrincipal(String tokenId) {

@@ -61,7 +61,7 @@ public record NodeConfig(
                 "roles",
                 List.of(),
                 "cluster",
-                Map.of("shard_count", 0, "seeds", Map.of()),
+                Map.of("min_trunk_key_versions", Map.of(), "shard_count", 0, "seeds", Map.of()),
                 "http",
                 new Http(new HostPort("127.0.0.1", 7401), List.of(), 5000, 50_000),
                 "peer",
@@ -84,7 +84,13 @@ public record NodeConfig(
     }
 
     /** What every node of one cluster shares. {@code seeds} maps node ids to peer addresses. */
-    public record Cluster(String id, String secret, String trunkSecret, int shardCount, Map<String, HostPort> seeds) {
+    public record Cluster(
+            String id,
+            String secret,
+            String trunkSecret,
+            Map<String, Integer> minTrunkKeyVersions,
+            int shardCount,
+            Map<String, HostPort> seeds) {
         public static final int MAX_SHARD_COUNT = 4096;
 
         public Cluster {

@@ -11,8 +11,6 @@ import java.util.List;
 
 /** Routes a request, authenticates it, charges its application's quotas and runs its handler. */
 record RequestDispatcher(Router router, AccessControl access) {
-    private static final String BEARER_PREFIX = "Bearer ";
-
     void dispatchRequest(HttpConnection connection, Request request) {
         try {
             Router.Route route = router.findRoute(request.method(), request.segments());
@@ -31,11 +29,9 @@ record RequestDispatcher(Router router, AccessControl access) {
     }
 
     private Principal authenticateRequest(Request request) {
-        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        if (authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-            return access.tokens()
-                    .authenticateToken(
-                            authorization.substring(BEARER_PREFIX.length()).strip());
+        Principal bearer = access.tokens().authenticateHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+        if (bearer != null) {
+            return bearer;
         }
         List<String> tickets = request.query().get(Tickets.QUERY_PARAMETER);
         if (tickets != null && request.method().equals(HttpMethod.GET)) {

@@ -30,7 +30,18 @@ public final class PrometheusMetrics implements Metrics {
     private final Map<Descriptor, Consumer<Samples>> collectors = new LinkedHashMap<>();
     private final List<Reading> histogramReadings = new ArrayList<>();
 
-    private record Descriptor(Type type, String name, String help, List<String> labelNames) {}
+    private record Descriptor(Type type, String name, String help, List<String> labelNames) {
+        Descriptor withoutLabels() {
+            return new Descriptor(type, name, help, List.of());
+        }
+    }
+
+    /** The labels that a scrape includes. */
+    public enum View {
+        FULL,
+        /** A metric with an {@code application} label has one series with no labels: the maximum of its values. */
+        PUBLIC
+    }
 
     /** One metric's values at one scrape. */
     public interface Reading {
@@ -61,12 +72,17 @@ public final class PrometheusMetrics implements Metrics {
     }
 
     /** Runs the collectors. */
-    public List<Reading> collectReadings() {
+    public List<Reading> collectReadings(View view) {
         List<Reading> readings = new ArrayList<>(histogramReadings);
         collectors.forEach((descriptor, collector) -> {
             Map<List<String>, Double> values = new LinkedHashMap<>();
-            collector.accept((value, labelValues) -> values.merge(List.of(labelValues), value, Double::sum));
-            readings.add(() -> toSnapshot(descriptor, values));
+            if (view == View.PUBLIC && descriptor.labelNames().contains("application")) {
+                collector.accept((value, _) -> values.merge(List.of(), value, Double::max));
+                readings.add(() -> toSnapshot(descriptor.withoutLabels(), values));
+            } else {
+                collector.accept((value, labelValues) -> values.merge(List.of(labelValues), value, Double::sum));
+                readings.add(() -> toSnapshot(descriptor, values));
+            }
         });
         return readings;
     }

@@ -172,7 +172,7 @@ class HttpServerTest {
 
     @Test
     void limitsTheRequestRateOfOneApplication() throws IOException {
-        Principal reader = new TokenAuthenticator(registry).authenticateToken("reader");
+        Principal reader = new TokenAuthenticator(registry).authenticateHeader("Bearer reader");
         for (int count = 0; count < MAX_REQUESTS_PER_SECOND; count++) {
             quotas.acquireRequest(reader);
         }

@@ -16,7 +16,9 @@ class PrometheusMetricsTest {
         histogram.recordDuration(1_000_000, 2);
         histogram.recordDuration(100_000_000, 1);
 
-        var text = new String(PrometheusMetrics.formatReadings(metrics.collectReadings()), StandardCharsets.UTF_8);
+        var text = new String(
+                PrometheusMetrics.formatReadings(metrics.collectReadings(PrometheusMetrics.View.FULL)),
+                StandardCharsets.UTF_8);
 
         assertThat(text.lines())
                 .contains(

@@ -2,7 +2,6 @@ package io.callswitch.transport.peer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.callswitch.protocol.Trunks;
 import io.callswitch.transport.Hmac;
 import io.callswitch.transport.proto.PeerHello;
 import io.callswitch.transport.proto.PeerProof;
@@ -39,6 +38,7 @@ final class Handshake {
                 .setClusterId(credentials.clusterId())
                 .setPeerId(credentials.peerId())
                 .setProcessId(processId)
+                .setTrunkKeyVersion(credentials.secrets() instanceof TrunkKey key ? key.version() : 0)
                 .setNonce(UUID.randomUUID().toString())
                 .build();
     }
@@ -93,14 +93,13 @@ final class Handshake {
         }
     }
 
-    private PeerProof createProof(boolean ofDialer) {
+    private PeerProof createProof(boolean ofDialer) throws ProtocolException {
         List<PeerHello> hellos =
                 isDialer() ? List.of(localHello, getRemoteHello()) : List.of(getRemoteHello(), localHello);
         List<String> fields = new ArrayList<>(List.of(ofDialer ? "dialer" : "listener", credentials.clusterId()));
         hellos.forEach(hello -> fields.addAll(List.of(hello.getPeerId(), hello.getProcessId(), hello.getNonce())));
-        String secret = Trunks.isTrunk(hellos.getFirst().getPeerId())
-                ? credentials.trunkSecret()
-                : Objects.requireNonNull(credentials.clusterSecret(), "A node needs the cluster secret");
+        PeerHello dialer = hellos.getFirst();
+        String secret = credentials.secrets().getHandshakeSecret(dialer.getPeerId(), dialer.getTrunkKeyVersion());
         return PeerProof.newBuilder()
                 .setSignature(ByteString.copyFrom(Hmac.signFields(secret, fields)))
                 .build();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.StringValue;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Channel;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
@@ -87,15 +88,32 @@ class PeerNetworkTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"other-cluster,node-secret", "cluster,wrong", "cluster,trunk-secret"})
+    void refusesNodeWithWrongCredentials(String clusterId, String clusterSecret) {
+        assertRefused(
+                new PeerCredentials("b", clusterId, new NodeSecrets(clusterSecret, "trunk-secret", Map.of()), null));
+    }
+
+    @ParameterizedTest
     @CsvSource({
-        "b,other-cluster,node-secret,trunk-secret",
-        "b,cluster,wrong,trunk-secret",
-        "b,cluster,trunk-secret,trunk-secret",
-        "trunk:t,cluster,node-secret,wrong"
+        "trunk:t, 2, wrong, t, 2",
+        "trunk:t, 2, node-secret, t, 2",
+        "trunk:t, 2, trunk-secret, other, 2",
+        "trunk:t, 1, trunk-secret, t, 1",
+        "trunk:t, 2, trunk-secret, t, 1",
+        "b, 2, trunk-secret, b, 2"
     })
-    void refusesWrongCredentials(String id, String clusterId, String clusterSecret, String trunkSecret) {
+    void refusesWrongOrRevokedTrunkKey(
+            String id, int claimedVersion, String trunkSecret, String trunkName, int version) {
+        var key = new TrunkKey(
+                claimedVersion,
+                TrunkKey.deriveKey(trunkSecret, trunkName, version).secret());
+        assertRefused(new PeerCredentials(id, "cluster", key, null));
+    }
+
+    private void assertRefused(PeerCredentials credentials) {
         Peer listener = startPeer("a");
-        new Peer(new PeerCredentials(id, clusterId, clusterSecret, trunkSecret, null), 0).dial(listener);
+        new Peer(credentials, 0).dial(listener);
         await().until(() -> listener.getMetric("peer_connection_failures") > 0);
         assertThat(listener.getMetric("peer_connections")).isZero();
     }
@@ -164,7 +182,10 @@ class PeerNetworkTest {
     }
 
     private static PeerCredentials createCredentials(String id) {
-        return new PeerCredentials(id, "cluster", "node-secret", "trunk-secret", null);
+        PeerSecrets secrets = Trunks.isTrunk(id)
+                ? TrunkKey.deriveKey("trunk-secret", Trunks.toTrunkName(id), 2)
+                : new NodeSecrets("node-secret", "trunk-secret", Map.of("t", 2));
+        return new PeerCredentials(id, "cluster", secrets, null);
     }
 
     private final class Peer {

@@ -1,0 +1,70 @@
+package io.callswitch.server.monitoring;
+
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.Worker;
+import io.callswitch.server.auth.Principal;
+import io.callswitch.server.auth.TokenAuthenticator;
+import io.callswitch.server.http.Exchange;
+import io.callswitch.server.http.Router;
+import io.callswitch.server.monitoring.PrometheusMetrics.View;
+import io.netty.handler.codec.http.HttpMethod;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** {@code /metrics}, which names applications and subscriptions only to a token with the {@code metrics} scope. */
+public final class MetricsRoute {
+    private final Scheduler core;
+    private final PrometheusMetrics nodeMetrics;
+    private final TokenAuthenticator tokens;
+    private final Worker formatter;
+    private final Map<View, List<Exchange>> waitingScrapes = new EnumMap<>(View.class);
+    private final Path dataDirectory;
+
+    /** The collectors of {@code nodeMetrics} run on {@code core}. */
+    public MetricsRoute(Scheduler core, PrometheusMetrics nodeMetrics, TokenAuthenticator tokens, Path dataDirectory) {
+        this.core = core;
+        this.nodeMetrics = nodeMetrics;
+        this.tokens = tokens;
+        this.dataDirectory = dataDirectory;
+        this.formatter = core.createWorker("metrics");
+    }
+
+    public void register(Router router) {
+        router.addPublicRoute(HttpMethod.GET, "/metrics", exchange -> {
+            View view = selectView(exchange);
+            core.execute(() -> scrapeMetrics(exchange, view));
+        });
+    }
+
+    /** A node that cannot check tokens yet still answers, because that is when its metrics are needed. */
+    private View selectView(Exchange exchange) {
+        Principal principal = tokens.isLoaded() ? tokens.authenticateHeader(exchange.getHeader("authorization")) : null;
+        return principal != null && principal.scopes().contains(Scope.METRICS) ? View.FULL : View.PUBLIC;
+    }
+
+    /** Concurrent scrapes share one result, which bounds the work that unauthenticated clients can queue. */
+    private void scrapeMetrics(Exchange exchange, View view) {
+        List<Exchange> scrapes = waitingScrapes.computeIfAbsent(view, _ -> new ArrayList<>());
+        scrapes.add(exchange);
+        if (scrapes.size() == 1) {
+            List<PrometheusMetrics.Reading> nodeReadings = nodeMetrics.collectReadings(view);
+            formatter.submit(() -> formatWithProcessMetrics(nodeReadings, view), body -> {
+                scrapes.forEach(scrape -> scrape.respondContent(200, PrometheusMetrics.CONTENT_TYPE, body));
+                scrapes.clear();
+            });
+        }
+    }
+
+    private byte[] formatWithProcessMetrics(List<PrometheusMetrics.Reading> nodeReadings, View view) {
+        var processMetrics = new PrometheusMetrics("");
+        ProcessMetrics.registerMetrics(processMetrics);
+        QuarantineMetrics.registerMetrics(processMetrics, dataDirectory);
+        List<PrometheusMetrics.Reading> readings = new ArrayList<>(nodeReadings);
+        readings.addAll(processMetrics.collectReadings(view));
+        return PrometheusMetrics.formatReadings(readings);
+    }
+}
