@@ -2,58 +2,60 @@ package io.callswitch.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
-import io.callswitch.runtime.Scheduler;
-import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.List;
+import javax.management.NotificationEmitter;
 
 /**
  * Keeps the heap near the size of its live data. ZGC collects only as it nears {@code SoftMaxHeapSize}, which defaults to
  * a quarter of the machine's memory, and no fixed value suits both an idle node and a busy one.
  */
 final class HeapSizer {
-    private static final long INTERVAL_MICROS = 500_000;
     private static final long MIN_HEADROOM_BYTES = 48L << 20;
 
-    /** The headroom holds this many intervals' allocation, so that most objects have died by the next collection. */
-    private static final int HEADROOM_INTERVAL_COUNT = 8;
+    /** With the retained size, this caps the headroom, so that a burst costs collections and not memory. */
+    private static final long BURST_HEADROOM_BYTES = 128L << 20;
+
+    /** The headroom holds this much allocation, so that most objects have died by the next collection. */
+    private static final double HEADROOM_SECONDS = 3;
 
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(collector -> collector.getName().endsWith("Cycles"))
-            .toList();
-    private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
-    private long cycleCount = -1;
-    private long retainedBytes;
+    private long previousAllocatedBytes = threads.getTotalThreadAllocatedBytes();
+    private long previousNanos = System.nanoTime();
 
     private HeapSizer() {}
 
     /** Does nothing under another collector, or if the operator has set {@code -XX:SoftMaxHeapSize}. */
-    static void start(Scheduler scheduler) {
+    static void start() {
         var sizer = new HeapSizer();
         if (sizer.options.getVMOption("UseZGC").getValue().equals("true")
                 && ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                         .noneMatch(argument -> argument.startsWith("-XX:SoftMaxHeapSize"))) {
-            scheduler.execute(() -> scheduler.scheduleRepeating(INTERVAL_MICROS, sizer::resizeHeap));
+            sizer.resizeHeap();
+            for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+                if (collector.getName().endsWith("Cycles")) {
+                    ((NotificationEmitter) collector).addNotificationListener((_, _) -> sizer.resizeHeap(), null, null);
+                }
+            }
         }
     }
 
-    private void resizeHeap() {
-        Runtime runtime = Runtime.getRuntime();
-        long previousCycleCount = cycleCount;
-        cycleCount = collectors.stream()
-                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
-                .sum();
-        if (cycleCount != previousCycleCount) {
-            retainedBytes = runtime.totalMemory() - runtime.freeMemory();
-        }
-        long previousAllocatedBytes = allocatedBytes;
-        allocatedBytes = threads.getTotalThreadAllocatedBytes();
-        long headroomBytes = Math.max(
-                MIN_HEADROOM_BYTES + retainedBytes / 4,
-                HEADROOM_INTERVAL_COUNT * (allocatedBytes - previousAllocatedBytes));
-        options.setVMOption(
-                "SoftMaxHeapSize", Long.toString(Math.min(retainedBytes + headroomBytes, runtime.maxMemory())));
+    static long computeHeapBytes(long retainedBytes, double allocatedBytesPerSecond) {
+        return retainedBytes
+                + Math.clamp(
+                        (long) (HEADROOM_SECONDS * allocatedBytesPerSecond),
+                        MIN_HEADROOM_BYTES + retainedBytes / 4,
+                        BURST_HEADROOM_BYTES + retainedBytes);
+    }
+
+    private synchronized void resizeHeap() {
+        long allocatedBytes = threads.getTotalThreadAllocatedBytes();
+        long nowNanos = System.nanoTime();
+        double bytesPerSecond = (allocatedBytes - previousAllocatedBytes) * 1e9 / (nowNanos - previousNanos);
+        previousAllocatedBytes = allocatedBytes;
+        previousNanos = nowNanos;
+        var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+        long heapBytes = Math.clamp(computeHeapBytes(heap.getUsed(), bytesPerSecond), heap.getInit(), heap.getMax());
+        options.setVMOption("SoftMaxHeapSize", Long.toString(heapBytes));
     }
 }

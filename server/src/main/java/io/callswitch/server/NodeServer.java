@@ -103,7 +103,7 @@ final class NodeServer implements AutoCloseable {
 
     /** Opens both listeners and starts the warm-up, which readiness waits for. */
     void startServing() {
-        HeapSizer.start(core);
+        HeapSizer.start();
         network.listen(config.peer().listen());
         startHttpServer();
         LOGGER.info(
