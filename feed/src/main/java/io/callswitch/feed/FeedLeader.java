@@ -7,8 +7,8 @@ import io.callswitch.feed.recovery.Reconciliation;
 import io.callswitch.feed.sequencer.EntryProposer;
 import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventStore;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.PublicationMessage;
-import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
@@ -57,9 +57,9 @@ final class FeedLeader {
     }
 
     void handlePublications(String senderId, PublicationMessage message) {
-        for (ShardEvents range : message.getPublicationsList()) {
-            if (!proposer.isFull() && intake.acceptRange(senderId, range)) {
-                proposer.addRange(range);
+        for (PublishedEntry entry : PublishedEntry.decodeEntries(message.getPublication())) {
+            if (!proposer.isFull() && intake.acceptEntry(senderId, entry)) {
+                proposer.addShardEntry(entry);
             }
         }
         if (message.getReconciliationNeeded()) {

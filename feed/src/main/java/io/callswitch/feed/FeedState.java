@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
-import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.sequencer.Sequencer;
 import io.callswitch.feed.subscription.SubscriptionTable;
+import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Messages;
@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 
 /** Everything that a snapshot of the feed holds. The events themselves are in the event store. */
 final class FeedState {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private final Scheduler scheduler;
     private final Sequencer sequencer;
@@ -65,15 +65,13 @@ final class FeedState {
                 .setFormatVersion(FORMAT_VERSION)
                 .setEndOffset(endOffset)
                 .setFloorOffset(floorOffset)
+                .setSequencer(sequencer.captureState())
                 .setOffsetHistory(offsets.history())
                 .addAllTimeSamples(timeline.getSamples());
         subscriptionTable.writeState(builder);
         batchCountsByNode.forEach((nodeId, count) -> builder.addBatchCounts(
                 FeedSnapshot.BatchCount.newBuilder().setNodeId(nodeId).setCount(count)));
-        FeedSnapshot snapshot = builder.build();
-        Supplier<SequencerState> sequencerState = sequencer.captureState();
-        return () ->
-                snapshot.toBuilder().setSequencer(sequencerState.get()).build().toByteString();
+        return builder.build()::toByteString;
     }
 
     Sequencer getSequencer() {
@@ -139,8 +137,9 @@ final class FeedState {
         return scheduler.getMonotonicMicros() + clockOffsetMicros;
     }
 
-    EventBatch assignOffsets(List<ByteString> events, long timeMicros) {
-        var batch = new EventBatch(endOffset + 1, events);
+    /** Takes the events out of {@code events}. */
+    EventBatch assignOffsets(EventBlockBuilder events, long timeMicros) {
+        var batch = new EventBatch(endOffset + 1, events.getEventCount(), events.takeBlock());
         timeline.recordTime(batch.firstOffset(), timeMicros);
         endOffset = batch.getLastOffset();
         return batch;

@@ -10,13 +10,13 @@ import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.Generations;
-import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Environment;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -32,12 +32,12 @@ final class FeedStateMachine implements StateMachine {
     private final OperationForwarder forwarder;
     private final Availability availability;
     private final FeedListener listener;
-    private final List<ByteString> releasedEvents = new ArrayList<>();
+    private final EventBlockBuilder releasedEvents = new EventBlockBuilder();
     private FeedState state;
     private @Nullable ReplicatedLog log;
     private @Nullable FeedLeader leader;
     private long capturedOffset;
-    private long refusedRangeCount;
+    private long refusedEntryCount;
 
     FeedStateMachine(
             Environment environment,
@@ -62,7 +62,7 @@ final class FeedStateMachine implements StateMachine {
                 .registerCounter(
                         "feed_shard_pauses",
                         "Times that a full holdback queue paused a shard.",
-                        () -> refusedRangeCount);
+                        () -> refusedEntryCount);
     }
 
     void attachLog(ReplicatedLog attachedLog) {
@@ -115,19 +115,19 @@ final class FeedStateMachine implements StateMachine {
     }
 
     private void applyPublications(FeedEntry entry) {
-        for (ShardEvents range : entry.getPublicationsList()) {
-            if (range.hasGap()
-                    && range.getPreviousIndex() == state.getSequencer().getLastIndex(range.getShard())) {
+        for (PublishedEntry published : PublishedEntry.decodeEntries(entry.getPublication())) {
+            if (published.gap() != null
+                    && published.previousIndex() == state.getSequencer().getLastIndex(published.shard())) {
                 availability.reset();
                 state.expireAllOffsets();
             }
             EventHeader refusedEvent =
-                    state.getSequencer().takeRange(range, entry.getMaxHoldbackBytes(), releasedEvents);
+                    state.getSequencer().takeEntry(published, entry.getMaxHoldbackBytes(), releasedEvents);
             if (refusedEvent != null) {
-                refusedRangeCount++;
+                refusedEntryCount++;
             }
             if (leader != null) {
-                leader.getIntake().onRangeApplied(range.getShard(), refusedEvent);
+                leader.getIntake().onEntryApplied(published, refusedEvent);
             }
         }
         for (RecoveryStep step : entry.getRecoveryStepsList()) {
@@ -136,9 +136,8 @@ final class FeedStateMachine implements StateMachine {
         if (leader != null) {
             leader.getIntake().resumeShards();
         }
-        if (!releasedEvents.isEmpty()) {
+        if (releasedEvents.getEventCount() > 0) {
             EventBatch batch = state.assignOffsets(releasedEvents, entry.getTimeMicros());
-            releasedEvents.clear();
             store.appendEvents(state.getOffsets().toStoredBatch(batch));
             listener.onEvents(batch);
         }

@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.PublicationBuilder;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
-import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.runtime.Messages;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ public final class CallScript {
     private final List<ByteString> events = new ArrayList<>();
     private final List<String> liveCallIds = new ArrayList<>();
     private final Map<String, Long> sequences = new HashMap<>();
+    private final Map<String, Long> lastEventIndexes = new HashMap<>();
     private final Map<String, String> interactionIds = new HashMap<>();
 
     public CallScript(int shardCount) {
@@ -52,10 +54,14 @@ public final class CallScript {
 
     /** Joins two calls in the shard of the first, in an entry that also holds the target's second event. */
     public String joinCalls(String callId, String otherCallId) {
+        return joinCalls(callId, otherCallId, lastEventIndexes.get(otherCallId));
+    }
+
+    private String joinCalls(String callId, String otherCallId, long otherEventIndex) {
         String targetId = allocateCall(CallIds.parseShard(callId), getInteractionId(callId));
         var join = createEvent(targetId, EventType.CALL_JOINED)
                 .addSources(closeSource(callId))
-                .addSources(closeSource(otherCallId))
+                .addSources(closeSource(otherCallId).setLastEventIndex(otherEventIndex))
                 .addTargets(describeCall(targetId));
         appendEntry(targetId, join, createEvent(targetId, EventType.CALL_ATTRIBUTES_CHANGED));
         return targetId;
@@ -87,10 +93,11 @@ public final class CallScript {
             switch (random.nextInt(10)) {
                 case 0 -> endCall(callId);
                 case 1 -> splitCall(callId);
-                case 2, 3, 4 ->
-                    joinCalls(
-                            callId,
-                            liveCallIds.get((index + random.nextInt(1, liveCallIds.size())) % liveCallIds.size()));
+                case 2, 3, 4 -> {
+                    String otherCallId =
+                            liveCallIds.get((index + random.nextInt(1, liveCallIds.size())) % liveCallIds.size());
+                    joinCalls(callId, otherCallId, getLastIndex(CallIds.parseShard(otherCallId)));
+                }
                 default -> updateCall(callId);
             }
         }
@@ -104,14 +111,16 @@ public final class CallScript {
         return shardLogs.get(shard).size();
     }
 
-    public ShardEvents getRange(int shard, long previousIndex, int maxEntries) {
-        int lastIndex = (int) Math.min(getLastIndex(shard), previousIndex + maxEntries);
-        var range = ShardEvents.newBuilder()
-                .setShard(shard)
-                .setPreviousIndex(previousIndex)
-                .setLastIndex(lastIndex);
-        shardLogs.get(shard).subList((int) previousIndex, lastIndex).forEach(range::addAllEvents);
-        return range.build();
+    /** Returns up to {@code maxEntries} entries after {@code previousIndex}. */
+    public List<PublishedEntry> getEntries(int shard, long previousIndex, int maxEntries) {
+        var publication = new PublicationBuilder();
+        for (long index = previousIndex; index < Math.min(getLastIndex(shard), previousIndex + maxEntries); index++) {
+            List<ByteString> entry = shardLogs.get(shard).get((int) index);
+            boolean hasRemoteSource = parseEvent(entry.getFirst()).getSourcesList().stream()
+                    .anyMatch(source -> CallIds.parseShard(source.getCallId()) != shard);
+            publication.addEntry(shard, index, index + 1, hasRemoteSource, entry);
+        }
+        return PublishedEntry.decodeEntries(publication.takePublication());
     }
 
     /** Returns all events in the order of their actions, which is a causal order. */
@@ -182,6 +191,7 @@ public final class CallScript {
         List<ByteString> entry = new ArrayList<>();
         for (Event.Builder event : entryEvents) {
             entry.add(event.build().toByteString());
+            lastEventIndexes.put(event.getCallId(), getLastIndex(CallIds.parseShard(callId)) + 1);
         }
         shardLogs.get(CallIds.parseShard(callId)).add(entry);
         events.addAll(entry);

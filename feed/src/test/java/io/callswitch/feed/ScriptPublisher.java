@@ -1,10 +1,12 @@
 package io.callswitch.feed;
 
 import io.callswitch.feed.sequencer.PublicationIntake;
+import io.callswitch.protocol.PublicationBuilder;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.PublicationMessage;
-import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.runtime.Environment;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -27,7 +29,7 @@ final class ScriptPublisher {
                 .registerReceiver(
                         PublicationIntake.PROGRESS_CHANNEL,
                         (_, message) -> message.getProgressList().forEach(this::handleProgress));
-        environment.scheduler().scheduleRepeating(5_000, () -> leaderId.get().ifPresent(this::publishRanges));
+        environment.scheduler().scheduleRepeating(5_000, () -> leaderId.get().ifPresent(this::publishEntries));
     }
 
     void setStopped(int shard, boolean stopped) {
@@ -46,20 +48,30 @@ final class ScriptPublisher {
                 progress.hasResendAfterIndex() ? progress.getResendAfterIndex() : sentIndexes[shard]);
     }
 
-    private void publishRanges(String leaderId) {
-        var message = PublicationMessage.newBuilder();
+    private void publishEntries(String leaderId) {
+        var publication = new PublicationBuilder();
         for (int shard = 0; shard < sentIndexes.length; shard++) {
             if (!stoppedShards[shard] && !isCommitted(shard)) {
-                ShardEvents range = script.getRange(
+                List<PublishedEntry> entries = script.getEntries(
                         shard,
                         sentIndexes[shard],
                         environment.scheduler().getRandom().nextInt(1, 12));
-                sentIndexes[shard] = range.getLastIndex();
-                message.addPublications(range);
+                entries.forEach(publication::addEntry);
+                sentIndexes[shard] += entries.size();
+                if (entries.isEmpty()) {
+                    publication.addProbe(shard, sentIndexes[shard]);
+                }
             }
         }
-        if (message.getPublicationsCount() > 0) {
-            environment.network().send(leaderId, PublicationIntake.CHANNEL, message.build());
+        if (!publication.isEmpty()) {
+            environment
+                    .network()
+                    .send(
+                            leaderId,
+                            PublicationIntake.CHANNEL,
+                            PublicationMessage.newBuilder()
+                                    .setPublication(publication.takePublication())
+                                    .build());
         }
     }
 }

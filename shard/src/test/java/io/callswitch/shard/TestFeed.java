@@ -3,16 +3,19 @@ package io.callswitch.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.RelatedCall;
-import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.replication.StateMachine;
-import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Network;
 import io.callswitch.shard.publication.FeedChannel;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,13 +31,15 @@ final class TestFeed {
     boolean available = true;
     private final List<Event> heldEvents = new ArrayList<>();
     private final Map<String, Long> releasedSequences = new HashMap<>();
+    private final Map<String, Long> lastIndexesByCall = new HashMap<>();
     private final long[] lastIndexes = new long[TestCluster.SHARD_COUNT];
 
     void attachNetwork(Network network) {
         network.registerReceiver(FeedChannel.CHANNEL, (senderId, message) -> {
             if (available) {
                 var reply = PublicationMessage.newBuilder();
-                message.getPublicationsList().forEach(range -> reply.addProgress(takeRange(range)));
+                PublishedEntry.decodeEntries(message.getPublication())
+                        .forEach(entry -> reply.addProgress(takeEntry(entry)));
                 network.send(senderId, FeedChannel.PROGRESS_CHANNEL, reply.build());
             }
         });
@@ -62,20 +67,42 @@ final class TestFeed {
                     .as("last sequence of %s", source.getCallId())
                     .isEqualTo(source.getLastSequence());
         }
+        for (Event join : getEvents(EventType.CALL_JOINED)) {
+            RelatedCall other = join.getSources(1);
+            if (CallIds.parseShard(other.getCallId()) != CallIds.parseShard(join.getCallId())) {
+                assertThat(other.getLastEventIndex()).isGreaterThanOrEqualTo(lastIndexesByCall.get(other.getCallId()));
+            }
+        }
         assertThat(getEvents(EventType.LEG_HANGUP)).extracting(Event::getLegId).doesNotHaveDuplicates();
     }
 
-    private ShardProgress.Builder takeRange(ShardEvents range) {
-        int shard = range.getShard();
+    private ShardProgress.Builder takeEntry(PublishedEntry entry) {
+        int shard = entry.shard();
         var progress = ShardProgress.newBuilder().setShard(shard);
-        if (range.getPreviousIndex() == lastIndexes[shard]) {
-            range.getEventsList().forEach(bytes -> heldEvents.add(Messages.parseMessage(Event.parser(), bytes)));
+        if (entry.previousIndex() == lastIndexes[shard]) {
+            holdEvents(entry);
             releaseEvents();
-            lastIndexes[shard] = range.getLastIndex();
+            lastIndexes[shard] = entry.index();
         } else {
             progress.setResendAfterIndex(lastIndexes[shard]);
         }
         return progress.setCommittedIndex(lastIndexes[shard]);
+    }
+
+    private void holdEvents(PublishedEntry entry) {
+        try (InputStream input = entry.events().newInput()) {
+            for (int index = 0; index < entry.eventCount(); index++) {
+                Event event = Event.parseDelimitedFrom(input);
+                heldEvents.add(event);
+                lastIndexesByCall.put(event.getCallId(), entry.index());
+                if (!entry.hasRemoteSource()) {
+                    assertThat(event.getSourcesList())
+                            .allMatch(source -> CallIds.parseShard(source.getCallId()) == entry.shard());
+                }
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     /** Releases a join after its sources' events, and a call's events after the join or split that created it. */

@@ -5,7 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
-import io.callswitch.feed.proto.EventKeys;
+import io.callswitch.feed.proto.RelatedCalls;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
@@ -25,12 +25,8 @@ public record EventHeader(
         int typeNumber,
         List<RelatedCall> sources,
         List<RelatedCall> targets) {
-    private static final Parser<EventKeys> KEYS_PARSER = DiscardUnknownFieldsParser.wrap(EventKeys.parser());
-
-    /** Parses the keys of an encoded event, and skips its payload. */
-    public static EventKeys parseKeys(ByteString event) {
-        return Messages.parseMessage(KEYS_PARSER, event);
-    }
+    private static final Parser<RelatedCalls> RELATED_CALLS_PARSER =
+            DiscardUnknownFieldsParser.wrap(RelatedCalls.parser());
 
     /** Reads fields up to {@code type}, which is encoded after the id and sequence. Only a join or split is decoded further. */
     public static EventHeader parse(ByteString event) {
@@ -52,7 +48,7 @@ public record EventHeader(
             throw new IllegalStateException("An event of " + event.size() + " bytes is malformed", exception);
         }
         if (typeNumber == EventType.CALL_JOINED_VALUE || typeNumber == EventType.CALL_SPLIT_VALUE) {
-            EventKeys decoded = parseKeys(event);
+            RelatedCalls decoded = Messages.parseMessage(RELATED_CALLS_PARSER, event);
             return new EventHeader(
                     callId,
                     sequence,

@@ -1,20 +1,23 @@
 package io.callswitch.feed.segment;
 
-import com.google.protobuf.ByteString;
+import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.proto.Checkpoint;
+import io.callswitch.feed.proto.ClosedCalls;
 import io.callswitch.feed.proto.EventBlock;
-import io.callswitch.feed.proto.EventKeys;
 import io.callswitch.feed.proto.IndexPage;
 import io.callswitch.feed.proto.LineageState;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.SegmentSummary;
 import io.callswitch.feed.segment.SegmentFile.StoredRecord;
+import io.callswitch.protocol.proto.RelatedCall;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The segment that takes new events. Its indexes are in memory, and recovery rebuilds them from its blocks. */
 final class ActiveSegment implements Segment {
@@ -31,34 +34,33 @@ final class ActiveSegment implements Segment {
     private final SegmentDirectory directory;
     private final SegmentFile file;
     private final long firstOffset;
-    private final Projection projection;
+    private final Lineage lineage;
     private final long checkpointBytes;
     private final LongArrayList blockFirstOffsets = new LongArrayList();
     private final LongArrayList blockPositions = new LongArrayList();
     private final CallIndex callIndex = new CallIndex();
+    private final ClosedCalls.Builder closedCalls = ClosedCalls.newBuilder();
     private long lastOffset;
     private long syncedOffset;
     private long syncedBytes;
 
     private ActiveSegment(
-            SegmentDirectory directory,
-            SegmentFile file,
-            long firstOffset,
-            Projection projection,
-            long checkpointBytes) {
+            SegmentDirectory directory, SegmentFile file, long firstOffset, Lineage lineage, long checkpointBytes) {
         this.directory = directory;
         this.file = file;
         this.firstOffset = firstOffset;
-        this.projection = projection;
+        this.lineage = lineage;
         this.checkpointBytes = checkpointBytes;
         lastOffset = firstOffset - 1;
     }
 
-    /** Durably creates an empty segment. {@code projection} is the state before {@code firstOffset}. */
-    static ActiveSegment create(SegmentDirectory directory, long firstOffset, Projection projection) {
-        SegmentFile file = directory.createSegment(
-                firstOffset, SegmentRecord.newBuilder().setCheckpoint(projection.startSegment(firstOffset)));
-        var segment = new ActiveSegment(directory, file, firstOffset, projection, file.getSize());
+    /** Durably creates an empty segment. {@code lineage} is the state before {@code firstOffset}. */
+    static ActiveSegment create(SegmentDirectory directory, long firstOffset, Lineage lineage) {
+        Checkpoint checkpoint = lineage.createCheckpoint(firstOffset);
+        SegmentFile file =
+                directory.createSegment(firstOffset, SegmentRecord.newBuilder().setCheckpoint(checkpoint));
+        var segment =
+                new ActiveSegment(directory, file, firstOffset, Lineage.restoreLineage(checkpoint), file.getSize());
         segment.syncedOffset = segment.lastOffset;
         return segment;
     }
@@ -72,9 +74,9 @@ final class ActiveSegment implements Segment {
     static ActiveSegment recover(
             SegmentDirectory directory, long firstOffset, Consumer<CorruptSegmentException> damageListener) {
         StoredRecord checkpoint = directory.readRecord(firstOffset, 0);
-        Projection projection = Projection.restore(checkpoint.content().getCheckpoint());
+        Lineage lineage = Lineage.restoreLineage(checkpoint.content().getCheckpoint());
         SegmentFile file = directory.openSegment(firstOffset);
-        var segment = new ActiveSegment(directory, file, firstOffset, projection, checkpoint.endPosition());
+        var segment = new ActiveSegment(directory, file, firstOffset, lineage, checkpoint.endPosition());
         long position = checkpoint.endPosition();
         try {
             while (position < file.getSize()) {
@@ -85,7 +87,7 @@ final class ActiveSegment implements Segment {
                 if (record.content().getBlock().getFirstOffset() != segment.lastOffset + 1) {
                     throw new CorruptSegmentException(firstOffset, position);
                 }
-                segment.indexBlock(position, record.content().getBlock().getEventsList());
+                segment.indexBlock(position, record.toBatch());
                 position = record.endPosition();
             }
         } catch (CorruptSegmentException exception) {
@@ -97,8 +99,11 @@ final class ActiveSegment implements Segment {
         return segment;
     }
 
-    void appendBlock(List<ByteString> events) {
-        var block = EventBlock.newBuilder().setFirstOffset(lastOffset + 1).addAllEvents(events);
+    void appendBlock(EventBatch events) {
+        var block = EventBlock.newBuilder()
+                .setFirstOffset(lastOffset + 1)
+                .setEventCount(events.eventCount())
+                .setEvents(events.block());
         indexBlock(file.appendRecord(SegmentRecord.newBuilder().setBlock(block)), events);
         if (file.getSize() - syncedBytes >= MAX_UNSYNCED_BYTES) {
             sync();
@@ -142,6 +147,8 @@ final class ActiveSegment implements Segment {
         }
         summary.setLineagePosition(file.appendRecord(
                 SegmentRecord.newBuilder().setLineage(LineageState.newBuilder().addAllEdges(readLineage()))));
+        summary.setClosedCallsPosition(
+                file.appendRecord(SegmentRecord.newBuilder().setClosedCalls(closedCalls)));
         // Recovery trusts the records before a valid summary, so they must be durable first.
         file.sync();
         file.appendTrailer(SegmentRecord.newBuilder().setSummary(summary));
@@ -149,8 +156,8 @@ final class ActiveSegment implements Segment {
         return new SealedSegment(directory, firstOffset, file.getSize(), summary.build());
     }
 
-    Projection getProjection() {
-        return projection;
+    Lineage getLineage() {
+        return lineage;
     }
 
     long getSyncedOffset() {
@@ -177,33 +184,53 @@ final class ActiveSegment implements Segment {
     }
 
     @Override
-    public EventBlock readBlock(int blockNumber) {
-        return file.readRecord(blockPositions.getLong(blockNumber)).content().getBlock();
+    public long getBlockPosition(int blockNumber) {
+        return blockPositions.getLong(blockNumber);
+    }
+
+    @Override
+    public EventBatch readBlock(int blockNumber) {
+        return file.readRecord(getBlockPosition(blockNumber)).toBatch();
+    }
+
+    @Override
+    public Function<SegmentFile, ClosedCalls> captureClosedCalls() {
+        ClosedCalls captured = closedCalls.build();
+        return _ -> captured;
     }
 
     @Override
     public IntSortedSet findBlocks(Collection<String> callIds) {
         IntSortedSet blockNumbers = new IntAVLTreeSet();
-        callIds.forEach(callId -> callIndex.collectBlocks(callId, blockNumbers));
+        callIndex.collectBlocks(callIds, blockNumbers);
         return blockNumbers;
     }
 
     @Override
     public List<LineageState.Edge> readLineage() {
-        return projection.getLineageEdges();
+        return lineage.getEdges();
     }
 
-    private void indexBlock(long position, List<ByteString> events) {
+    private void addClosedCall(String callId) {
+        closedCalls.addCallKeys(EncodedCalls.toCallKey(callId)).addOffsets(lastOffset);
+    }
+
+    private void indexBlock(long position, EventBatch events) {
         int blockNumber = blockPositions.size();
         blockFirstOffsets.add(lastOffset + 1);
         blockPositions.add(position);
-        lastOffset += events.size();
-        for (ByteString encoded : events) {
-            EventKeys event = EventHeader.parseKeys(encoded);
-            projection.applyEvent(event, encoded);
-            callIndex.addCall(event.getCallId(), blockNumber);
-            for (int index = 0; index < event.getSourcesCount(); index++) {
-                callIndex.addCall(event.getSources(index).getCallId(), blockNumber);
+        for (int index = 0; index < events.eventCount(); index++) {
+            EventHeader event = EventHeader.parse(events.getEvent(index));
+            lastOffset++;
+            lineage.applyEvent(event);
+            callIndex.addCall(event.callId(), blockNumber);
+            if (event.liveSequence() == 0) {
+                addClosedCall(event.callId());
+            } else if (event.isJoin()) {
+                for (RelatedCall source : event.sources()) {
+                    callIndex.addCall(source.getCallId(), blockNumber);
+                    addClosedCall(source.getCallId());
+                }
             }
         }
     }

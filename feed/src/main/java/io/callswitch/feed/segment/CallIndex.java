@@ -1,22 +1,22 @@
 package io.callswitch.feed.segment;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Collection;
 
-/** The active segment's index from the hash of a call id to the blocks that mention the call. */
+/**
+ * The active segment's index from the hash of a call id to the blocks that mention the call. It is an unsorted list, so
+ * that an append touches no cold memory, and a query scans it.
+ */
 final class CallIndex {
-    private static final int NO_ENTRY = -1;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+    /** Keeps nearly every slot empty, so that a scan's lookups do not mispredict. */
+    private static final float QUERY_LOAD_FACTOR = 1f / 32;
+
     private final LongArrayList entries = new LongArrayList();
-
-    /** For each entry, the index of the previous entry with the same hash. */
-    private final IntArrayList previousIndexes = new IntArrayList();
-
-    private final Int2IntOpenHashMap lastIndexesByHash = new Int2IntOpenHashMap();
 
     /** Part of the file format. {@link String#hashCode} would not do: base-36 numbers collide under its multiplier 31. */
     static int hashCallId(String callId) {
@@ -31,28 +31,24 @@ final class CallIndex {
         return ((long) hash << Integer.SIZE) | blockNumber;
     }
 
-    /** Adds a call to a block. Block numbers never decrease. */
     void addCall(String callId, int blockNumber) {
-        int hash = hashCallId(callId);
-        int lastIndex = lastIndexesByHash.getOrDefault(hash, NO_ENTRY);
-        if (lastIndex == NO_ENTRY || (int) entries.getLong(lastIndex) != blockNumber) {
-            lastIndexesByHash.put(hash, entries.size());
-            entries.add(encodeEntry(hash, blockNumber));
-            previousIndexes.add(lastIndex);
-        }
+        entries.add(encodeEntry(hashCallId(callId), blockNumber));
     }
 
-    void collectBlocks(String callId, IntSet blockNumbers) {
-        for (int index = lastIndexesByHash.getOrDefault(hashCallId(callId), NO_ENTRY);
-                index != NO_ENTRY;
-                index = previousIndexes.getInt(index)) {
-            blockNumbers.add((int) entries.getLong(index));
+    void collectBlocks(Collection<String> callIds, IntSet blockNumbers) {
+        var hashes = new IntOpenHashSet(callIds.size(), QUERY_LOAD_FACTOR);
+        callIds.forEach(callId -> hashes.add(hashCallId(callId)));
+        for (int index = 0; index < entries.size(); index++) {
+            long entry = entries.getLong(index);
+            if (hashes.contains((int) (entry >>> Integer.SIZE))) {
+                blockNumbers.add((int) entry);
+            }
         }
     }
 
     long[] copySortedEntries() {
         long[] sortedEntries = entries.toLongArray();
-        Arrays.sort(sortedEntries);
+        LongArrays.radixSort(sortedEntries);
         return sortedEntries;
     }
 }

@@ -1,8 +1,8 @@
 package io.callswitch.feed.segment;
 
+import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.codec.EventHeader;
-import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.RelatedCall;
@@ -30,9 +30,9 @@ public final class CallQueries {
         List<String> successors = List.of();
         boolean found = false;
         for (BlockAddress address : findJournalBlocks(callId, afterSequence)) {
-            EventBlock block = address.readBlock();
-            for (int index = getFirstVisibleIndex(block); index < block.getEventsCount(); index++) {
-                EventHeader header = EventHeader.parse(block.getEvents(index));
+            EventBatch block = address.readBlock().sliceAfter(afterOffset);
+            for (int index = 0; index < block.eventCount(); index++) {
+                EventHeader header = EventHeader.parse(block.getEvent(index));
                 if (header.hasSource(callId)) {
                     found = true;
                     successors = header.targets().stream()
@@ -48,7 +48,7 @@ public final class CallQueries {
                         return new JournalPage(List.copyOf(entries), true, List.of());
                     }
                     entries.add(new JournalPage.Entry(
-                            block.getFirstOffset() + index, Messages.copyField(block.getEvents(index))));
+                            block.firstOffset() + index, Messages.copyField(block.getEvent(index))));
                 }
             }
         }
@@ -64,15 +64,15 @@ public final class CallQueries {
         Map<String, Long> lastSequences = new LinkedHashMap<>();
         for (Segment segment : segments) {
             for (int blockNumber : segment.findBlocks(sequences.keySet())) {
-                EventBlock block = segment.readBlock(blockNumber);
-                for (int index = getFirstVisibleIndex(block); index < block.getEventsCount(); index++) {
-                    EventHeader header = EventHeader.parse(block.getEvents(index));
+                EventBatch block = segment.readBlock(blockNumber).sliceAfter(afterOffset);
+                for (int index = 0; index < block.eventCount(); index++) {
+                    EventHeader header = EventHeader.parse(block.getEvent(index));
                     Long throughSequence = sequences.get(header.callId());
                     if (throughSequence != null) {
                         lastSequences.merge(
                                 header.callId(), Math.max(header.sequence(), header.liveSequence()), Math::max);
                         if (header.sequence() <= throughSequence) {
-                            offsets.add(block.getFirstOffset() + index);
+                            offsets.add(block.firstOffset() + index);
                         }
                     }
                 }
@@ -122,19 +122,15 @@ public final class CallQueries {
 
     /** Returns true only if no earlier block holds an event of the call after {@code afterSequence}. */
     private static boolean canStartAt(BlockAddress address, String callId, long afterSequence) {
-        return address.readBlock().getEventsList().stream()
+        return address.readBlock().events().stream()
                 .map(EventHeader::parse)
                 .anyMatch(header -> header.callId().equals(callId)
                         && !header.isResynchronization()
                         && header.sequence() - 1 <= afterSequence);
     }
 
-    private int getFirstVisibleIndex(EventBlock block) {
-        return Math.clamp(afterOffset + 1 - block.getFirstOffset(), 0, block.getEventsCount());
-    }
-
     private record BlockAddress(Segment segment, int blockNumber) {
-        EventBlock readBlock() {
+        EventBatch readBlock() {
             return segment.readBlock(blockNumber);
         }
     }

@@ -5,7 +5,7 @@ public final class CorruptSegmentException extends RuntimeException {
     private final long firstOffset;
 
     CorruptSegmentException(long firstOffset, long position) {
-        super("The segment that begins at offset " + firstOffset + " has no valid record at position " + position);
+        super("The event store's file for offset " + firstOffset + " has no valid record at position " + position);
         this.firstOffset = firstOffset;
     }
 

@@ -1,19 +1,21 @@
 package io.callswitch.feed.segment;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.callswitch.calls.CallReducer;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.proto.LiveCall;
-import io.callswitch.feed.proto.EventKeys;
+import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
-import io.callswitch.runtime.Messages;
+import io.callswitch.protocol.proto.EventType;
 import java.io.IOException;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * One live call as a single byte array: its encoded state, then the encoded events that are not applied to it yet, each
@@ -21,7 +23,7 @@ import java.util.List;
  * copy and mark; see journal/gateway-cpu.md.
  */
 final class EncodedCall {
-    private static final int MIN_PENDING_BYTES = 2048;
+    private static final int MIN_PENDING_BYTES = 512;
     private static final int HASH_MULTIPLIER = 0x9E3779B9;
     private static final int BIT_INDEX_BITS = 6;
 
@@ -53,10 +55,10 @@ final class EncodedCall {
         LiveCall decodeCall() {
             try {
                 LiveCall call = LiveCall.parser().parseFrom(buffer, 0, stateSize);
-                var input = CodedInputStream.newInstance(buffer, stateSize, size - stateSize);
-                while (!input.isAtEnd()) {
-                    call = applyEvent(
-                            call, input.readMessage(Event.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+                for (int position = stateSize; position < size; ) {
+                    int length = ByteBuffer.wrap(buffer).getInt(position);
+                    call = applyEvent(call, Event.parser().parseFrom(buffer, position + Integer.BYTES, length));
+                    position += Integer.BYTES + length;
                 }
                 return call;
             } catch (IOException exception) {
@@ -66,8 +68,20 @@ final class EncodedCall {
     }
 
     static long selectKeyBits(String key) {
-        int hash = (key.hashCode() * HASH_MULTIPLIER) >>> (Integer.SIZE - 2 * BIT_INDEX_BITS);
-        return (1L << (hash >>> BIT_INDEX_BITS)) | (1L << (hash & (Long.SIZE - 1)));
+        byte[] encoded = key.getBytes(UTF_8);
+        return selectKeyBits(encoded, 0, encoded.length);
+    }
+
+    static LiveCall createLiveCall(CallState state, Event event) {
+        return LiveCall.newBuilder()
+                .setCall(state)
+                .setEpoch(event.getEpoch())
+                .setOwner(event.getOwner())
+                .build();
+    }
+
+    long getKeyBits() {
+        return keyBits;
     }
 
     /** Returns false only if the call has none of the keys whose {@link #selectKeyBits} are {@code candidates}. */
@@ -80,27 +94,40 @@ final class EncodedCall {
         return false;
     }
 
-    void addEvent(EventKeys keys, ByteString event) {
-        addKeys(keys.getInteractionId(), keys.getQueue(), keys.getAgentIdsList());
-        int eventSize = CodedOutputStream.computeBytesSizeNoTag(event);
-        if (size == 0) {
-            buffer = new byte[eventSize + MIN_PENDING_BYTES];
+    /** Adds the event of {@code length} bytes at {@code start}, without the fields that do not affect the state. */
+    void addEvent(EventHeader header, byte[] array, int start, int length) {
+        if (size - stateSize >= Math.max(MIN_PENDING_BYTES, stateSize)) {
+            var _ = applyPendingEvents();
         }
-        if (size + eventSize > buffer.length) {
-            encodeState(applyEvent(new View(this).decodeCall(), Messages.parseMessage(Event.parser(), event)));
-            return;
-        }
+        int lengthPosition = size;
+        size += Integer.BYTES;
+        CodedInputStream input = CodedInputStream.newInstance(array, start, length);
         try {
-            CodedOutputStream.newInstance(buffer, size, eventSize).writeBytesNoTag(event);
+            while (!input.isAtEnd()) {
+                int fieldStart = input.getTotalBytesRead();
+                if (readField(input, header, array, start)) {
+                    appendBytes(array, start + fieldStart, input.getTotalBytesRead() - fieldStart);
+                }
+            }
         } catch (IOException exception) {
-            throw new IllegalStateException("An event does not fit its " + eventSize + " bytes", exception);
+            throw new IllegalStateException("An event of " + length + " bytes is malformed", exception);
         }
-        size += eventSize;
+        ByteBuffer.wrap(buffer).putInt(lengthPosition, size - lengthPosition - Integer.BYTES);
     }
 
     void replaceState(LiveCall call) {
-        addKeys(call.getCall().getInteractionId(), call.getCall().getQueue(), Calls.getAgentIds(call.getCall()));
+        keyBits |= selectKeyBits(call.getCall().getInteractionId())
+                | selectKeyBits(call.getCall().getQueue());
+        Calls.getAgentIds(call.getCall()).forEach(agentId -> keyBits |= selectKeyBits(agentId));
         encodeState(call);
+    }
+
+    /** Takes the results of {@link #applyPendingEvents} and {@link #getKeyBits} of a stored call. */
+    void restoreState(ByteString state, long storedKeyBits) {
+        buffer = state.toByteArray();
+        stateSize = buffer.length;
+        size = stateSize;
+        keyBits = storedKeyBits;
     }
 
     View captureView() {
@@ -116,34 +143,61 @@ final class EncodedCall {
         return UnsafeByteOperations.unsafeWrap(buffer, 0, stateSize);
     }
 
-    private void encodeState(LiveCall call) {
-        byte[] state = call.toByteArray();
-        int pendingBytes = Math.max(MIN_PENDING_BYTES, state.length);
-        if (shared || buffer.length < state.length + pendingBytes / 2) {
-            buffer = new byte[state.length + pendingBytes];
+    /** Moves past one field of the event at {@code start}, and returns whether the reducer needs that field. */
+    private boolean readField(CodedInputStream input, EventHeader header, byte[] array, int start) throws IOException {
+        int tag = input.readTag();
+        int number = WireFormat.getTagFieldNumber(tag);
+        if (number == Event.INTERACTION_ID_FIELD_NUMBER
+                || number == Event.AGENT_IDS_FIELD_NUMBER
+                || number == Event.QUEUE_FIELD_NUMBER) {
+            int length = input.readRawVarint32();
+            keyBits |= selectKeyBits(array, start + input.getTotalBytesRead(), length);
+            input.skipRawBytes(length);
+            return false;
+        }
+        input.skipField(tag);
+        return switch (number) {
+            case Event.REQUEST_ID_FIELD_NUMBER,
+                    Event.SOURCES_FIELD_NUMBER,
+                    Event.TARGETS_FIELD_NUMBER,
+                    Event.USER_DATA_FIELD_NUMBER -> false;
+            case Event.TEXT_FIELD_NUMBER -> header.typeNumber() != EventType.SPEECH_TRANSCRIBED_VALUE;
+            default -> true;
+        };
+    }
+
+    private void appendBytes(byte[] array, int start, int length) {
+        if (size + length > buffer.length) {
+            buffer = Arrays.copyOf(buffer, size + length + Math.max(MIN_PENDING_BYTES, stateSize / 2));
             shared = false;
         }
-        System.arraycopy(state, 0, buffer, 0, state.length);
+        System.arraycopy(array, start, buffer, size, length);
+        size += length;
+    }
+
+    private void encodeState(LiveCall call) {
+        byte[] state = call.toByteArray();
+        if (shared || buffer.length < state.length) {
+            buffer = state;
+            shared = false;
+        } else {
+            System.arraycopy(state, 0, buffer, 0, state.length);
+        }
         stateSize = state.length;
         size = stateSize;
     }
 
-    private void addKeys(String interactionId, String queue, List<String> agentIds) {
-        keyBits |= selectKeyBits(interactionId) | selectKeyBits(queue);
-        for (int index = 0; index < agentIds.size(); index++) {
-            keyBits |= selectKeyBits(agentIds.get(index));
+    /** Part of the file format. */
+    private static long selectKeyBits(byte[] array, int start, int length) {
+        int hash = 0;
+        for (int index = start; index < start + length; index++) {
+            hash = (hash + array[index]) * HASH_MULTIPLIER;
         }
+        hash >>>= Integer.SIZE - 2 * BIT_INDEX_BITS;
+        return (1L << (hash >>> BIT_INDEX_BITS)) | (1L << (hash & (Long.SIZE - 1)));
     }
 
     private static LiveCall applyEvent(LiveCall call, Event event) {
         return createLiveCall(CallReducer.applyEvent(call.hasCall() ? call.getCall() : null, event), event);
-    }
-
-    static LiveCall createLiveCall(CallState state, Event event) {
-        return LiveCall.newBuilder()
-                .setCall(state)
-                .setEpoch(event.getEpoch())
-                .setOwner(event.getOwner())
-                .build();
     }
 }

@@ -5,38 +5,78 @@ import io.callswitch.calls.Calls;
 import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.feed.ComputedList;
 import io.callswitch.feed.Descendants;
-import io.callswitch.feed.proto.EventKeys;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.StoredCalls;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.runtime.Messages;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 
 /** The live calls after a prefix of the feed, oldest first. Events are applied to a call only when its state is needed. */
 final class EncodedCalls {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int CALL_NUMBER_BITS = 46;
+    private static final int RECORD_BYTES = 256 << 10;
 
-    private final Map<String, EncodedCall> calls = new LinkedHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<EncodedCall> callsByKey = new Long2ObjectLinkedOpenHashMap<>();
 
-    void applyEvent(EventKeys keys, ByteString encoded) {
-        EncodedCall call = calls.get(keys.getCallId());
-        if (call == null) {
-            // A call is unknown after its first event only if that event was lost on every replica.
-            if (keys.getSequence() > 1) {
-                return;
+    /** Returns the shard and number of a call in one value. Part of the file format. */
+    static long toCallKey(String callId) {
+        long callNumber = CallIds.parseCallNumber(callId);
+        if (callNumber >>> CALL_NUMBER_BITS != 0) {
+            throw new IllegalStateException("A stored event has the invalid call id '" + callId + "'");
+        }
+        return ((long) CallIds.parseShard(callId) << CALL_NUMBER_BITS) | callNumber;
+    }
+
+    /** Passes each record that {@link #writeCalls} wrote to {@code consumer}. */
+    static void readRecords(SegmentFile file, Consumer<StoredCalls> consumer) {
+        StoredCalls stored;
+        long position = 0;
+        do {
+            SegmentFile.StoredRecord record = file.readRecord(position);
+            stored = record.content().getCalls();
+            if (stored.getFormatVersion() != FORMAT_VERSION) {
+                throw new IllegalStateException("The live calls have format version " + stored.getFormatVersion()
+                        + ", expected " + FORMAT_VERSION);
             }
-            call = addCall(keys.getCallId());
-        }
-        for (int index = 0; index < keys.getSourcesCount(); index++) {
-            calls.remove(keys.getSources(index).getCallId());
-        }
-        switch (keys.getType()) {
-            case CALL_ENDED, CALL_SPLIT -> calls.remove(keys.getCallId());
-            case CALL_RESYNCHRONIZED -> resynchronizeCall(call, Messages.parseMessage(Event.parser(), encoded));
-            default -> call.addEvent(keys, encoded);
+            consumer.accept(stored);
+            position = record.endPosition();
+        } while (!stored.getLast());
+    }
+
+    void removeCall(long callKey) {
+        callsByKey.remove(callKey);
+    }
+
+    /**
+     * Applies the events of {@code batch}, except a call's events through its offset in {@code closingOffsets}. That map
+     * has every call that the batch closes, and the caller has removed those calls.
+     */
+    void applyEvents(EventBatch batch, Long2LongMap closingOffsets) {
+        for (int index = 0; index < batch.eventCount(); index++) {
+            ByteString event = batch.getEvent(index);
+            EventHeader header = EventHeader.parse(event);
+            long callKey = toCallKey(header.callId());
+            if (batch.firstOffset() + index <= closingOffsets.get(callKey)) {
+                continue;
+            }
+            if (header.isResynchronization()) {
+                resynchronizeCall(callKey, Messages.parseMessage(Event.parser(), event));
+                continue;
+            }
+            // A call is unknown after its first event only if that event was lost on every replica.
+            EncodedCall call = header.sequence() == 1 ? addCall(callKey) : callsByKey.get(callKey);
+            if (call != null) {
+                call.addEvent(header, batch.getArray(), batch.getStart(index), event.size());
+            }
         }
     }
 
@@ -46,49 +86,69 @@ final class EncodedCalls {
         long[] queueBits = selectKeyBits(filter.getQueuesList());
         long[] interactionBits = selectKeyBits(filter.getInteractionIdsList());
         List<EncodedCall.View> views = new ArrayList<>();
-        calls.forEach((callId, call) -> {
+        callsByKey.long2ObjectEntrySet().fastForEach(entry -> {
+            EncodedCall call = entry.getValue();
+            long callKey = entry.getLongKey();
             if ((agentBits.length == 0 || call.mayHaveKey(agentBits))
                     && (queueBits.length == 0 || call.mayHaveKey(queueBits))
-                    && (filter.getCallIdsCount() == 0 || descendants.ofCallIds().contains(callId))
+                    && (filter.getCallIdsCount() == 0 || descendants.ofCallIds().contains(toCallId(callKey)))
                     && (interactionBits.length == 0
                             || call.mayHaveKey(interactionBits)
-                            || descendants.ofInteractionIds().contains(callId))) {
+                            || descendants.ofInteractionIds().contains(toCallId(callKey)))) {
                 views.add(call.captureView());
             }
         });
         return new ComputedList<>(views.size(), index -> views.get(index).decodeCall());
     }
 
-    ByteString encodeCalls() {
-        var stored = StoredCalls.newBuilder().setFormatVersion(FORMAT_VERSION);
-        calls.values().forEach(call -> stored.addCalls(call.applyPendingEvents()));
-        return stored.build().toByteString();
+    /** Syncs each record, because one large sync would delay the write-ahead log. */
+    void writeCalls(SegmentFile file) {
+        var stored = StoredCalls.newBuilder();
+        int recordBytes = 0;
+        for (var entry : callsByKey.long2ObjectEntrySet()) {
+            ByteString state = entry.getValue().applyPendingEvents();
+            stored.addCalls(state)
+                    .addCallKeys(entry.getLongKey())
+                    .addKeyBits(entry.getValue().getKeyBits());
+            recordBytes += state.size();
+            if (recordBytes >= RECORD_BYTES) {
+                writeRecord(file, stored);
+                stored.clear();
+                recordBytes = 0;
+            }
+        }
+        writeRecord(file, stored.setLast(true));
     }
 
-    void restoreCalls(ByteString content) {
-        StoredCalls stored = Messages.parseMessage(StoredCalls.parser(), content);
-        if (stored.getFormatVersion() != FORMAT_VERSION) {
-            throw new IllegalStateException(
-                    "The live calls have format version " + stored.getFormatVersion() + ", expected " + FORMAT_VERSION);
-        }
-        for (ByteString encoded : stored.getCallsList()) {
-            LiveCall call = Messages.parseMessage(LiveCall.parser(), encoded);
-            addCall(call.getCall().getCallId()).replaceState(call);
-        }
+    void restoreCalls(SegmentFile file) {
+        readRecords(file, stored -> {
+            for (int index = 0; index < stored.getCallsCount(); index++) {
+                addCall(stored.getCallKeys(index)).restoreState(stored.getCalls(index), stored.getKeyBits(index));
+            }
+        });
     }
 
-    private void resynchronizeCall(EncodedCall call, Event event) {
-        if (event.hasCall() && Calls.isActive(event.getCall())) {
-            call.replaceState(EncodedCall.createLiveCall(event.getCall(), event));
+    private void resynchronizeCall(long callKey, Event event) {
+        if (Calls.isActive(event.getCall())) {
+            addCall(callKey).replaceState(EncodedCall.createLiveCall(event.getCall(), event));
         } else {
-            calls.remove(event.getCallId());
+            removeCall(callKey);
         }
     }
 
-    private EncodedCall addCall(String callId) {
+    private EncodedCall addCall(long callKey) {
         var call = new EncodedCall();
-        calls.put(callId, call);
+        callsByKey.put(callKey, call);
         return call;
+    }
+
+    private static void writeRecord(SegmentFile file, StoredCalls.Builder stored) {
+        file.appendRecord(SegmentRecord.newBuilder().setCalls(stored.setFormatVersion(FORMAT_VERSION)));
+        file.sync();
+    }
+
+    private static String toCallId(long callKey) {
+        return CallIds.formatCallId((int) (callKey >>> CALL_NUMBER_BITS), callKey & ((1L << CALL_NUMBER_BITS) - 1));
     }
 
     private static long[] selectKeyBits(List<String> keys) {

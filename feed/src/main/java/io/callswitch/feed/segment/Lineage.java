@@ -1,7 +1,8 @@
 package io.callswitch.feed.segment;
 
 import io.callswitch.feed.Descendants;
-import io.callswitch.feed.proto.EventKeys;
+import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LineageState;
 import io.callswitch.feed.proto.LineageState.Edge;
@@ -16,12 +17,26 @@ import java.util.Set;
 
 /** The joins and splits of one segment, and the ancestry of the calls that were live when it began. */
 final class Lineage {
+    private static final int FORMAT_VERSION = 2;
+
     private final List<Edge> edges;
     private final Set<String> liveTargetCallIds;
 
-    Lineage(LineageState state) {
+    Lineage() {
+        this(LineageState.getDefaultInstance());
+    }
+
+    private Lineage(LineageState state) {
         edges = new ArrayList<>(state.getEdgesList());
         liveTargetCallIds = new LinkedHashSet<>(state.getLiveTargetCallIdsList());
+    }
+
+    static Lineage restoreLineage(Checkpoint checkpoint) {
+        if (checkpoint.getFormatVersion() != FORMAT_VERSION) {
+            throw new IllegalStateException("The segment that begins at offset " + checkpoint.getFirstOffset()
+                    + " has format version " + checkpoint.getFormatVersion() + ", expected " + FORMAT_VERSION);
+        }
+        return new Lineage(checkpoint.getLineage());
     }
 
     /** One pass finds every descendant, because an edge follows the edges that created its sources. */
@@ -41,16 +56,16 @@ final class Lineage {
         return new Descendants(ofCallIds, ofInteractionIds);
     }
 
-    void applyEvent(EventKeys event) {
-        if (event.getType() == EventType.CALL_ENDED) {
-            liveTargetCallIds.remove(event.getCallId());
-        } else if (event.getType() == EventType.CALL_JOINED || event.getType() == EventType.CALL_SPLIT) {
+    void applyEvent(EventHeader event) {
+        if (event.typeNumber() == EventType.CALL_ENDED_VALUE) {
+            liveTargetCallIds.remove(event.callId());
+        } else if (event.isJoin() || event.isSplit()) {
             var edge = Edge.newBuilder();
-            for (RelatedCall source : event.getSourcesList()) {
+            for (RelatedCall source : event.sources()) {
                 edge.addSourceCallIds(source.getCallId()).addSourceInteractionIds(source.getInteractionId());
                 liveTargetCallIds.remove(source.getCallId());
             }
-            for (RelatedCall target : event.getTargetsList()) {
+            for (RelatedCall target : event.targets()) {
                 edge.addTargetCallIds(target.getCallId());
                 liveTargetCallIds.add(target.getCallId());
             }
@@ -62,8 +77,8 @@ final class Lineage {
         return Collections.unmodifiableList(edges);
     }
 
-    /** Returns the state for the next segment: only the edges that lead to a live call. */
-    LineageState copyLiveAncestry() {
+    /** Returns the first record of the segment at {@code firstOffset}, with only the edges that lead to a live call. */
+    Checkpoint createCheckpoint(long firstOffset) {
         Set<String> requiredCallIds = new HashSet<>(liveTargetCallIds);
         List<Edge> requiredEdges = new ArrayList<>();
         for (Edge edge : edges.reversed()) {
@@ -72,9 +87,12 @@ final class Lineage {
                 requiredCallIds.addAll(edge.getSourceCallIdsList());
             }
         }
-        return LineageState.newBuilder()
-                .addAllEdges(requiredEdges.reversed())
-                .addAllLiveTargetCallIds(liveTargetCallIds)
+        return Checkpoint.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setFirstOffset(firstOffset)
+                .setLineage(LineageState.newBuilder()
+                        .addAllEdges(requiredEdges.reversed())
+                        .addAllLiveTargetCallIds(liveTargetCallIds))
                 .build();
     }
 }

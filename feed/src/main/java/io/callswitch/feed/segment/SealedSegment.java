@@ -1,6 +1,7 @@
 package io.callswitch.feed.segment;
 
-import io.callswitch.feed.proto.EventBlock;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.proto.ClosedCalls;
 import io.callswitch.feed.proto.IndexPage;
 import io.callswitch.feed.proto.LineageState;
 import io.callswitch.feed.proto.SegmentRecord;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A complete segment. Only its summary is in memory, and its file is open only during a read. */
@@ -58,8 +60,19 @@ final class SealedSegment implements Segment {
     }
 
     @Override
-    public EventBlock readBlock(int blockNumber) {
-        return readRecord(summary.getBlockPositions(blockNumber)).getBlock();
+    public long getBlockPosition(int blockNumber) {
+        return summary.getBlockPositions(blockNumber);
+    }
+
+    @Override
+    public EventBatch readBlock(int blockNumber) {
+        return directory.readRecord(firstOffset, getBlockPosition(blockNumber)).toBatch();
+    }
+
+    @Override
+    public Function<SegmentFile, ClosedCalls> captureClosedCalls() {
+        return file ->
+                file.readRecord(summary.getClosedCallsPosition()).content().getClosedCalls();
     }
 
     @Override

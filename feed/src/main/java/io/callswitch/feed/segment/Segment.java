@@ -1,11 +1,13 @@
 package io.callswitch.feed.segment;
 
-import io.callswitch.feed.proto.EventBlock;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.proto.ClosedCalls;
 import io.callswitch.feed.proto.LineageState;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 
 /** The events of one segment file. A read throws {@link CorruptSegmentException} if it meets a damaged record. */
 sealed interface Segment permits ActiveSegment, SealedSegment {
@@ -16,7 +18,12 @@ sealed interface Segment permits ActiveSegment, SealedSegment {
 
     List<Long> getBlockFirstOffsets();
 
-    EventBlock readBlock(int blockNumber);
+    long getBlockPosition(int blockNumber);
+
+    EventBatch readBlock(int blockNumber);
+
+    /** Returns a function for any thread that takes this segment's open file, and returns the calls closed so far. */
+    Function<SegmentFile, ClosedCalls> captureClosedCalls();
 
     /** Returns the numbers of the blocks that may hold an event of one of the calls, or the join that ends it. */
     IntSortedSet findBlocks(Collection<String> callIds);

@@ -25,11 +25,17 @@ final class SegmentDirectory {
         this.disk = disk;
     }
 
-    void create() {
+    /** Creates the directories, and finishes an interrupted deletion of expired segments. */
+    void open(CallCheckpoints checkpoints) {
         disk.createDirectory(PATH);
         disk.createDirectory(QUARANTINE_PATH);
+        checkpoints.open();
         disk.syncDirectory("");
         sync();
+        List<Long> firstOffsets = listSegments();
+        long endOffset = firstOffsets.isEmpty() ? 0 : checkpoints.findInterruptedDeletionEnd(firstOffsets.getFirst());
+        firstOffsets.stream().filter(offset -> offset < endOffset).forEach(this::deleteSegment);
+        checkpoints.deleteFiles(offset -> offset < endOffset);
     }
 
     /** Returns the first offset of each segment, ascending. */
@@ -97,9 +103,14 @@ final class SegmentDirectory {
     }
 
     void quarantineSegment(long firstOffset) {
-        disk.rename(getPath(firstOffset), findQuarantinePath(firstOffset, 0));
-        disk.syncDirectory(QUARANTINE_PATH);
+        quarantineFile(getPath(firstOffset), firstOffset);
         sync();
+    }
+
+    /** The caller syncs the directory of {@code path}. */
+    void quarantineFile(String path, long firstOffset) {
+        disk.rename(path, findQuarantinePath(firstOffset, 0));
+        disk.syncDirectory(QUARANTINE_PATH);
     }
 
     /** Saves {@code content}, which the segment held from {@code position} on. */

@@ -1,6 +1,8 @@
 package io.callswitch.feed.segment;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Messages;
@@ -118,5 +120,13 @@ final class SegmentFile implements AutoCloseable {
         return (int) checksum.getValue();
     }
 
-    record StoredRecord(SegmentRecord content, long endPosition) {}
+    record StoredRecord(SegmentRecord content, long endPosition) {
+        EventBatch toBatch() {
+            EventBlock block = content.getBlock();
+            return new EventBatch(
+                    block.getFirstOffset(),
+                    block.getEventCount(),
+                    block.getEvents().toByteArray());
+        }
+    }
 }

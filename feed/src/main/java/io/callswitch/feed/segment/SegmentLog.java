@@ -1,13 +1,10 @@
 package io.callswitch.feed.segment;
 
-import com.google.protobuf.ByteString;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedSettings;
-import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.CopyReply.SegmentChunk;
-import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.feed.proto.FeedRestart;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
@@ -16,6 +13,7 @@ import io.callswitch.protocol.ProblemException;
 import io.callswitch.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +29,8 @@ public final class SegmentLog {
 
     private final SegmentDirectory directory;
     private final SegmentTransfer transfer;
+    private final CallCheckpoints checkpoints;
+    private final ReplayPlanner planner;
     private final FeedSettings settings;
     private final TreeMap<Long, SealedSegment> sealedByFirstOffset = new TreeMap<>();
     private @Nullable ActiveSegment active;
@@ -40,10 +40,14 @@ public final class SegmentLog {
 
     private long sealedBytes;
     private long damageCount;
+    private long floorOffset;
+    private long version;
 
     public SegmentLog(Disk disk, FeedSettings settings) {
         directory = new SegmentDirectory(disk);
         transfer = new SegmentTransfer(directory);
+        checkpoints = new CallCheckpoints(disk);
+        planner = new ReplayPlanner(this, directory, checkpoints, settings.segmentBytes());
         this.settings = settings;
     }
 
@@ -63,7 +67,7 @@ public final class SegmentLog {
 
     public Status getStatus() {
         long sizeFloorOffset = getFirstOffset() - 1;
-        long storedBytes = sealedBytes + getActive().getSize();
+        long storedBytes = getSegmentBytes() + checkpoints.getTotalBytes();
         long retainedBytes = storedBytes;
         long maxBytes =
                 Math.min(settings.maxStoredBytes(), directory.getTotalBytes() / 100 * settings.maxDiskPercent());
@@ -82,30 +86,33 @@ public final class SegmentLog {
                 maxBytes,
                 directory.getFreeBytes(),
                 sizeFloorOffset,
-                damageCount);
+                damageCount,
+                planner.findDueOffset() > 0);
     }
 
     /** Appends those events of {@code batches}, which ascend, that continue the stored ones. */
     public void appendEvents(List<EventBatch> batches) {
-        List<ByteString> block = new ArrayList<>();
+        List<EventBatch> parts = new ArrayList<>();
         long blockBytes = 0;
+        long lastOffset = getLastOffset();
         for (EventBatch batch : batches) {
-            for (int index = 0; index < batch.events().size(); index++) {
-                long offset = batch.firstOffset() + index;
-                if (offset != getLastOffset() + block.size() + 1) {
-                    continue;
-                }
-                block.add(batch.events().get(index));
-                blockBytes += block.getLast().size();
-                if (blockBytes >= settings.blockBytes() || offset + 1 == detachedOffset) {
-                    appendBlock(block);
-                    block.clear();
+            while (batch.firstOffset() <= lastOffset + 1 && lastOffset < batch.getLastOffset()) {
+                EventBatch part = batch.sliceAfter(lastOffset)
+                        .sliceThrough(detachedOffset - 1)
+                        .slicePrefix(settings.blockBytes() - blockBytes);
+                parts.add(part);
+                blockBytes += part.countBytes();
+                lastOffset = part.getLastOffset();
+                if (blockBytes >= settings.blockBytes() || lastOffset + 1 == detachedOffset) {
+                    appendBlock(parts);
+                    parts.clear();
                     blockBytes = 0;
+                    lastOffset = getLastOffset();
                 }
             }
         }
-        if (!block.isEmpty()) {
-            appendBlock(block);
+        if (!parts.isEmpty()) {
+            appendBlock(parts);
         }
     }
 
@@ -118,34 +125,28 @@ public final class SegmentLog {
 
     /** Reads at least one event of ({@code afterOffset}, {@code lastOffset}], and whole blocks up to {@code maxBytes}. */
     public EventBatch readEvents(long afterOffset, long lastOffset, int maxBytes) {
-        List<ByteString> events = new ArrayList<>();
-        long nextOffset = afterOffset + 1;
+        List<EventBatch> parts = new ArrayList<>();
+        long readOffset = afterOffset;
         long readBytes = 0;
         do {
-            Segment segment = findSegment(nextOffset);
-            EventBlock block = segment.readBlock(Segment.findFloorIndex(segment.getBlockFirstOffsets(), nextOffset));
-            for (;
-                    nextOffset <= lastOffset && nextOffset < block.getFirstOffset() + block.getEventsCount();
-                    nextOffset++) {
-                events.add(block.getEvents((int) (nextOffset - block.getFirstOffset())));
-                readBytes += events.getLast().size();
-            }
-        } while (nextOffset <= Math.min(lastOffset, getLastOffset()) && readBytes < maxBytes);
-        return new EventBatch(afterOffset + 1, events);
+            Segment segment = findSegment(readOffset + 1);
+            EventBatch part = segment.readBlock(Segment.findFloorIndex(segment.getBlockFirstOffsets(), readOffset + 1))
+                    .sliceAfter(readOffset)
+                    .sliceThrough(lastOffset);
+            parts.add(part);
+            readOffset = part.getLastOffset();
+            readBytes += part.countBytes();
+        } while (readOffset < Math.min(lastOffset, getLastOffset()) && readBytes < maxBytes);
+        return EventBatch.concatenateBatches(afterOffset + 1, parts);
     }
 
     public Descendants findDescendants(Filter filter, long afterOffset) {
         return Lineage.findDescendants(findSegment(afterOffset + 1).readLineage(), filter);
     }
 
-    public LiveCallsSnapshot copyLiveCalls(Filter filter) {
-        Descendants descendants = findDescendants(filter, getLastOffset());
-        return new LiveCallsSnapshot(
-                getLastOffset(), getActive().getProjection().findLiveCalls(filter, descendants), descendants);
-    }
-
-    public Checkpoint readFirstCheckpoint() {
-        return directory.readRecord(getFirstOffset(), 0).content().getCheckpoint();
+    public ReplayPlanner getPlanner() {
+        var _ = getActive();
+        return planner;
     }
 
     /** Returns the last offset of the segment that holds {@code offset}. */
@@ -177,24 +178,21 @@ public final class SegmentLog {
         active = ActiveSegment.recover(directory, segment.getLastOffset() + 1, this::recordDamage);
     }
 
-    /** Deletes the segments that end at or before {@code floorOffset}. */
-    public void removeThrough(long floorOffset) {
+    /** Expires the events through {@code offset}. A segment is deleted once a checkpoint at or after its end has expired too. */
+    public void removeThrough(long offset) {
+        floorOffset = offset;
         // Without this, the expired events of a quiet feed would stay in the active segment indefinitely.
         if (Math.min(floorOffset, getLastOffset()) >= getActive().getFirstOffset()) {
             startNextSegment();
         }
-        while (!sealedByFirstOffset.isEmpty()
-                && sealedByFirstOffset.firstEntry().getValue().getLastOffset() <= floorOffset) {
-            SealedSegment segment = sealedByFirstOffset.pollFirstEntry().getValue();
-            sealedBytes -= segment.getSize();
-            directory.deleteSegment(segment.getFirstOffset());
-        }
+        deleteExpiredSegments();
     }
 
     /** Continues from another replica's oldest checkpoint. Every event before it has expired. */
     public void installCheckpoint(Checkpoint checkpoint) {
         if (checkpoint.getFirstOffset() > getLastOffset() + 1) {
-            restartAt(checkpoint.getFirstOffset(), Projection.restore(checkpoint), directory::deleteSegment);
+            checkpoints.installCopy(checkpoint.getFirstOffset(), checkpoint.getLiveCalls());
+            restartAt(checkpoint.getFirstOffset(), Lineage.restoreLineage(checkpoint), directory::deleteSegment);
         }
     }
 
@@ -206,8 +204,8 @@ public final class SegmentLog {
                     "No replica holds offsets {} to {}; every cursor before them expires",
                     getLastOffset() + 1,
                     firstOffset - 1);
-            restartAt(
-                    firstOffset, firstOffset == detachedOffset ? null : new Projection(), directory::quarantineSegment);
+            checkpoints.installEmptyIfAbsent(firstOffset);
+            restartAt(firstOffset, firstOffset == detachedOffset ? null : new Lineage(), directory::quarantineSegment);
         }
     }
 
@@ -228,17 +226,19 @@ public final class SegmentLog {
     }
 
     private void truncateAfter(long offset) {
+        checkpoints.deleteFiles(checkpointOffset -> checkpointOffset > offset + 1);
+        floorOffset = Math.min(floorOffset, offset);
         if (offset >= getLastOffset() && detachedOffset == Long.MAX_VALUE) {
             return;
         }
         long lastOffset = Math.min(offset, getLastOffset());
         long firstOffset = 0;
-        Projection projection = null;
+        Lineage lineage = null;
         List<EventBatch> keptEvents = List.of();
         try {
             if (lastOffset + 1 >= getFirstOffset()) {
                 firstOffset = findSegment(lastOffset + 1).getFirstOffset();
-                projection = Projection.restore(
+                lineage = Lineage.restoreLineage(
                         directory.readRecord(firstOffset, 0).content().getCheckpoint());
                 keptEvents = lastOffset < firstOffset
                         ? keptEvents
@@ -253,8 +253,8 @@ public final class SegmentLog {
                 directory.quarantineSegment(segmentOffset);
             }
         }
-        if (projection != null) {
-            ActiveSegment.create(directory, firstOffset, projection).syncAndClose();
+        if (lineage != null) {
+            ActiveSegment.create(directory, firstOffset, lineage).syncAndClose();
         }
         active = recover(Long.MAX_VALUE);
         appendEvents(keptEvents);
@@ -265,6 +265,45 @@ public final class SegmentLog {
     public void cutAtDamage(CorruptSegmentException damage) {
         getActive().syncAndClose();
         active = recover(damage.getFirstOffset());
+    }
+
+    NavigableMap<Long, SealedSegment> getSealedSegments() {
+        return sealedByFirstOffset;
+    }
+
+    long getSegmentBytes() {
+        return getActive().getSize() + sealedBytes;
+    }
+
+    long getFloorOffset() {
+        return floorOffset;
+    }
+
+    /** Returns a number that changes whenever events may have been replaced or dropped, other than by retention. */
+    long getVersion() {
+        return version;
+    }
+
+    void deleteExpiredSegments() {
+        long checkpointOffset = checkpoints.findFloor(Math.min(floorOffset, getLastOffset()) + 1);
+        // A repair may have moved the boundary at which the checkpoint was written.
+        if (checkpointOffset > getFirstOffset() && findSegment(checkpointOffset).getFirstOffset() == checkpointOffset) {
+            if (getFirstOffset() == 1) {
+                // Recovery recognizes an interrupted deletion by the file at its start.
+                checkpoints.installEmptyIfAbsent(1);
+            }
+            while (getFirstOffset() < checkpointOffset) {
+                SealedSegment segment = sealedByFirstOffset.pollFirstEntry().getValue();
+                sealedBytes -= segment.getSize();
+                directory.deleteSegment(segment.getFirstOffset());
+            }
+            checkpoints.deleteFiles(offset -> offset < checkpointOffset);
+        }
+    }
+
+    /** Marks all events before the oldest segment as missing, so that a checkpoint is copied from another replica. */
+    void detachAllSegments() {
+        restartAt(1, new Lineage(), _ -> {});
     }
 
     /** Returns the segments that hold an offset above {@code afterOffset}, oldest first. */
@@ -290,14 +329,14 @@ public final class SegmentLog {
 
     private ActiveSegment getActive() {
         if (active == null) {
-            directory.create();
+            directory.open(checkpoints);
             active = recover(Long.MAX_VALUE);
         }
         return active;
     }
 
-    private void appendBlock(List<ByteString> events) {
-        getActive().appendBlock(events);
+    private void appendBlock(List<EventBatch> parts) {
+        getActive().appendBlock(EventBatch.concatenateBatches(getLastOffset() + 1, parts));
         if (getLastOffset() + 1 == detachedOffset) {
             getActive().seal();
             active = recover(Long.MAX_VALUE);
@@ -309,20 +348,21 @@ public final class SegmentLog {
     private void startNextSegment() {
         ActiveSegment previous = getActive();
         addSealed(previous.seal());
-        active = ActiveSegment.create(directory, previous.getLastOffset() + 1, previous.getProjection());
+        active = ActiveSegment.create(directory, previous.getLastOffset() + 1, previous.getLineage());
     }
 
-    /** Makes {@code firstOffset} the start of the run, with a new segment if there is a {@code projection}. */
-    private void restartAt(long firstOffset, @Nullable Projection projection, LongConsumer removeSegment) {
+    /** Makes {@code firstOffset} the start of the run, with a new segment if there is a {@code lineage}. */
+    private void restartAt(long firstOffset, @Nullable Lineage lineage, LongConsumer removeSegment) {
         getActive().syncAndClose();
-        if (projection != null) {
-            ActiveSegment.create(directory, firstOffset, projection).syncAndClose();
+        if (lineage != null) {
+            ActiveSegment.create(directory, firstOffset, lineage).syncAndClose();
         }
         for (long segmentOffset : directory.listSegments()) {
             if (segmentOffset < firstOffset) {
                 removeSegment.accept(segmentOffset);
             }
         }
+        checkpoints.deleteFiles(offset -> offset < firstOffset);
         active = recover(Long.MAX_VALUE);
     }
 
@@ -331,6 +371,7 @@ public final class SegmentLog {
      * file. Any other segment, and the one at {@code suspectOffset}, is replayed.
      */
     private ActiveSegment recover(long suspectOffset) {
+        version++;
         sealedByFirstOffset.clear();
         sealedBytes = 0;
         List<Long> firstOffsets = directory.listSegments();
@@ -354,7 +395,7 @@ public final class SegmentLog {
             addSealed(sealed);
         }
         detachedOffset = Long.MAX_VALUE;
-        return ActiveSegment.create(directory, 1, new Projection());
+        return ActiveSegment.create(directory, 1, new Lineage());
     }
 
     /** Removes a segment whose checkpoint is damaged. */
@@ -366,7 +407,7 @@ public final class SegmentLog {
         }
         if (isOldest) {
             // An empty segment at offset 1 marks the events before the next segment as missing, not expired.
-            ActiveSegment.create(directory, 1, new Projection()).syncAndClose();
+            ActiveSegment.create(directory, 1, new Lineage()).syncAndClose();
         }
         if (firstOffset > 1) {
             directory.deleteSegment(firstOffset);
@@ -378,7 +419,7 @@ public final class SegmentLog {
         sealedBytes += segment.getSize();
     }
 
-    private void recordDamage(CorruptSegmentException damage) {
+    void recordDamage(CorruptSegmentException damage) {
         damageCount++;
         LOGGER.warn("{}; the rest of the file goes to quarantine", damage.getMessage());
     }
@@ -396,5 +437,6 @@ public final class SegmentLog {
             long maxStoredBytes,
             long freeBytes,
             long sizeFloorOffset,
-            long damageCount) {}
+            long damageCount,
+            boolean checkpointDue) {}
 }

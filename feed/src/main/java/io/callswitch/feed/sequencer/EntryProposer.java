@@ -5,7 +5,8 @@ import io.callswitch.feed.proto.FeedEntry;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.Retention;
-import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.protocol.PublicationBuilder;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class EntryProposer {
     private static final int MAX_ENTRY_BYTES = 512 << 10;
     private static final int MAX_QUEUED_BYTES = 32 << 20;
+    private static final long RATE_WINDOW_MICROS = 100_000;
+
+    /** Below this rate the links have room, and compression would only cost CPU; see journal/feed-replication.md. */
+    private static final long MAX_PLAIN_BYTES_PER_MICROSECOND = 24;
 
     private final Scheduler scheduler;
     private final ReplicatedLog log;
@@ -29,12 +34,16 @@ public final class EntryProposer {
     private final long maxHoldbackBytes;
     private final BooleanSupplier canStoreEvents;
     private final CycleEndTask proposal;
-    private final ArrayDeque<ShardEvents> ranges = new ArrayDeque<>();
+    private final ArrayDeque<PublishedEntry> shardEntries = new ArrayDeque<>();
+    private final PublicationBuilder publication = new PublicationBuilder();
     private final ArrayDeque<OperationBatch> operationBatches = new ArrayDeque<>();
     private final Map<String, BatchIdentity> lastBatchesByNode = new HashMap<>();
     private final Set<RecoveryStep> recoverySteps = new LinkedHashSet<>();
     private @Nullable Retention retention;
     private long queuedBytes;
+    private long windowStartMicros;
+    private long windowBytes;
+    private boolean compressing;
 
     public EntryProposer(
             Scheduler scheduler,
@@ -48,6 +57,7 @@ public final class EntryProposer {
         this.maxHoldbackBytes = maxHoldbackBytes;
         this.canStoreEvents = canStoreEvents;
         term = log.getTerm();
+        windowStartMicros = scheduler.getMonotonicMicros();
         proposal = new CycleEndTask(scheduler, this::proposeEntries);
     }
 
@@ -56,9 +66,9 @@ public final class EntryProposer {
         return queuedBytes >= MAX_QUEUED_BYTES;
     }
 
-    public void addRange(ShardEvents range) {
-        ranges.add(range);
-        queuedBytes += range.getSerializedSize();
+    public void addShardEntry(PublishedEntry entry) {
+        shardEntries.add(entry);
+        queuedBytes += entry.events().size();
         proposal.requestRun();
     }
 
@@ -90,7 +100,7 @@ public final class EntryProposer {
     }
 
     private boolean hasInput() {
-        return queuedBytes > 0 || retention != null || !recoverySteps.isEmpty();
+        return !shardEntries.isEmpty() || !operationBatches.isEmpty() || retention != null || !recoverySteps.isEmpty();
     }
 
     private void proposeEntries() {
@@ -103,10 +113,11 @@ public final class EntryProposer {
                 entryBytes += operationBatches.element().getSerializedSize();
                 entry.addOperationBatches(operationBatches.remove());
             }
-            while (entryBytes < MAX_ENTRY_BYTES && !ranges.isEmpty()) {
-                entryBytes += ranges.element().getSerializedSize();
-                entry.addPublications(ranges.remove());
+            while (entryBytes < MAX_ENTRY_BYTES && !shardEntries.isEmpty()) {
+                entryBytes += shardEntries.element().events().size();
+                publication.addEntry(shardEntries.remove());
             }
+            entry.setPublication(publication.takePublication());
             queuedBytes -= entryBytes;
             entry.addAllRecoverySteps(recoverySteps);
             recoverySteps.clear();
@@ -114,8 +125,20 @@ public final class EntryProposer {
                 entry.setRetention(retention);
                 retention = null;
             }
-            log.propose(FeedEntries.encodeEntry(entry.build()));
+            log.propose(FeedEntries.encodeEntry(entry, shouldCompress(entryBytes)));
         }
+    }
+
+    /** Adds {@code entryBytes} to the measured rate, and returns whether the last window's rate calls for compression. */
+    private boolean shouldCompress(long entryBytes) {
+        long elapsedMicros = scheduler.getMonotonicMicros() - windowStartMicros;
+        if (elapsedMicros >= RATE_WINDOW_MICROS) {
+            compressing = windowBytes > MAX_PLAIN_BYTES_PER_MICROSECOND * elapsedMicros;
+            windowStartMicros += elapsedMicros;
+            windowBytes = 0;
+        }
+        windowBytes += entryBytes;
+        return compressing;
     }
 
     private record BatchIdentity(long batchId, long previousBatchCount) {}

@@ -2,116 +2,95 @@ package io.callswitch.feed.sequencer;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.EventHeader;
-import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.runtime.Messages;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 
 /**
- * Releases events in causal order, given each shard's events in log order. A join waits until the last event of each
- * source is released, and every call that descends from a waiting event waits with it.
+ * Releases events in causal order, given each shard's events in log order. A join waits until each source's shard is
+ * taken through the index that the join names, and no event of that source is held. Every call that descends from a
+ * waiting event waits with it. Calls with no held event have no state here.
  */
 final class HoldbackQueue {
-    private static final int CALL_NUMBER_BITS = 46;
-
-    /** The last released sequence of each live call. */
-    private final Long2LongOpenHashMap lastSequences = new Long2LongOpenHashMap();
-
     private final Map<String, HeldCall> heldCalls = new HashMap<>();
-    private final Map<String, String> joinTargetsBySource = new HashMap<>();
+    private final Int2IntOpenHashMap heldCallCountsByShard = new Int2IntOpenHashMap();
     private final Map<Long, ByteString> heldEventsByArrival = new LinkedHashMap<>();
+    private final Map<String, SortedSet<String>> joinTargetsBySource = new HashMap<>();
+    private final TreeSet<IndexWait> indexWaits = new TreeSet<>(Comparator.comparingInt(IndexWait::shard)
+            .thenComparingLong(IndexWait::index)
+            .thenComparing(IndexWait::joinTargetId));
     private final ArrayDeque<String> callsToRecheck = new ArrayDeque<>();
+    private final IntToLongFunction lastIndexOfShard;
     private final LostSources lostSources;
     private long arrivalCount;
     private long heldBytes;
 
-    HoldbackQueue(SequencerState state, LostSources lostSources) {
+    HoldbackQueue(Collection<ByteString> heldEvents, IntToLongFunction lastIndexOfShard, LostSources lostSources) {
+        this.lastIndexOfShard = lastIndexOfShard;
         this.lostSources = lostSources;
-        for (int index = 0; index < state.getCallKeysCount(); index++) {
-            lastSequences.put(state.getCallKeys(index), state.getLastSequences(index));
-        }
-
-        state.getHeldEventsList().forEach(event -> holdEvent(EventHeader.parse(event), event));
+        heldEvents.forEach(event -> holdEvent(EventHeader.parse(event), event));
     }
 
-    /** Returns whether {@link #addEvent} would accept the event now. */
-    boolean canAccept(EventHeader header, long maxHeldBytes) {
-        return heldBytes < maxHeldBytes || !mustHold(header);
+    boolean holdsCallOfShard(int shard) {
+        return !heldCalls.isEmpty() && heldCallCountsByShard.get(shard) > 0;
     }
 
-    /** Holds an event, or appends it and those that waited for it to {@code released}. False if there is no room. */
-    boolean addEvent(ByteString event, long maxHeldBytes, List<ByteString> released) {
+    boolean mustHold(EventHeader header) {
+        return heldCalls.containsKey(header.callId()) || hasUnreleasedSource(header);
+    }
+
+    /** Holds an event, or appends it to {@code released}. */
+    void addEvent(ByteString event, EventBlockBuilder released) {
         EventHeader header = EventHeader.parse(event);
-        if (!canAccept(header, maxHeldBytes)) {
-            return false;
-        }
         if (mustHold(header)) {
             holdEvent(header, event);
-            return true;
+        } else {
+            releaseEvent(header, event, released);
         }
-        if (!header.isResynchronization() || lastSequences.get(toCallKey(header.callId())) != header.liveSequence()) {
-            released.add(event);
-            recordRelease(header, event);
+    }
+
+    /** Appends to {@code released} the events that waited for {@code shard} to be taken through {@code index}. */
+    void onEntryTaken(int shard, long index, EventBlockBuilder released) {
+        if (!indexWaits.isEmpty()) {
+            var endedWaits = indexWaits.subSet(new IndexWait(shard, 0, ""), new IndexWait(shard, index + 1, ""));
+            endedWaits.forEach(wait -> callsToRecheck.add(wait.joinTargetId()));
+            endedWaits.clear();
             recheckCalls(released);
         }
-        return true;
     }
 
     /** Appends to {@code released} the events that no longer wait, after a truncation. */
-    void recheckJoins(List<ByteString> released) {
-        callsToRecheck.addAll(new TreeSet<>(joinTargetsBySource.values()));
+    void recheckJoins(EventBlockBuilder released) {
+        indexWaits.forEach(wait -> callsToRecheck.add(wait.joinTargetId()));
         recheckCalls(released);
     }
 
-    private void recheckCalls(List<ByteString> released) {
-        while (!callsToRecheck.isEmpty()) {
-            releaseHeldEvents(callsToRecheck.remove(), released);
-        }
-    }
-
-    int getHeldEventCount() {
-        return heldEventsByArrival.size();
+    /** Returns a view of the held events, in arrival order. */
+    Collection<ByteString> getHeldEvents() {
+        return heldEventsByArrival.values();
     }
 
     long getHeldBytes() {
         return heldBytes;
     }
 
-    /** Copies the state now. The result writes it later, on any thread. */
-    Consumer<SequencerState.Builder> captureState() {
-        Long2LongOpenHashMap sequences = lastSequences.clone();
-        List<ByteString> heldEvents = List.copyOf(heldEventsByArrival.values());
-
-        return state -> {
-            long[] callKeys = sequences.keySet().toLongArray();
-            Arrays.sort(callKeys);
-            for (long callKey : callKeys) {
-                state.addCallKeys(callKey).addLastSequences(sequences.get(callKey));
-            }
-            state.addAllHeldEvents(heldEvents);
-        };
-    }
-
-    private boolean mustHold(EventHeader header) {
-        return (!heldCalls.isEmpty() && heldCalls.containsKey(header.callId())) || hasUnreleasedSource(header);
-    }
-
     private boolean hasUnreleasedSource(EventHeader header) {
         if (header.isJoin()) {
             for (RelatedCall source : header.sources()) {
-                if (!isReleased(source)
-                        && (!lostSources.isTruncated(source.getCallId())
-                                || heldCalls.containsKey(source.getCallId()))) {
+                if (heldCalls.containsKey(source.getCallId())
+                        || (!isTaken(source) && !lostSources.isTruncated(source.getCallId()))) {
                     return true;
                 }
             }
@@ -119,25 +98,53 @@ final class HoldbackQueue {
         return false;
     }
 
-    private boolean isReleased(RelatedCall source) {
-        return lastSequences.get(toCallKey(source.getCallId())) >= source.getLastSequence();
+    private boolean isTaken(RelatedCall source) {
+        return lastIndexOfShard.applyAsLong(CallIds.parseShard(source.getCallId())) >= source.getLastEventIndex();
     }
 
     private void holdEvent(EventHeader header, ByteString event) {
         var heldEvent = new HeldEvent(arrivalCount++, header, Messages.copyField(event));
         heldEventsByArrival.put(heldEvent.arrivalNumber(), heldEvent.event());
         heldBytes += event.size();
-        heldCalls.computeIfAbsent(header.callId(), _ -> new HeldCall()).events.add(heldEvent);
+        getOrAddCall(header.callId()).events.add(heldEvent);
         if (header.isJoin()) {
-            header.sources().forEach(source -> joinTargetsBySource.put(source.getCallId(), header.callId()));
+            header.sources().forEach(source -> addWait(source, header.callId()));
         } else if (header.isSplit()) {
-            for (RelatedCall target : header.targets()) {
-                heldCalls.computeIfAbsent(target.getCallId(), _ -> new HeldCall()).awaitsSplit = true;
-            }
+            header.targets().forEach(target -> getOrAddCall(target.getCallId()).awaitsSplit = true);
         }
     }
 
-    private void releaseHeldEvents(String callId, List<ByteString> released) {
+    private HeldCall getOrAddCall(String callId) {
+        return heldCalls.computeIfAbsent(callId, _ -> {
+            heldCallCountsByShard.addTo(CallIds.parseShard(callId), 1);
+            return new HeldCall();
+        });
+    }
+
+    private void addWait(RelatedCall source, String joinTargetId) {
+        joinTargetsBySource
+                .computeIfAbsent(source.getCallId(), _ -> new TreeSet<>())
+                .add(joinTargetId);
+        if (!isTaken(source)) {
+            indexWaits.add(new IndexWait(source, joinTargetId));
+        }
+    }
+
+    private void removeWait(RelatedCall source, String joinTargetId) {
+        joinTargetsBySource.computeIfPresent(source.getCallId(), (_, targetIds) -> {
+            targetIds.remove(joinTargetId);
+            return targetIds.isEmpty() ? null : targetIds;
+        });
+        indexWaits.remove(new IndexWait(source, joinTargetId));
+    }
+
+    private void recheckCalls(EventBlockBuilder released) {
+        while (!callsToRecheck.isEmpty()) {
+            releaseHeldEvents(callsToRecheck.remove(), released);
+        }
+    }
+
+    private void releaseHeldEvents(String callId, EventBlockBuilder released) {
         HeldCall call = heldCalls.get(callId);
         if (call == null || call.awaitsSplit) {
             return;
@@ -146,61 +153,48 @@ final class HoldbackQueue {
             if (hasUnreleasedSource(call.events.element().header())) {
                 return;
             }
-            HeldEvent heldEvent = call.events.remove();
-            heldEventsByArrival.remove(heldEvent.arrivalNumber());
-            heldBytes -= heldEvent.event().size();
-            released.add(heldEvent.event());
-            recordRelease(heldEvent.header(), heldEvent.event());
+            releaseHeldEvent(call.events.remove(), released);
         }
         heldCalls.remove(callId);
+        heldCallCountsByShard.addTo(CallIds.parseShard(callId), -1);
+        SortedSet<String> joinTargetIds = joinTargetsBySource.get(callId);
+        if (joinTargetIds != null) {
+            callsToRecheck.addAll(joinTargetIds);
+        }
     }
 
-    private void recordRelease(EventHeader header, ByteString event) {
-        if (header.liveSequence() == 0) {
-            lastSequences.remove(toCallKey(header.callId()));
-        } else {
-            lastSequences.put(toCallKey(header.callId()), header.liveSequence());
-        }
+    private void releaseHeldEvent(HeldEvent heldEvent, EventBlockBuilder released) {
+        EventHeader header = heldEvent.header();
+        heldEventsByArrival.remove(heldEvent.arrivalNumber());
+        heldBytes -= heldEvent.event().size();
+        releaseEvent(header, heldEvent.event(), released);
         if (header.isJoin()) {
-            for (RelatedCall source : header.sources()) {
-                if (!isReleased(source)) {
-                    lostSources.addMovedLegs(
-                            Messages.parseMessage(Event.parser(), event).getCall());
-                }
-                lastSequences.remove(toCallKey(source.getCallId()));
-                joinTargetsBySource.remove(source.getCallId());
-            }
-        }
-        if (!heldCalls.isEmpty()) {
-            recheckSuccessors(header);
-        }
-    }
-
-    private void recheckSuccessors(EventHeader header) {
-        String joinTarget = joinTargetsBySource.get(header.callId());
-        if (joinTarget != null) {
-            callsToRecheck.add(joinTarget);
-        }
-        if (header.isSplit()) {
+            header.sources().forEach(source -> removeWait(source, header.callId()));
+        } else if (header.isSplit()) {
             for (RelatedCall target : header.targets()) {
-                HeldCall call = heldCalls.get(target.getCallId());
-                if (call != null) {
-                    call.awaitsSplit = false;
-                    callsToRecheck.add(target.getCallId());
-                }
+                getOrAddCall(target.getCallId()).awaitsSplit = false;
+                callsToRecheck.add(target.getCallId());
             }
         }
     }
 
-    private static long toCallKey(String callId) {
-        long callNumber = CallIds.parseCallNumber(callId);
-        if (callNumber >>> CALL_NUMBER_BITS != 0) {
-            throw new IllegalStateException("A published event has the invalid call id '" + callId + "'");
+    private void releaseEvent(EventHeader header, ByteString event, EventBlockBuilder released) {
+        released.addEvent(event);
+        if (header.isJoin()
+                && lostSources.hasTruncations()
+                && header.sources().stream().anyMatch(source -> lostSources.isTruncated(source.getCallId()))) {
+            lostSources.addMovedLegs(
+                    Messages.parseMessage(Event.parser(), event).getCall());
         }
-        return ((long) CallIds.parseShard(callId) << CALL_NUMBER_BITS) | callNumber;
     }
 
     private record HeldEvent(long arrivalNumber, EventHeader header, ByteString event) {}
+
+    private record IndexWait(int shard, long index, String joinTargetId) {
+        IndexWait(RelatedCall source, String joinTargetId) {
+            this(CallIds.parseShard(source.getCallId()), source.getLastEventIndex(), joinTargetId);
+        }
+    }
 
     private static final class HeldCall {
         final ArrayDeque<HeldEvent> events = new ArrayDeque<>(4);

@@ -1,8 +1,8 @@
 package io.callswitch.feed.sequencer;
 
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.PublicationMessage;
-import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.CycleEndTask;
@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's side of the publication protocol, for one term: selects the ranges to propose and reports progress. */
+/** The leader's side of the publication protocol, for one term: selects the entries to propose and reports progress. */
 public final class PublicationIntake {
     public static final Channel<PublicationMessage> CHANNEL =
             new Channel<>(Channel.Id.PUBLICATION, PublicationMessage.parser());
@@ -23,7 +23,10 @@ public final class PublicationIntake {
             new Channel<>(Channel.Id.PUBLICATION_PROGRESS, PublicationMessage.parser());
 
     /** No event waits for a progress report, so reports are paced to save a socket write per owner and commit. */
-    private static final long PROGRESS_INTERVAL_MICROS = 20_000;
+    private static final long PROGRESS_INTERVAL_MICROS = 50_000;
+
+    /** An owner that sends a backlog waits for reports, so this many bytes of one shard are reported at once. */
+    private static final int MAX_UNREPORTED_BYTES = 64 << 10;
 
     private final Environment environment;
     private final Sequencer sequencer;
@@ -42,19 +45,19 @@ public final class PublicationIntake {
         immediateReport = new CycleEndTask(environment.scheduler(), this::sendProgress);
     }
 
-    /** Returns whether the caller must propose {@code range}. If not, its sender is told where to continue. */
-    public boolean acceptRange(String senderId, ShardEvents range) {
-        ShardIntake shard = shards.get(range.getShard());
+    /** Returns whether the caller must propose {@code entry}. If not, its sender is told where to continue. */
+    public boolean acceptEntry(String senderId, PublishedEntry entry) {
+        ShardIntake shard = shards.get(entry.shard());
         if (shard == null) {
-            shard = new ShardIntake(range.getShard(), sequencer.getLastIndex(range.getShard()));
-            shards.put(range.getShard(), shard);
+            shard = new ShardIntake(entry.shard(), sequencer.getLastIndex(entry.shard()));
+            shards.put(entry.shard(), shard);
         }
         shard.ownerId = senderId;
         boolean paused = shard.refusedEvent != null;
-        boolean contiguous = range.getPreviousIndex() == shard.proposedIndex;
-        if (!paused && contiguous && (range.getEventsCount() > 0 || range.hasGap())) {
-            shard.proposedIndex = range.getLastIndex();
-            shard.unappliedRangeCount++;
+        boolean contiguous = entry.previousIndex() == shard.proposedIndex;
+        if (!paused && contiguous && !entry.isProbe()) {
+            shard.proposedIndex = entry.index();
+            shard.unappliedEntryCount++;
             return true;
         }
         shard.resendRequired |= !paused && !contiguous;
@@ -63,10 +66,14 @@ public final class PublicationIntake {
         return false;
     }
 
-    /** Records the result of {@link Sequencer#takeRange} for a range that this intake accepted. */
-    public void onRangeApplied(int shardNumber, @Nullable EventHeader refusedEvent) {
-        ShardIntake shard = shards.get(shardNumber);
-        shard.unappliedRangeCount--;
+    /** Records the result of {@link Sequencer#takeEntry} for an entry that this intake accepted. */
+    public void onEntryApplied(PublishedEntry entry, @Nullable EventHeader refusedEvent) {
+        ShardIntake shard = shards.get(entry.shard());
+        shard.unreportedBytes += entry.events().size();
+        if (shard.unreportedBytes >= MAX_UNREPORTED_BYTES) {
+            immediateReport.requestRun();
+        }
+        shard.unappliedEntryCount--;
         if (refusedEvent != null) {
             shard.refusedEvent = refusedEvent;
             pausedShards.add(shard);
@@ -92,7 +99,7 @@ public final class PublicationIntake {
 
     private boolean tryResume(ShardIntake shard) {
         // Waiting for half of the queue keeps every paused shard from resending its backlog for each freed byte.
-        if (shard.unappliedRangeCount > 0
+        if (shard.unappliedEntryCount > 0
                 || (shard.refusedEvent != null && !sequencer.canTake(shard.refusedEvent, maxHoldbackBytes / 2))) {
             return false;
         }
@@ -122,6 +129,7 @@ public final class PublicationIntake {
             }
             shard.resendRequired = false;
             shard.awaitsReport = false;
+            shard.unreportedBytes = 0;
             messages.computeIfAbsent(shard.ownerId, _ -> PublicationMessage.newBuilder())
                     .addProgress(progress);
         }
@@ -133,7 +141,8 @@ public final class PublicationIntake {
         final int number;
         String ownerId = "";
         long proposedIndex;
-        int unappliedRangeCount;
+        long unreportedBytes;
+        int unappliedEntryCount;
         boolean resendRequired;
         boolean awaitsReport;
 

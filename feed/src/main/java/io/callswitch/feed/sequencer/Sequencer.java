@@ -1,70 +1,70 @@
 package io.callswitch.feed.sequencer;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.LossState;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.feed.proto.SequencerState.ShardPosition;
-import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.protocol.EventBlockBuilder;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.Truncation;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state that takes each shard's events exactly once and releases them in causal order. */
 public final class Sequencer {
-    private final Int2ObjectMap<Position> positions = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2LongMap lastIndexes = new Int2LongLinkedOpenHashMap();
     private final HoldbackQueue holdback;
     private final LostSources lostSources;
     private LossState losses;
 
     public Sequencer(SequencerState state) {
         lostSources = new LostSources(state);
-        holdback = new HoldbackQueue(state, lostSources);
         losses = state.getLosses();
-        for (ShardPosition shard : state.getShardsList()) {
-            positions.put(shard.getShard(), new Position(shard.getLastIndex(), shard.getTakenEventCount()));
-        }
+        state.getShardsList().forEach(shard -> lastIndexes.put(shard.getShard(), shard.getLastIndex()));
+        holdback = new HoldbackQueue(state.getHeldEventsList(), lastIndexes, lostSources);
     }
 
-    /** Returns the last index of {@code shard} whose events are all taken. */
+    /** Returns the last index of {@code shard} whose events are taken. */
     public long getLastIndex(int shard) {
-        return positions.getOrDefault(shard, Position.START).lastIndex();
+        return lastIndexes.get(shard);
     }
 
     /**
-     * Takes a range if it continues its shard, and appends the events that get an offset to {@code released}.
+     * Takes an entry if it continues its shard, and appends the events that get an offset to {@code released}. Its events
+     * are read only if one of them may have to wait.
      *
-     * <p>A full holdback queue stops a range at the first event that would be held. The events before it are taken,
-     * because a held join may be waiting for one of them.
-     *
-     * @return the event that found the holdback queue full, or null
+     * @return the event that found the holdback queue full, which leaves the whole entry untaken, or null
      */
-    public @Nullable EventHeader takeRange(ShardEvents range, long maxHoldbackBytes, List<ByteString> released) {
-        Position position = positions.getOrDefault(range.getShard(), Position.START);
-        if (range.getPreviousIndex() != position.lastIndex()) {
+    public @Nullable EventHeader takeEntry(PublishedEntry entry, long maxHoldbackBytes, EventBlockBuilder released) {
+        if (entry.previousIndex() != getLastIndex(entry.shard())) {
             return null;
         }
-        if (range.hasGap()) {
-            // The live calls bound these events, and held joins may be waiting for them.
-            range.getEventsList().forEach(event -> holdback.addEvent(event, Long.MAX_VALUE, released));
-            truncateShard(range.getGap(), range.getLastIndex(), released);
+        Truncation gap = entry.gap();
+        if (entry.hasRemoteSource() || holdback.holdsCallOfShard(entry.shard()) || lostSources.hasTruncations()) {
+            List<ByteString> events =
+                    new EventBatch(0, entry.eventCount(), entry.events().toByteArray()).events();
+            // The live calls bound the events of a gap, and held joins may be waiting for them.
+            EventHeader refusedEvent =
+                    gap == null && getHeldBytes() >= maxHoldbackBytes ? findEventToHold(events) : null;
+            if (refusedEvent != null) {
+                return refusedEvent;
+            }
+            events.forEach(event -> holdback.addEvent(event, released));
+        } else {
+            released.addBlock(entry.events(), entry.eventCount());
+        }
+        lastIndexes.put(entry.shard(), entry.index());
+        if (gap != null) {
+            truncateShard(gap, released);
             startReconciliation();
             losses = losses.toBuilder().setEventsLost(true).build();
-            return null;
         }
-        for (int index = position.takenEventCount(); index < range.getEventsCount(); index++) {
-            if (!holdback.addEvent(range.getEvents(index), maxHoldbackBytes, released)) {
-                positions.put(range.getShard(), new Position(position.lastIndex(), index));
-                return EventHeader.parse(range.getEvents(index));
-            }
-        }
-        int takenEventCount = Math.max(0, position.takenEventCount() - range.getEventsCount());
-        positions.put(range.getShard(), new Position(range.getLastIndex(), takenEventCount));
+        holdback.onEntryTaken(entry.shard(), entry.index(), released);
         return null;
     }
 
@@ -74,7 +74,7 @@ public final class Sequencer {
         startReconciliation();
     }
 
-    public void applyRecoveryStep(RecoveryStep step, List<ByteString> released) {
+    public void applyRecoveryStep(RecoveryStep step, EventBlockBuilder released) {
         if (step.getStart() && !losses.getReconciling()) {
             startReconciliation();
         }
@@ -84,7 +84,6 @@ public final class Sequencer {
                             .setShard(shard)
                             .setLastCallNumber(Long.MAX_VALUE)
                             .build(),
-                    getLastIndex(shard),
                     released);
         }
         if (step.getLossCount() == losses.getLossCount()) {
@@ -107,8 +106,15 @@ public final class Sequencer {
         return lostSources;
     }
 
-    private void truncateShard(Truncation truncation, long lastIndex, List<ByteString> released) {
-        positions.put(truncation.getShard(), new Position(lastIndex, 0));
+    private @Nullable EventHeader findEventToHold(List<ByteString> events) {
+        return events.stream()
+                .map(EventHeader::parse)
+                .filter(holdback::mustHold)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void truncateShard(Truncation truncation, EventBlockBuilder released) {
         lostSources.addTruncation(truncation);
         holdback.recheckJoins(released);
     }
@@ -121,37 +127,24 @@ public final class Sequencer {
     }
 
     boolean canTake(EventHeader header, long maxHoldbackBytes) {
-        return holdback.canAccept(header, maxHoldbackBytes);
+        return getHeldBytes() < maxHoldbackBytes || !holdback.mustHold(header);
     }
 
     public int getHeldEventCount() {
-        return holdback.getHeldEventCount();
+        return holdback.getHeldEvents().size();
     }
 
     public long getHeldBytes() {
         return holdback.getHeldBytes();
     }
 
-    /** Copies the state now. The result encodes it later, on any thread. */
-    public Supplier<SequencerState> captureState() {
-        var state = SequencerState.newBuilder().setLosses(losses);
+    public SequencerState captureState() {
+        var state = SequencerState.newBuilder().setLosses(losses).addAllHeldEvents(holdback.getHeldEvents());
         lostSources.writeState(state);
-        for (var entry : positions.int2ObjectEntrySet()) {
-            state.addShards(ShardPosition.newBuilder()
-                    .setShard(entry.getIntKey())
-                    .setLastIndex(entry.getValue().lastIndex())
-                    .setTakenEventCount(entry.getValue().takenEventCount()));
+        for (var entry : lastIndexes.int2LongEntrySet()) {
+            state.addShards(
+                    ShardPosition.newBuilder().setShard(entry.getIntKey()).setLastIndex(entry.getLongValue()));
         }
-        SequencerState shardState = state.build();
-        Consumer<SequencerState.Builder> holdbackState = holdback.captureState();
-        return () -> {
-            var completeState = shardState.toBuilder();
-            holdbackState.accept(completeState);
-            return completeState.build();
-        };
-    }
-
-    private record Position(long lastIndex, int takenEventCount) {
-        static final Position START = new Position(0, 0);
+        return state.build();
     }
 }

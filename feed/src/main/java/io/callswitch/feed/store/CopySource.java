@@ -35,14 +35,16 @@ final class CopySource {
             // Ending at a segment's boundary lets the next request take a whole file.
             EventBatch batch = log.readEvents(
                     request.getAfterOffset(), log.findSegmentEnd(request.getAfterOffset() + 1), chunkBytes);
-            reply.setEvents(CopyReply.Events.newBuilder().addAllEvents(batch.events()));
+            reply.setEvents(CopyReply.Events.newBuilder()
+                    .setEventCount(batch.eventCount())
+                    .setBlock(batch.block()));
         }
         return reply.build();
     }
 
     private CopyReply.CheckpointChunk readCheckpointChunk(SegmentLog log, int position) {
         if (checkpoint.isEmpty() || checkpointOffset != log.getFirstOffset()) {
-            checkpoint = log.readFirstCheckpoint().toByteString();
+            checkpoint = log.getPlanner().readFirstCheckpoint().toByteString();
             checkpointOffset = log.getFirstOffset();
         }
         int start = Math.min(position, checkpoint.size());

@@ -103,8 +103,11 @@ public final class EventCopier {
         peersWithSameGap.remove(senderId);
         switch (reply.getContentCase()) {
             case EVENTS -> {
-                var batch = new EventBatch(gapOffset + 1, reply.getEvents().getEventsList());
-                copiedEventCount += batch.events().size();
+                var batch = new EventBatch(
+                        gapOffset + 1,
+                        reply.getEvents().getEventCount(),
+                        reply.getEvents().getBlock().toByteArray());
+                copiedEventCount += batch.eventCount();
                 store.update(log -> log.appendEvents(List.of(batch)), this::finishChunk);
             }
             case CHECKPOINT_CHUNK -> handleCheckpointChunk(senderId, reply.getCheckpointChunk());

@@ -36,18 +36,19 @@ public final class EventStore {
     private static final int BLOCKS_PER_WRITE = 8;
 
     /** Few written events stay cached: they would outlive young collections, and reading them again is cheap. */
-    private static final int CACHE_TO_WRITTEN_RATIO = 16;
+    private static final int CACHE_TO_WRITTEN_RATIO = 32;
 
     private final FeedSettings settings;
     private final Worker worker;
     private final Runnable statusListener;
     private final EventCache cache = new EventCache();
+    private final LiveCallsReader liveCalls;
 
     // Only tasks on the worker use these two.
     private final SegmentLog segments;
     private final CopySource copySource;
 
-    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0);
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, false);
     private boolean opened;
     private long endOffset;
     private long floorOffset;
@@ -70,6 +71,7 @@ public final class EventStore {
         worker = environment.scheduler().createWorker("event-store");
         segments = new SegmentLog(environment.disk(), settings);
         copySource = new CopySource(settings.blockBytes());
+        liveCalls = new LiveCallsReader(environment, this);
         var metrics = environment.metrics();
         metrics.registerGauge("feed_stored_bytes", "The size of the segments.", () -> status.storedBytes());
         metrics.registerGauge("feed_max_stored_bytes", "The size cap on the segments.", () -> status.maxStoredBytes());
@@ -121,13 +123,12 @@ public final class EventStore {
 
     /** Adds the next applied events. */
     public void appendEvents(EventBatch batch) {
-        long batchBytes = batch.countBytes();
-        cache.addBatch(batch, batchBytes);
+        cache.addBatch(batch);
         endOffset = batch.getLastOffset();
         if (contiguousOffset >= batch.firstOffset() - 1) {
             contiguousOffset = Math.max(contiguousOffset, endOffset);
         }
-        unsubmittedBytes += batchBytes;
+        unsubmittedBytes += batch.countBytes();
         writeIfDue();
     }
 
@@ -195,7 +196,7 @@ public final class EventStore {
     }
 
     public void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
-        read(log -> log.copyLiveCalls(filter), callback);
+        liveCalls.readLiveCalls(filter, callback);
     }
 
     /** Answers another replica's request. An incomplete store serves the events before its first gap. */
@@ -218,6 +219,14 @@ public final class EventStore {
         return opened && contiguousOffset < endOffset;
     }
 
+    boolean isCheckpointDue() {
+        return opened && status.checkpointDue();
+    }
+
+    long getWrittenOffset() {
+        return status.lastOffset();
+    }
+
     long getContiguousOffset() {
         return contiguousOffset;
     }
@@ -237,7 +246,7 @@ public final class EventStore {
                 _ -> callback.run());
     }
 
-    private <T> void read(Function<SegmentLog, T> query, Consumer<Result<T>> callback) {
+    <T> void read(Function<SegmentLog, T> query, Consumer<Result<T>> callback) {
         if (queuedTaskCount >= MAX_QUEUED_TASKS) {
             callback.accept(
                     Result.ofError(ErrorCode.OVERLOADED, queuedTaskCount + " reads are waiting for the event store"));
@@ -273,7 +282,7 @@ public final class EventStore {
         update(_ -> {}, () -> {});
     }
 
-    private <T> void submitTask(Function<SegmentLog, T> task, Consumer<Result<T>> callback) {
+    <T> void submitTask(Function<SegmentLog, T> task, Consumer<Result<T>> callback) {
         List<EventBatch> batches = cache.getBatchesAfter(status.lastOffset());
         long syncOffset = syncTargetOffset;
         unsubmittedBytes = 0;
@@ -286,6 +295,7 @@ public final class EventStore {
             updateContiguousOffset();
             callback.accept(outcome.result());
             writeIfDue();
+            liveCalls.startNextReplay();
             statusListener.run();
         });
     }

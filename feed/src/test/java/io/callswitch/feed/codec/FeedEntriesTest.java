@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.FeedEntry;
-import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.protocol.proto.Publication;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,25 +16,25 @@ class FeedEntriesTest {
     void roundTripsIncompressibleEvents(int eventBytes) {
         byte[] event = new byte[eventBytes];
         new SplittableRandom(1).nextBytes(event);
-        FeedEntry entry = createEntry(event);
+        FeedEntry.Builder entry = createEntry(event);
 
-        assertThat(FeedEntries.decodeEntry(FeedEntries.encodeEntry(entry))).isEqualTo(entry);
+        assertThat(FeedEntries.decodeEntry(FeedEntries.encodeEntry(entry, /* compress= */ true)))
+                .isEqualTo(entry.build());
     }
 
     @Test
     void compressesLargeEntryAndDecodesBothForms() {
-        FeedEntry entry = createEntry(new byte[10_000]);
+        FeedEntry.Builder entry = createEntry(new byte[10_000]);
 
-        ByteString payload = FeedEntries.encodeEntry(entry);
+        ByteString payload = FeedEntries.encodeEntry(entry, /* compress= */ true);
 
         assertThat(payload.size()).isLessThan(1_000);
-        assertThat(FeedEntries.decodeEntry(payload)).isEqualTo(entry);
-        assertThat(FeedEntries.decodeEntry(entry.toByteString())).isEqualTo(entry);
+        assertThat(FeedEntries.decodeEntry(payload)).isEqualTo(entry.build());
+        assertThat(FeedEntries.decodeEntry(FeedEntries.encodeEntry(entry, /* compress= */ false)))
+                .isEqualTo(entry.build());
     }
 
-    private static FeedEntry createEntry(byte[] event) {
-        return FeedEntry.newBuilder()
-                .addPublications(ShardEvents.newBuilder().addEvents(ByteString.copyFrom(event)))
-                .build();
+    private static FeedEntry.Builder createEntry(byte[] event) {
+        return FeedEntry.newBuilder().setPublication(Publication.newBuilder().setEvents(ByteString.copyFrom(event)));
     }
 }

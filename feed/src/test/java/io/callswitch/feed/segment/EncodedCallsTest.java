@@ -6,7 +6,7 @@ import io.callswitch.calls.Calls;
 import io.callswitch.calls.LiveCalls;
 import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.feed.Descendants;
-import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.AttributeChanges;
@@ -15,6 +15,8 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.testkit.Simulation;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -67,7 +69,11 @@ class EncodedCallsTest {
 
     private EncodedCalls copyThroughCheckpoint() {
         var restored = new EncodedCalls();
-        restored.restoreCalls(actual.encodeCalls());
+        try (var file = new SegmentFile(
+                new Simulation(1).addMachine("gateway-1").getDisk().openFile("calls"), 1)) {
+            actual.writeCalls(file);
+            restored.restoreCalls(file);
+        }
         return restored;
     }
 
@@ -77,7 +83,11 @@ class EncodedCallsTest {
                     .setEpoch(index)
                     .build();
             expected.applyEvent(event);
-            actual.applyEvent(EventHeader.parseKeys(event.toByteString()), event.toByteString());
+            if (event.getType() == EventType.CALL_ENDED) {
+                actual.removeCall(EncodedCalls.toCallKey(event.getCallId()));
+            } else {
+                actual.applyEvents(new EventBatch(1, List.of(event.toByteString())), Long2LongMaps.EMPTY_MAP);
+            }
         }
     }
 

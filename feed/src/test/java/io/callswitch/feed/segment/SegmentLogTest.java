@@ -4,17 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.feed.CallScript;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.JournalPage;
+import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -90,7 +95,7 @@ class SegmentLogTest {
                 .addCallIds(ancestorId)
                 .addInteractionIds(script.getInteractionId(ancestorId))
                 .build();
-        appendScript(openLog()).removeThrough(script.getEvents().size());
+        expireEvents(appendScript(openLog()), script.getEvents().size());
 
         Descendants descendants =
                 openLog().findDescendants(filter, script.getEvents().size());
@@ -100,8 +105,8 @@ class SegmentLogTest {
         assertThatThrownBy(() -> openLog().readEvents(0, 1, 100)).hasMessageContaining("retention floor");
 
         script.endCall(targets.getLast());
-        appendScript(openLog()).removeThrough(script.getEvents().size());
-        assertThat(openLog().readFirstCheckpoint().getLineage().getSerializedSize())
+        expireEvents(appendScript(openLog()), script.getEvents().size());
+        assertThat(openLog().getPlanner().readFirstCheckpoint().getLineage().getSerializedSize())
                 .isZero();
     }
 
@@ -120,7 +125,7 @@ class SegmentLogTest {
                             new EventBatch(1, script.getEvents().subList(0, Math.min(end, eventCount)))));
                     log.syncIfReached(log.getLastOffset());
                     syncedOffset.set(log.getLastOffset());
-                    log.removeThrough(end / 3);
+                    expireEvents(log, end / 3);
                 }
             });
             runUntilPowerLoss(operationCount % 12, () -> openLog().getLastOffset());
@@ -128,6 +133,7 @@ class SegmentLogTest {
             SegmentLog log = openLog();
             assertThat(log.getLastOffset()).isGreaterThanOrEqualTo(syncedOffset.get());
             assertThat(log.getFirstOffset()).isLessThanOrEqualTo((syncedOffset.get() + 20) / 3 + 1);
+            assertThat(log.getPlanner().readFirstCheckpoint().getFirstOffset()).isEqualTo(log.getFirstOffset());
             assertHoldsScript(appendScript(log));
         }
     }
@@ -148,6 +154,7 @@ class SegmentLogTest {
                 SegmentLog log = openLog();
                 try {
                     readAllEvents(log);
+                    replayAll(log, new Projection());
                 } catch (CorruptSegmentException damage) {
                     log.cutAtDamage(damage);
                 }
@@ -169,6 +176,107 @@ class SegmentLogTest {
             }
         }
         assertThat(cutCount).isGreaterThan(100);
+    }
+
+    @Test
+    void computesTheSameLiveCallsFromACheckpointAsByFollowingTheLog() {
+        SegmentLog log = openLog();
+        var follower = new Projection();
+        Replay.Position position = null;
+        for (int round = 0; round < 40; round++) {
+            script.runRandomActions(simulation.getRandom(), 100);
+            Replay replay = appendScript(log).getPlanner().planReplay(position, log.getLastOffset());
+            assertThat(follower.runReplay(replay)).isEmpty();
+            position = replay.getEnd();
+            expireEvents(log, 0);
+
+            var loaded = new Projection();
+            assertThat(replayAll(log, loaded)).isTrue();
+            assertThat(findAllCalls(loaded)).isEqualTo(findAllCalls(follower));
+            assertLiveCalls(loaded);
+        }
+        assertThat(listCheckpointFiles()).isNotEmpty();
+    }
+
+    @Test
+    void finishesADeletionOfSeveralSegmentsThatAPowerLossInterrupted() {
+        script.runRandomActions(simulation.getRandom(), 500);
+        appendScript(openLog()).syncIfReached(script.getEvents().size());
+        SimulatedDisk.Backup backup = disk.createBackup();
+        Set<Long> firstOffsets = new HashSet<>();
+        for (int operationCount = 0; operationCount < 100; operationCount++) {
+            runUntilPowerLoss(
+                    operationCount,
+                    () -> expireEvents(openLog(), script.getEvents().size()));
+            SegmentLog log = openLog();
+            firstOffsets.add(log.getPlanner().readFirstCheckpoint().getFirstOffset());
+            assertHoldsScript(log);
+            disk.restoreBackup(backup);
+        }
+        assertThat(firstOffsets)
+                .containsExactlyInAnyOrder(1L, script.getEvents().size() + 1L);
+    }
+
+    @Test
+    void computesADamagedLaterCheckpointAgain() {
+        script.runRandomActions(simulation.getRandom(), 1000);
+        SegmentLog log = appendScript(openLog());
+        expireEvents(log, 0);
+        List<String> paths = listCheckpointFiles();
+        paths.forEach(path -> disk.flipBit(path, 20, 1));
+
+        paths.forEach(_ -> assertThat(replayAll(log, new Projection())).isFalse());
+        assertThat(listCheckpointFiles()).isEmpty();
+        expireEvents(log, 0);
+
+        assertThat(listCheckpointFiles()).isNotEmpty().isEqualTo(paths);
+        assertHoldsScript(log);
+    }
+
+    @Test
+    void reportsAGapUntilADamagedOldestCheckpointIsCopied() {
+        script.runRandomActions(simulation.getRandom(), 300);
+        SegmentLog log = appendScript(openLog());
+        expireEvents(log, 400);
+        Checkpoint intact = log.getPlanner().readFirstCheckpoint();
+        disk.flipBit(listCheckpointFiles().getFirst(), 20, 1);
+
+        assertThat(replayAll(log, new Projection())).isFalse();
+        assertThat(log.getLastOffset()).isZero();
+
+        log.installCheckpoint(intact);
+        assertHoldsScript(appendScript(log));
+    }
+
+    /** Sets the floor, and writes every checkpoint that is due. */
+    private void expireEvents(SegmentLog log, long floorOffset) {
+        log.removeThrough(floorOffset);
+        ReplayPlanner planner = log.getPlanner();
+        while (planner.findDueOffset() > 0) {
+            var projection = new Projection();
+            Replay replay = planner.planReplay(null, planner.findDueOffset());
+            assertThat(projection.runReplay(replay)).isEmpty();
+            projection.writeCheckpoint(disk);
+            planner.installCheckpoint(replay);
+        }
+    }
+
+    /** Returns false if the replay met damage, which the log has then handled. */
+    private static boolean replayAll(SegmentLog log, Projection projection) {
+        Replay replay = log.getPlanner().planReplay(null, log.getLastOffset());
+        Optional<Projection.Damage> damage = projection.runReplay(replay);
+        damage.ifPresent(found -> log.getPlanner().handleDamage(replay, found));
+        return damage.isEmpty();
+    }
+
+    private static List<LiveCall> findAllCalls(Projection projection) {
+        return projection
+                .findLiveCalls(Filter.getDefaultInstance(), new Descendants(Set.of(), Set.of()))
+                .calls();
+    }
+
+    private List<String> listCheckpointFiles() {
+        return disk.listFiles().stream().filter(path -> path.endsWith(".calls")).toList();
     }
 
     private void runUntilPowerLoss(int operationCount, Runnable work) {
@@ -209,7 +317,13 @@ class SegmentLogTest {
     }
 
     private void assertLiveCalls(SegmentLog log) {
-        assertThat(log.copyLiveCalls(Filter.getDefaultInstance()).calls())
+        var projection = new Projection();
+        assertThat(replayAll(log, projection)).isTrue();
+        assertLiveCalls(projection);
+    }
+
+    private void assertLiveCalls(Projection projection) {
+        assertThat(findAllCalls(projection))
                 .map(call -> call.getCall().getCallId())
                 .containsExactlyInAnyOrderElementsOf(script.getLiveCallIds());
     }

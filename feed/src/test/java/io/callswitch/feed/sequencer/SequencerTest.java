@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.CallScript;
+import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.SequencerState;
-import io.callswitch.protocol.proto.ShardEvents;
+import io.callswitch.protocol.EventBlockBuilder;
+import io.callswitch.protocol.PublishedEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,6 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SequencerTest {
+    private static final int MAX_ENTRY_BYTES = 300;
+
     private final CallScript script = new CallScript(4);
     private final Sequencer sequencer = new Sequencer(SequencerState.getDefaultInstance());
     private final List<ByteString> released = new ArrayList<>();
@@ -48,27 +52,31 @@ class SequencerTest {
     }
 
     @Test
-    void fullQueueDoesNotDeadlockRangesThatWaitForEachOther() {
+    void fullQueueDoesNotDeadlockShardsThatWaitForEachOther() {
         String sourceInShard0 = script.createCall(0);
         String sourceInShard1 = script.createCall(1);
         script.joinCalls(script.createCall(0), sourceInShard1);
         script.joinCalls(script.createCall(1), sourceInShard0);
 
         assertThat(takeShard(0, 0).isJoin()).isTrue();
-        assertThat(sequencer.getLastIndex(0)).isZero();
+        assertThat(sequencer.getLastIndex(0)).isEqualTo(script.getLastIndex(0) - 1);
         assertThat(takeShard(1, 0)).isNull();
         assertThat(takeShard(0, 0)).isNull();
         script.assertDelivered(released);
     }
 
     @Test
-    void forgetsCallsThatHaveEnded() {
+    void keepsNoStateForReleasedCalls() {
         script.runRandomActions(new SplittableRandom(1), 500);
-        List.copyOf(script.getLiveCallIds()).forEach(script::endCall);
+
         for (int shard = 0; shard < script.getShardCount(); shard++) {
             takeShard(shard, Long.MAX_VALUE);
         }
-        assertThat(sequencer.captureState().get().getCallKeysList()).isEmpty();
+        assertThat(sequencer.captureState().toBuilder()
+                        .clearShards()
+                        .clearLosses()
+                        .build())
+                .isEqualTo(SequencerState.getDefaultInstance());
     }
 
     @ParameterizedTest
@@ -82,24 +90,39 @@ class SequencerTest {
             int shard = random.nextInt(script.getShardCount());
             long previousIndex =
                     Math.clamp(sequencer.getLastIndex(shard) + random.nextInt(-1, 2), 0, script.getLastIndex(shard));
-            ShardEvents range = script.getRange(shard, previousIndex, random.nextInt(1, 30));
-            var restored = new Sequencer(sequencer.captureState().get());
+            List<PublishedEntry> entries = script.getEntries(shard, previousIndex, random.nextInt(1, 30));
+            var restored = new Sequencer(sequencer.captureState());
             List<ByteString> restoredReleased = new ArrayList<>();
             int previousCount = released.size();
 
-            sequencer.takeRange(range, maxHoldbackBytes, released);
-            restored.takeRange(range, maxHoldbackBytes, restoredReleased);
+            takeEntries(sequencer, entries, maxHoldbackBytes, released);
+            takeEntries(restored, entries, maxHoldbackBytes, restoredReleased);
 
             assertThat(restoredReleased).isEqualTo(released.subList(previousCount, released.size()));
-            assertThat(restored.captureState().get())
-                    .isEqualTo(sequencer.captureState().get());
-            assertThat(sequencer.getHeldBytes()).isLessThan(maxHoldbackBytes + 200);
+            assertThat(restored.captureState()).isEqualTo(sequencer.captureState());
+            assertThat(sequencer.getHeldBytes()).isLessThan(maxHoldbackBytes + MAX_ENTRY_BYTES);
         }
         script.assertDelivered(released);
     }
 
+    /** Returns the first refused event, or null. */
+    private static EventHeader takeEntries(
+            Sequencer target, List<PublishedEntry> entries, long maxHoldbackBytes, List<ByteString> events) {
+        var block = new EventBlockBuilder();
+        EventHeader refusedEvent = null;
+        for (PublishedEntry entry : entries) {
+            EventHeader result = target.takeEntry(entry, maxHoldbackBytes, block);
+            refusedEvent = refusedEvent == null ? result : refusedEvent;
+        }
+        events.addAll(new EventBatch(1, block.getEventCount(), block.takeBlock()).events());
+        return refusedEvent;
+    }
+
     private EventHeader takeShard(int shard, long maxHoldbackBytes) {
-        return sequencer.takeRange(
-                script.getRange(shard, sequencer.getLastIndex(shard), Integer.MAX_VALUE), maxHoldbackBytes, released);
+        return takeEntries(
+                sequencer,
+                script.getEntries(shard, sequencer.getLastIndex(shard), Integer.MAX_VALUE),
+                maxHoldbackBytes,
+                released);
     }
 }

@@ -1,11 +1,11 @@
 package io.callswitch.shard.publication;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.protocol.Generations;
+import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.PublicationMessage;
-import io.callswitch.protocol.proto.ShardEvents;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.protocol.proto.Truncation;
 import io.callswitch.replication.ReplicatedLog;
@@ -17,9 +17,8 @@ import io.callswitch.shard.proto.StoredCall;
 import io.callswitch.shard.state.Backlog;
 import io.callswitch.shard.state.ShardFormat;
 import io.callswitch.storage.proto.LogEntry;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Streams one shard's committed events to the feed. While it is up to date, it sends each entry as that is applied.
@@ -52,8 +51,6 @@ public final class ShardPublisher {
     private long rewoundAtMicros;
     private boolean reading;
     private boolean stopped;
-    private PublicationMessage.@Nullable Builder openMessage;
-    private ShardEvents.@Nullable Builder openRange;
 
     public ShardPublisher(
             Scheduler scheduler,
@@ -114,17 +111,16 @@ public final class ShardPublisher {
         }
     }
 
-    /** Sends an empty range. The feed answers it with the index at which to continue. */
+    /** Asks the feed for the index at which to continue. */
     public void probeFeed() {
-        PublicationMessage.Builder message = channel.getMessage(0);
-        if (message != null) {
-            addRange(message);
+        PublicationBuilder publication = channel.getPublication();
+        if (publication != null) {
+            publication.addProbe(log.getGroupId(), sentIndex);
         }
     }
 
     public void checkTimeout(long nowMicros) {
-        openMessage = null;
-        openRange = null;
+
         if (nowMicros - progressAtMicros >= timeoutMicros) {
             requestProgress();
         }
@@ -135,25 +131,13 @@ public final class ShardPublisher {
     }
 
     private boolean sendEntry(long index, ShardEntry entry) {
-        PublicationMessage.Builder message = channel.getMessage(entry.getSerializedSize());
-        if (message == null) {
+        PublicationBuilder publication = channel.getPublication();
+        if (publication == null) {
             return false;
         }
-        boolean extensible = openRange != null && message == openMessage && openRange.getLastIndex() == sentIndex;
-        (extensible ? Objects.requireNonNull(openRange) : addRange(message))
-                .setLastIndex(index)
-                .addAllEvents(entry.getEventsList());
+        publication.addEntry(log.getGroupId(), sentIndex, index, entry.hasDecision(), entry.getEventsList());
         sentIndex = index;
         return true;
-    }
-
-    private ShardEvents.Builder addRange(PublicationMessage.Builder message) {
-        openMessage = message;
-        openRange = message.addPublicationsBuilder()
-                .setShard(log.getGroupId())
-                .setPreviousIndex(sentIndex)
-                .setLastIndex(sentIndex);
-        return openRange;
     }
 
     private void readNextRange() {
@@ -199,24 +183,20 @@ public final class ShardPublisher {
         if (sentIndex < snapshot.getLastEventIndex()) {
             var gap =
                     Truncation.newBuilder().setShard(log.getGroupId()).setLastCallNumber(snapshot.getLastCallNumber());
-            var range = ShardEvents.newBuilder()
-                    .setShard(log.getGroupId())
-                    .setPreviousIndex(sentIndex)
-                    .setLastIndex(snapshot.getLastEventIndex());
+            List<ByteString> events = new ArrayList<>();
             for (StoredCall stored : snapshot.getCallsList()) {
                 if (stored.getClosedAtMicros() == 0) {
                     CallState call = Messages.parseMessage(CallState.parser(), stored.getState());
                     gap.addContinuingCallNumbers(stored.getNumber());
-                    range.addEvents(CallEngine.createResynchronization(call, /* live= */ true, context)
+                    events.add(CallEngine.createResynchronization(call, /* live= */ true, context)
                             .toByteString());
                 }
             }
-            ShardEvents publication = range.setGap(gap).build();
-            PublicationMessage.Builder message = channel.getMessage(publication.getSerializedSize());
-            if (message == null) {
+            PublicationBuilder publication = channel.getPublication();
+            if (publication == null) {
                 return;
             }
-            message.addPublications(publication);
+            publication.addGap(sentIndex, snapshot.getLastEventIndex(), gap.build(), events);
             sentIndex = snapshot.getLastEventIndex();
         }
         scannedLogIndex = snapshotIndex;

@@ -1,0 +1,54 @@
+package io.callswitch.feed.segment;
+
+import io.callswitch.feed.proto.ClosedCalls;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open files from which a {@link Projection} computes the live calls at {@code end}. Another thread reads them while
+ * the segment log continues.
+ */
+public final class Replay {
+    final Position start;
+    final Position end;
+
+    /** Whether the projection already holds the calls at {@code start}. If not, {@code checkpoint} does. */
+    final boolean continues;
+
+    final @Nullable SegmentFile checkpoint;
+    final List<Part> parts;
+
+    /**
+     * The state after the event at {@code offset}.
+     *
+     * @param logVersion changes whenever the segment log may have replaced or dropped events
+     */
+    public record Position(long logVersion, long offset) {}
+
+    /** One segment, from the block at {@code firstBlockPosition} through the event at {@code lastOffset}. */
+    record Part(
+            SegmentFile file,
+            long firstBlockPosition,
+            long lastOffset,
+            Function<SegmentFile, ClosedCalls> closedCallsReader) {}
+
+    Replay(Position start, Position end, boolean continues, @Nullable SegmentFile checkpoint, List<Part> parts) {
+        this.start = start;
+        this.end = end;
+        this.continues = continues;
+        this.checkpoint = checkpoint;
+        this.parts = parts;
+    }
+
+    public Position getEnd() {
+        return end;
+    }
+
+    void closeFiles() {
+        if (checkpoint != null) {
+            checkpoint.close();
+        }
+        parts.forEach(part -> part.file().close());
+    }
+}

@@ -1,0 +1,146 @@
+package io.callswitch.feed.segment;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.feed.proto.Checkpoint;
+import io.callswitch.feed.segment.Replay.Position;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The segment log's side of computing live calls: decides when a checkpoint is due, and what a replay reads. */
+public final class ReplayPlanner {
+    /** A replay decodes only calls that are live at its end, so rare checkpoints cost less; see journal/event-store.md. */
+    private static final int MIN_SEGMENTS_PER_CHECKPOINT = 16;
+
+    private static final int EVENT_TO_CHECKPOINT_BYTES_RATIO = 64;
+
+    /** Expired segments wait for a checkpoint only while they are less than one part in this many of the store. */
+    private static final int STORED_TO_EXPIRED_BYTES_RATIO = 8;
+
+    private final SegmentLog log;
+    private final SegmentDirectory directory;
+    private final CallCheckpoints checkpoints;
+    private final long segmentBytes;
+
+    ReplayPlanner(SegmentLog log, SegmentDirectory directory, CallCheckpoints checkpoints, long segmentBytes) {
+        this.log = log;
+        this.directory = directory;
+        this.checkpoints = checkpoints;
+        this.segmentBytes = segmentBytes;
+    }
+
+    /** Returns the last offset of the sealed segment after which a checkpoint is due, or 0. */
+    public long findDueOffset() {
+        long expiredBytes = 0;
+        long expiredOffset = 0;
+        for (SealedSegment segment : log.getSealedSegments().values()) {
+            if (segment.getLastOffset() > log.getFloorOffset()) {
+                break;
+            }
+            expiredBytes += segment.getSize();
+            expiredOffset = segment.getLastOffset();
+        }
+        if (expiredBytes * STORED_TO_EXPIRED_BYTES_RATIO >= log.getSegmentBytes()) {
+            return expiredOffset;
+        }
+        long latestOffset = checkpoints.findFloor(log.getLastOffset() + 1);
+        long remainingBytes = Math.max(
+                MIN_SEGMENTS_PER_CHECKPOINT * segmentBytes,
+                EVENT_TO_CHECKPOINT_BYTES_RATIO * checkpoints.getSize(latestOffset));
+        for (SealedSegment segment :
+                log.getSealedSegments().tailMap(latestOffset).values()) {
+            remainingBytes -= segment.getSize();
+            if (remainingBytes <= 0) {
+                return segment.getLastOffset();
+            }
+        }
+        return 0;
+    }
+
+    /** Opens the files that lead to {@code lastOffset} from {@code current}, or from a checkpoint if that is nearer. */
+    public Replay planReplay(@Nullable Position current, long lastOffset) {
+        long checkpointOffset = checkpoints.findFloor(lastOffset + 1);
+        if (checkpointOffset < log.getFirstOffset()) {
+            throw discardFirstCheckpoint();
+        }
+        var end = new Position(log.getVersion(), lastOffset);
+        if (current != null
+                && current.logVersion() == end.logVersion()
+                && current.offset() >= checkpointOffset - 1
+                && current.offset() <= lastOffset) {
+            return new Replay(current, end, /* continues= */ true, null, openParts(current.offset(), lastOffset));
+        }
+        return new Replay(
+                new Position(end.logVersion(), checkpointOffset - 1),
+                end,
+                /* continues= */ false,
+                checkpoints.openFile(checkpointOffset),
+                openParts(checkpointOffset - 1, lastOffset));
+    }
+
+    /** Installs the file that {@link Projection#writeCheckpoint} wrote after {@code replay}. */
+    public void installCheckpoint(Replay replay) {
+        if (replay.end.logVersion() == log.getVersion()) {
+            checkpoints.installComputed(replay.end.offset() + 1);
+            log.deleteExpiredSegments();
+        }
+    }
+
+    /** Removes the damaged data that {@code replay} has met. */
+    public void handleDamage(Replay replay, Projection.Damage damage) {
+        if (replay.end.logVersion() != log.getVersion()) {
+            return;
+        }
+        if (damage.inCheckpoint()) {
+            discardCheckpoint(damage.cause());
+        } else {
+            log.cutAtDamage(damage.cause());
+        }
+    }
+
+    /** Returns all that another replica needs to continue from the start of the oldest segment. */
+    public Checkpoint readFirstCheckpoint() {
+        long firstOffset = log.getFirstOffset();
+        ByteString calls =
+                checkpoints.findFloor(firstOffset) == firstOffset ? checkpoints.readVerified(firstOffset) : null;
+        if (calls == null) {
+            throw discardFirstCheckpoint();
+        }
+        return directory.readRecord(firstOffset, 0).content().getCheckpoint().toBuilder()
+                .setLiveCalls(calls)
+                .build();
+    }
+
+    private List<Replay.Part> openParts(long afterOffset, long lastOffset) {
+        List<Replay.Part> parts = new ArrayList<>();
+        for (Segment segment : log.getSegmentsAfter(afterOffset)) {
+            long partEnd = Math.min(lastOffset, segment.getLastOffset());
+            if (partEnd > afterOffset && partEnd >= segment.getFirstOffset()) {
+                parts.add(new Replay.Part(
+                        directory.openSegment(segment.getFirstOffset()),
+                        segment.getBlockPosition(
+                                Segment.findFloorIndex(segment.getBlockFirstOffsets(), afterOffset + 1)),
+                        partEnd,
+                        segment.captureClosedCalls()));
+            }
+        }
+        return parts;
+    }
+
+    private ProblemException discardFirstCheckpoint() {
+        discardCheckpoint(new CorruptSegmentException(log.getFirstOffset(), 0));
+        return new ProblemException(
+                ErrorCode.UNAVAILABLE, "The event store found a corrupt checkpoint and is copying it again");
+    }
+
+    private void discardCheckpoint(CorruptSegmentException damage) {
+        log.recordDamage(damage);
+
+        if (damage.getFirstOffset() == log.getFirstOffset()) {
+            log.detachAllSegments();
+        }
+        checkpoints.quarantineFile(damage.getFirstOffset(), directory);
+    }
+}

@@ -1,0 +1,181 @@
+package io.callswitch.feed.store;
+
+import io.callswitch.feed.Descendants;
+import io.callswitch.feed.LiveCallsSnapshot;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.segment.Projection;
+import io.callswitch.feed.segment.Replay;
+import io.callswitch.feed.segment.SegmentLog;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes live calls from the stored events, on a worker of its own, for queries and for checkpoints. They stay in
+ * memory and follow the feed only for a while after a query, so a replica that gets none decodes few events.
+ */
+final class LiveCallsReader {
+    private static final long TICK_MICROS = 500_000;
+    private static final int FOLLOW_TICKS_AFTER_QUERY = 1200;
+    private static final int MAX_WAITING_QUERIES = 1024;
+    private static final Problem DAMAGE_PROBLEM =
+            new Problem(ErrorCode.UNAVAILABLE, "The event store found a corrupt file and is replacing it");
+
+    private final EventStore store;
+    private final Disk disk;
+    private final Worker worker;
+
+    /** Only tasks on the worker use this. */
+    private final Projection projection = new Projection();
+
+    private List<Query> waitingQueries = new ArrayList<>();
+
+    /** The position of the projection, or null while it is cleared. */
+    private Replay.@Nullable Position position;
+
+    private int remainingFollowTicks;
+    private boolean running;
+    private boolean checkpointRanLast;
+    private long checkpointCount;
+
+    LiveCallsReader(Environment environment, EventStore store) {
+        this.store = store;
+        disk = environment.disk();
+        worker = environment.scheduler().createWorker("live-calls");
+        environment.scheduler().scheduleRepeating(TICK_MICROS, this::followFeed);
+        var metrics = environment.metrics();
+        metrics.registerCounter("feed_checkpoints", "Checkpoints of the live calls.", () -> checkpointCount);
+        metrics.registerGauge(
+                "feed_live_calls_loaded", "1 while the live calls are in memory.", () -> position == null ? 0 : 1);
+    }
+
+    void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
+        if (waitingQueries.size() >= MAX_WAITING_QUERIES) {
+            callback.accept(Result.ofError(
+                    ErrorCode.OVERLOADED, MAX_WAITING_QUERIES + " reads are waiting for the live calls"));
+            return;
+        }
+        remainingFollowTicks = FOLLOW_TICKS_AFTER_QUERY;
+        waitingQueries.add(new Query(filter, callback));
+        startNextReplay();
+    }
+
+    /** Alternates between checkpoints and queries, so that neither starves. */
+    void startNextReplay() {
+        if (running) {
+            return;
+        }
+        if (store.isCheckpointDue() && (waitingQueries.isEmpty() || !checkpointRanLast)) {
+            startCheckpoint();
+        } else if (!waitingQueries.isEmpty()) {
+            startQueries();
+        }
+    }
+
+    private void followFeed() {
+        remainingFollowTicks = Math.max(0, remainingFollowTicks - 1);
+        if (running || position == null) {
+            return;
+        }
+        if (remainingFollowTicks == 0) {
+            position = null;
+            worker.execute(projection::clearCalls, () -> {});
+        } else if (position.offset() < store.getWrittenOffset()) {
+            startQueries();
+        }
+    }
+
+    private void startCheckpoint() {
+        running = true;
+        checkpointRanLast = true;
+        Replay.Position current = position;
+        store.submitTask(log -> planCheckpoint(log, current), result -> {
+            if (result instanceof Result.Success<Optional<Replay>>(var planned) && planned.isPresent()) {
+                runReplay(planned.get(), () -> saveCheckpoint(planned.get()), this::finishReplay);
+            } else {
+                finishReplay();
+            }
+        });
+    }
+
+    private void saveCheckpoint(Replay replay) {
+        checkpointCount++;
+        worker.execute(
+                () -> projection.writeCheckpoint(disk),
+                () -> store.update(log -> log.getPlanner().installCheckpoint(replay), this::finishReplay));
+    }
+
+    private void startQueries() {
+        running = true;
+        checkpointRanLast = false;
+        Replay.Position current = position;
+        List<Query> queries = waitingQueries;
+        waitingQueries = new ArrayList<>();
+        store.read(log -> planQueries(log, current, queries), result -> {
+            switch (result) {
+                case Result.Success<QueryPlan>(var plan) ->
+                    runReplay(
+                            plan.replay(),
+                            () -> answerQueries(queries, plan),
+                            () -> failQueries(queries, DAMAGE_PROBLEM));
+                case Result.Failure<QueryPlan>(var problem) -> failQueries(queries, problem);
+            }
+        });
+    }
+
+    private void answerQueries(List<Query> queries, QueryPlan plan) {
+        for (int index = 0; index < queries.size(); index++) {
+            Query query = queries.get(index);
+            Descendants descendants = plan.descendants().get(index);
+            worker.submit(() -> Result.of(projection.findLiveCalls(query.filter(), descendants)), query.callback());
+        }
+        worker.execute(() -> {}, this::finishReplay);
+    }
+
+    private void failQueries(List<Query> queries, Problem problem) {
+        queries.forEach(query -> query.callback().accept(new Result.Failure<>(problem)));
+        finishReplay();
+    }
+
+    private void runReplay(Replay replay, Runnable onSuccess, Runnable onDamage) {
+        worker.submit(() -> projection.runReplay(replay), damage -> {
+            if (damage.isEmpty()) {
+                position = replay.getEnd();
+                onSuccess.run();
+            } else {
+                position = null;
+                store.update(log -> log.getPlanner().handleDamage(replay, damage.get()), onDamage);
+            }
+        });
+    }
+
+    private void finishReplay() {
+        running = false;
+        startNextReplay();
+    }
+
+    private static Optional<Replay> planCheckpoint(SegmentLog log, Replay.@Nullable Position current) {
+        long dueOffset = log.getPlanner().findDueOffset();
+        return dueOffset == 0 ? Optional.empty() : Optional.of(log.getPlanner().planReplay(current, dueOffset));
+    }
+
+    private static QueryPlan planQueries(SegmentLog log, Replay.@Nullable Position current, List<Query> queries) {
+        List<Descendants> descendants = queries.stream()
+                .map(query -> log.findDescendants(query.filter(), log.getLastOffset()))
+                .toList();
+        return new QueryPlan(log.getPlanner().planReplay(current, log.getLastOffset()), descendants);
+    }
+
+    private record Query(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {}
+
+    /** {@code descendants} has one element for each query. */
+    private record QueryPlan(Replay replay, List<Descendants> descendants) {}
+}
