@@ -1,14 +1,12 @@
 package io.callswitch.controller;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.Parser;
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.Topology;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.Storage;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -68,7 +66,8 @@ final class ControllerReplica {
     }
 
     ControllerState readStoredState() {
-        return parseMessage(ControllerState.parser(), storage.getValues().getOrDefault(STORAGE_KEY, ByteString.EMPTY));
+        return Messages.parseMessage(
+                ControllerState.parser(), storage.getValues().getOrDefault(STORAGE_KEY, ByteString.EMPTY));
     }
 
     void addListener(Runnable listener) {
@@ -91,20 +90,12 @@ final class ControllerReplica {
         }
     }
 
-    private static <M> M parseMessage(Parser<M> parser, ByteString bytes) {
-        try {
-            return parser.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException exception) {
-            throw new UncheckedIOException(exception);
-        }
-    }
-
     private final class ControllerStateMachine implements StateMachine {
         private ControllerState appliedState = ControllerState.getDefaultInstance();
 
         @Override
         public void applyEntry(long index, long term, ByteString payload) {
-            ControllerChange change = parseMessage(ControllerChange.parser(), payload);
+            ControllerChange change = Messages.parseMessage(ControllerChange.parser(), payload);
             appliedState = applyChange(appliedState, change);
             publishState(appliedState, change.getChangeId());
         }
@@ -116,7 +107,7 @@ final class ControllerReplica {
 
         @Override
         public void restoreSnapshot(long index, ByteString content) {
-            appliedState = parseMessage(ControllerState.parser(), content);
+            appliedState = Messages.parseMessage(ControllerState.parser(), content);
             publishState(appliedState, 0);
         }
 

@@ -30,7 +30,7 @@ final class BenchmarkNode {
     static final int REPLICA_COUNT = 3;
     private static final int GROUP_COUNT = Integer.getInteger("replication.groupCount", 48);
     private static final int ENTRIES_PER_SECOND = Integer.getInteger("replication.entriesPerSecond", 25_000);
-    private static final int CYCLE_INTERVAL_MICROS = Integer.getInteger("replication.cycleIntervalMicros", 0);
+    private static final int ROUND_INTERVAL_MICROS = Integer.getInteger("replication.roundIntervalMicros", 0);
     private static final boolean IDLE_AFTER_WARM_UP = Boolean.getBoolean("replication.idleAfterWarmUp");
     private static final int BASE_PORT = Integer.getInteger("replication.basePort", 11_000);
     private static final Duration WARM_UP = Duration.ofSeconds(16);
@@ -52,7 +52,7 @@ final class BenchmarkNode {
         WalStorage.format(disk, index + 1L);
         WalStorage.editOffline(
                 disk, new SplittableRandom(), StorageSettings.createDefault(), BenchmarkNode::writeGenesis);
-        var scheduler = EventLoopScheduler.start("core", CYCLE_INTERVAL_MICROS, error -> {
+        var scheduler = EventLoopScheduler.start("core", 0, ROUND_INTERVAL_MICROS, error -> {
             error.printStackTrace();
             Runtime.getRuntime().halt(1);
         });

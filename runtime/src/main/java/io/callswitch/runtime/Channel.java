@@ -22,6 +22,11 @@ public record Channel<M extends MessageLite>(Id id, Parser<M> parser) {
             this.number = number;
         }
 
+        /** Returns whether a busy node sends and handles these messages only in its rounds. */
+        public boolean isPaced() {
+            return this == REQUESTS;
+        }
+
         public int getNumber() {
             return number;
         }

@@ -29,6 +29,15 @@ public interface Scheduler {
      */
     void runAtCycleEnd(Runnable task);
 
+    /**
+     * Runs {@code task} once at the end of the next round. A round is a cycle in which the thread takes new work from
+     * clients. An idle thread starts one at once, and a busy one at a fixed interval. A task that is added by an
+     * end-of-round task waits for the following round.
+     */
+    default void runAtRoundEnd(Runnable task) {
+        runAtCycleEnd(task);
+    }
+
     /** Creates a thread for blocking or long work, whose callbacks run on this scheduler. */
     Worker createWorker(String name);
 

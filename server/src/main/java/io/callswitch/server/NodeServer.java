@@ -75,11 +75,16 @@ final class NodeServer implements AutoCloseable {
         this.config = config;
         disk = FileDisk.open(config.dataDir());
         NodeConfig.Threads threads = config.threads();
-        core = EventLoopScheduler.start("core", threads.coreCycleIntervalMicros(), fatalErrorHandler);
+        // Without the switch role, the core thread gets only input that another thread has already batched.
+        long coreRoundMicros = config.roles().contains(NodeRole.SWITCH) ? threads.roundIntervalMicros() : 0;
+        core = EventLoopScheduler.start("core", threads.coreCycleIntervalMicros(), coreRoundMicros, fatalErrorHandler);
         if (config.roles().contains(NodeRole.GATEWAY)) {
             for (int number = 1; number <= threads.deliveryCount(); number++) {
                 deliverySchedulers.add(EventLoopScheduler.start(
-                        "delivery-" + number, threads.deliveryCycleIntervalMicros(), fatalErrorHandler));
+                        "delivery-" + number,
+                        threads.deliveryCycleIntervalMicros(),
+                        threads.roundIntervalMicros(),
+                        fatalErrorHandler));
             }
         }
         NodeConfig.Cluster cluster = config.cluster();

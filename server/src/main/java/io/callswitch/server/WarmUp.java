@@ -95,7 +95,7 @@ final class WarmUp {
                 /* tls= */ null,
                 /* allowPlaintext= */ false,
                 new NodeConfig.Quotas(100, 100_000),
-                new NodeConfig.Threads(1, 0, 0),
+                new NodeConfig.Threads(1, 0, 0, 0),
                 realConfig.logLevel(),
                 NodeSettings.createDefault());
     }

@@ -47,6 +47,9 @@ public interface Storage {
      */
     void runAfterSync(Runnable callback);
 
+    /** Like {@link #runAfterSync}, but waits until something else causes a batch. */
+    void runAfterDeferredSync(Runnable callback);
+
     /** Returns how long the running write and sync has taken so far, or 0 if there is none. */
     long getSyncDelayMicros();
 

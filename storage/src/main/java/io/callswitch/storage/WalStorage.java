@@ -75,6 +75,8 @@ public final class WalStorage implements Storage {
         storage.restoreState(storage.recoverOrFormat());
         storage.activate(() -> editor.accept(storage));
         scheduler.runUntilIdle();
+        storage.runAfterSync(() -> {});
+        scheduler.runUntilIdle();
         storage.writer.closeFile();
         scheduler.runUntilIdle();
         return storage.getStorageId();
@@ -144,6 +146,11 @@ public final class WalStorage implements Storage {
     @Override
     public void runAfterSync(Runnable callback) {
         writer.runAfterSync(callback);
+    }
+
+    @Override
+    public void runAfterDeferredSync(Runnable callback) {
+        writer.runAfterDeferredSync(callback);
     }
 
     @Override

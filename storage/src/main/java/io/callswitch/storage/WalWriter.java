@@ -32,12 +32,13 @@ final class WalWriter {
     private BatchBuffer syncingBatch = new BatchBuffer();
     private Position syncedPosition = new Position(0, 0);
     private long syncedLocation;
-    /** The start of the open batch, or {@link #NO_LOCATION} if nothing has requested a batch. */
+    /** The start of the open batch, or {@link #NO_LOCATION} if there is none. */
     private long openLocation = NO_LOCATION;
 
     private long storageId;
     private long bootCount;
     private boolean active;
+    private boolean syncRequested;
     private boolean syncing;
     private boolean sealScheduled;
     private long sealBatchNumber;
@@ -108,9 +109,9 @@ final class WalWriter {
         }
     }
 
-    /** Adds an entry record to the open batch and returns its location. */
+    /** Adds an entry record to the open batch and returns its location. It does not request a sync. */
     long addEntry(int groupId, long index, LogEntry entry) {
-        requestBatch();
+        startBatch();
         long location = Locations.createLocation(
                 Locations.getSegmentNumber(openLocation), Locations.getOffset(openLocation) + openBatch.getSize());
         openBatch.addEntry(groupId, index, entry);
@@ -124,17 +125,27 @@ final class WalWriter {
     }
 
     void runAfterSync(Runnable callback) {
-        if (active && metadata.hasChangedValues()) {
+        if (openLocation != NO_LOCATION || (active && metadata.hasChangedValues())) {
             requestBatch();
         }
+        runAfterDeferredSync(callback);
+    }
+
+    void runAfterDeferredSync(Runnable callback) {
         boolean needsOpenBatch = openLocation != NO_LOCATION || metadata.hasChangedValues();
         long batchNumber = syncedPosition.batchNumber() + (syncing ? 1 : 0) + (needsOpenBatch ? 1 : 0);
         waiters.add(new Waiter(batchNumber, callback));
         flushTask.requestRun();
     }
 
-    /** Opens a batch unless one is open. If no spare segment is ready, the current file grows instead of waiting. */
     void requestBatch() {
+        startBatch();
+        syncRequested = true;
+        flushTask.requestRun();
+    }
+
+    /** Opens a batch unless one is open. If no spare segment is ready, the current file grows instead of waiting. */
+    private void startBatch() {
         if (openLocation != NO_LOCATION) {
             return;
         }
@@ -146,7 +157,6 @@ final class WalWriter {
             segment = segments.getCurrent();
         }
         openLocation = Locations.createLocation(segment.number, segment.writtenBytes);
-        flushTask.requestRun();
     }
 
     void closeFile() {
@@ -155,7 +165,7 @@ final class WalWriter {
 
     private void flush() {
         runSyncedWaiters();
-        if (openLocation != NO_LOCATION && !syncing) {
+        if (syncRequested && !syncing) {
             submitBatch();
         }
     }
@@ -169,6 +179,7 @@ final class WalWriter {
         openBatch = syncingBatch;
         openLocation = NO_LOCATION;
         syncingBatch = batch;
+        syncRequested = false;
         syncing = true;
         syncStartMicros = scheduler.getMonotonicMicros();
         worker.submit(() -> writeBatch(batch, location, syncedBatchNumber), this::handleSyncCompletion);
@@ -203,7 +214,7 @@ final class WalWriter {
         syncedPosition = new Position(bootCount, syncedPosition.batchNumber() + 1);
         runSyncedWaiters();
         syncListener.run();
-        if (openLocation != NO_LOCATION) {
+        if (syncRequested) {
             flushTask.requestRun();
         }
         scheduleSeal();

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 /** A simulated thread. It is busy for a random time after each cycle, so that inputs also arrive in batches. */
 final class SimulatedScheduler implements Scheduler {
     private static final DelayRange CYCLE_DURATION = new DelayRange(1, 64);
+    private static final DelayRange ROUND_INTERVAL = new DelayRange(100, 2_000);
 
     private final Simulation simulation;
     private final SimulatedProcess process;
@@ -18,6 +19,8 @@ final class SimulatedScheduler implements Scheduler {
     private Runnable flushTask = () -> {};
     private boolean cycleScheduledOrRunning;
     private long busyUntilMicros;
+    private long roundMicros;
+    private boolean endingRound;
 
     SimulatedScheduler(Simulation simulation, SimulatedProcess process) {
         this.simulation = simulation;
@@ -55,6 +58,25 @@ final class SimulatedScheduler implements Scheduler {
     public void runAtCycleEnd(Runnable task) {
         cycleEndTasks.add(task);
         requestCycle();
+    }
+
+    @Override
+    public void runAtRoundEnd(Runnable task) {
+        long nowMicros = simulation.getNowMicros();
+        if (nowMicros > roundMicros) {
+            roundMicros = Math.max(nowMicros, roundMicros + ROUND_INTERVAL.drawMicros(random));
+        }
+        if (roundMicros == nowMicros && !endingRound) {
+            runAtCycleEnd(() -> runRoundTask(task));
+        } else {
+            schedule(Math.max(1, roundMicros - nowMicros), () -> runAtCycleEnd(() -> runRoundTask(task)));
+        }
+    }
+
+    private void runRoundTask(Runnable task) {
+        endingRound = true;
+        task.run();
+        endingRound = false;
     }
 
     @Override

@@ -33,6 +33,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private static final long MAX_TASK_NANOS_PER_CYCLE = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long BLOCK_INDEFINITELY = 0;
+    private static final long NON_BLOCKING = -1;
     private static final int BURST_CYCLE_COUNT = 16;
 
     private final Thread thread;
@@ -44,6 +45,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
      */
     private final TokenBucket cycleTokens;
 
+    private final RoundPacer rounds;
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
@@ -51,8 +53,10 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     private volatile long cycleCount;
 
-    private EventLoopScheduler(String name, long cycleIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
+    private EventLoopScheduler(
+            String name, long cycleIntervalMicros, long roundIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
         this.cycleTokens = new TokenBucket(BURST_CYCLE_COUNT, TimeUnit.MICROSECONDS.toNanos(cycleIntervalMicros));
+        this.rounds = new RoundPacer(this, roundIntervalMicros);
         this.fatalErrorHandler = fatalErrorHandler;
         this.thread = new FastThreadLocalThread(() -> runGuarded(this::runCycles), name);
         this.eventLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
@@ -66,7 +70,13 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
      */
     public static EventLoopScheduler start(
             String name, long cycleIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
-        var scheduler = new EventLoopScheduler(name, cycleIntervalMicros, fatalErrorHandler);
+        return start(name, cycleIntervalMicros, 0, fatalErrorHandler);
+    }
+
+    /** Starts a thread that runs at most one round per {@code roundIntervalMicros}. With 0, every cycle is a round. */
+    public static EventLoopScheduler start(
+            String name, long cycleIntervalMicros, long roundIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
+        var scheduler = new EventLoopScheduler(name, cycleIntervalMicros, roundIntervalMicros, fatalErrorHandler);
         scheduler.thread.setDaemon(true);
         scheduler.thread.start();
         return scheduler;
@@ -139,6 +149,29 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         cycleEndTasks.add(task);
     }
 
+    @Override
+    public void runAtRoundEnd(Runnable task) {
+        (hasRounds() ? rounds.endTasks : cycleEndTasks).add(task);
+    }
+
+    /** Runs {@code task} at the start of the next round, which is inside this call if every cycle is one. */
+    public void runAtRoundStart(Runnable task) {
+        if (hasRounds()) {
+            rounds.startTasks.add(task);
+        } else {
+            runGuarded(task);
+        }
+    }
+
+    /** Runs {@code task}, which resumes a socket's reads, before the next round polls the sockets. */
+    void runBeforeRoundReads(Runnable task) {
+        rounds.readTasks.add(task);
+    }
+
+    boolean hasRounds() {
+        return rounds.isEnabled();
+    }
+
     /** Runs {@code task} once, after all end-of-cycle tasks of the current cycle. */
     void runAtFlush(Runnable task) {
         flushTasks.add(task);
@@ -169,15 +202,48 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     private void runCycles() {
         for (long cycle = 1; !eventLoop.isTerminated(); cycle++) {
-            eventLoop.run(BLOCK_INDEFINITELY, MAX_TASK_NANOS_PER_CYCLE);
-            // A flush can close a socket or make it writable, and the listeners can request more work.
-            while (!cycleEndTasks.isEmpty() || !flushTasks.isEmpty()) {
-                runAll(cycleEndTasks);
-                runAll(flushTasks);
+            eventLoop.run(getWaitNanos(), MAX_TASK_NANOS_PER_CYCLE);
+            finishCycle();
+            if (rounds.hasTasks() && rounds.getDelayNanos() <= 0) {
+                runRound();
             }
             cycleCount = cycle;
             // A parked thread is not in epoll_wait, so neither packets nor submitted tasks cost a wake-up.
             LockSupport.parkNanos(cycleTokens.reserveToken(System.nanoTime()));
+        }
+    }
+
+    private long getWaitNanos() {
+        if (!rounds.hasTasks()) {
+            return BLOCK_INDEFINITELY;
+        }
+        long delayNanos = rounds.getDelayNanos();
+        return delayNanos > 0 ? delayNanos : NON_BLOCKING;
+    }
+
+    private void runRound() {
+        long intervalEndMicros = rounds.getIntervalEndMicros();
+        if (!rounds.readTasks.isEmpty()) {
+            runAll(rounds.readTasks);
+            eventLoop.runNow(MAX_TASK_NANOS_PER_CYCLE);
+        }
+        runAll(rounds.startTasks);
+        runAll(cycleEndTasks);
+        // A round with no output delays nothing, so that the next input of an idle thread is handled at once.
+        if (!rounds.endTasks.isEmpty()) {
+            rounds.delayNextRound(intervalEndMicros);
+        }
+        for (int remaining = rounds.endTasks.size(); remaining > 0; remaining--) {
+            runGuarded(rounds.endTasks.remove());
+        }
+        finishCycle();
+    }
+
+    private void finishCycle() {
+        // A flush can close a socket or make it writable, and the listeners can request more work.
+        while (!cycleEndTasks.isEmpty() || !flushTasks.isEmpty()) {
+            runAll(cycleEndTasks);
+            runAll(flushTasks);
         }
     }
 

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: appends entries, decides when they are committed and drives the followers' replicators. */
 final class Leader {
+    /** With immediate commits, the least interval between releases of entries while earlier ones are uncommitted. */
+    private static final long PIPELINE_INTERVAL_MICROS = Long.getLong("x.pipe", 1_000);
+
     final LeadershipTransfer transfer;
     final MembershipChanger membership;
     private final Replica replica;
@@ -25,11 +28,15 @@ final class Leader {
     private List<Replicator> replicators = List.of();
     private List<Replicator> voters = List.of();
     private long[] quorumValues = new long[0];
-    private long syncRequestedIndex;
+
+    /** The last index that a round has released to the followers and to the disk. */
+    private long releasedIndex;
+
     private long syncedIndex;
     private long unappliedBytes;
     private long previousTickCommitIndex;
     private long recentCommitIndex;
+    private long nextReleaseMicros = Long.MIN_VALUE;
     private boolean established;
     private boolean proposalsPaused;
     private boolean closed;
@@ -39,6 +46,7 @@ final class Leader {
         this.node = replica.node;
         this.log = replica.log;
         this.firstIndex = log.getLastIndex() + 1;
+        this.releasedIndex = log.getLastIndex();
         this.relayRouter = new RelayRouter(replica);
         this.transfer = new LeadershipTransfer(replica, this);
         this.membership = new MembershipChanger(replica, this);
@@ -47,7 +55,7 @@ final class Leader {
     void start() {
         updateReplicators();
         log.appendEntry(LogEntry.newBuilder().setTerm(log.getTerm()).build());
-        replica.work.requestFlush();
+        releaseAndSync();
     }
 
     void close() {
@@ -84,17 +92,40 @@ final class Leader {
     }
 
     long propose(ByteString payload) {
-        log.appendEntry(
-                LogEntry.newBuilder().setTerm(log.getTerm()).setPayload(payload).build());
+        log.appendProposal(payload);
         unappliedBytes += payload.size();
-        replica.work.requestFlush();
+        if (replica.needsImmediateCommits()) {
+            replica.work.requestFlush();
+        } else if (log.getLastIndex() == releasedIndex + 1) {
+            node.rounds.addLeader(this, /* needsLocalSync= */ voters.size() < 2);
+        }
         return log.getLastIndex();
+    }
+
+    long getReleasedIndex() {
+        return releasedIndex;
+    }
+
+    /** Releases the appended entries to the followers, and returns the index to pass to {@link #onSynced}. */
+    long releaseEntries() {
+        if (!closed) {
+            releasedIndex = log.getLastIndex();
+            replica.work.requestFlush();
+        }
+        return releasedIndex;
+    }
+
+    void onSynced(long index) {
+        syncedIndex = index;
+        if (!closed && index > log.getCommitIndex()) {
+            advanceCommitIndex();
+        }
     }
 
     void proposeMembers(Members members) {
         log.appendEntry(members.toEntry(log.getTerm()));
         updateReplicators();
-        replica.work.requestFlush();
+        releaseAndSync();
     }
 
     void confirmLeadership(Consumer<Boolean> callback) {
@@ -151,13 +182,15 @@ final class Leader {
             resumeProposals();
         }
         membership.flush();
+        if (replica.needsImmediateCommits() && releasedIndex < log.getLastIndex()) {
+            releaseIfPipelineHasRoom();
+        }
         long readRound = reads.closeRound();
         for (int i = 0; i < replicators.size(); i++) {
             replicators.get(i).flush(readRound);
         }
         relayRouter.sendRequests();
         transfer.flush();
-        requestLocalSync();
     }
 
     /** Returns whether the replica needs another tick. */
@@ -228,16 +261,17 @@ final class Leader {
         }
     }
 
-    private void requestLocalSync() {
-        long index = log.getLastIndex();
-        if (index > syncRequestedIndex) {
-            syncRequestedIndex = index;
-            node.storage.runAfterSync(() -> {
-                syncedIndex = index;
-                if (!closed) {
-                    advanceCommitIndex();
-                }
-            });
+    private void releaseAndSync() {
+        long index = releaseEntries();
+        node.storage.runAfterSync(() -> onSynced(index));
+    }
+
+    /** Followers sync one batch at a time, so an earlier release would add messages and save no time. */
+    private void releaseIfPipelineHasRoom() {
+        long nowMicros = node.scheduler.getMonotonicMicros();
+        if (log.getCommitIndex() == releasedIndex || nowMicros >= nextReleaseMicros) {
+            nextReleaseMicros = nowMicros + PIPELINE_INTERVAL_MICROS;
+            releaseAndSync();
         }
     }
 
@@ -270,7 +304,7 @@ final class Leader {
             }
             Replicator replicator = findReplicator(member.getStorageId());
             if (replicator == null) {
-                replicator = new Replicator(replica, member, relayRouter);
+                replicator = new Replicator(replica, this, member, relayRouter);
             }
             replicator.setRole(member.getVoter(), updated.size() - voters.size());
             obsolete.remove(replicator);

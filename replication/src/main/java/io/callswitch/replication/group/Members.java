@@ -1,9 +1,9 @@
 package io.callswitch.replication.group;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.callswitch.replication.proto.GroupConfiguration;
 import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.Comparator;
 import java.util.List;
@@ -27,11 +27,7 @@ public final class Members {
     }
 
     static Members parseFrom(ByteString encoded) {
-        try {
-            return new Members(GroupConfiguration.parseFrom(encoded));
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A group configuration of " + encoded.size() + " bytes is malformed", e);
-        }
+        return new Members(Messages.parseMessage(GroupConfiguration.parser(), encoded));
     }
 
     public GroupConfiguration getConfiguration() {

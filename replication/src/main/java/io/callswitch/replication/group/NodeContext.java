@@ -26,6 +26,7 @@ final class NodeContext {
     final Outbox outbox;
     final LeaderDirectory directory;
     final ReplicaScheduler replicaScheduler;
+    final RoundScheduler rounds;
     final JobQueue snapshotJobs;
     final JobQueue snapshotTransfers;
     final JobQueue catchUpReads;
@@ -42,6 +43,7 @@ final class NodeContext {
         this.outbox = exchange.getOutbox();
         this.directory = exchange.getDirectory();
         this.replicaScheduler = new ReplicaScheduler(scheduler);
+        this.rounds = new RoundScheduler(scheduler, storage);
         this.snapshotJobs = new JobQueue(scheduler, 1, settings.snapshots().spacingMicros());
         this.snapshotTransfers = new JobQueue(scheduler, MAX_SNAPSHOT_TRANSFERS, 0);
         this.catchUpReads = new JobQueue(scheduler, MAX_CATCH_UP_READS, 0);

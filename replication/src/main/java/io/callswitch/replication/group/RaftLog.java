@@ -1,8 +1,9 @@
 package io.callswitch.replication.group;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import io.callswitch.replication.proto.GroupVoters;
 import io.callswitch.replication.proto.HardState;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.NavigableMap;
@@ -28,11 +29,7 @@ public final class RaftLog {
     public RaftLog(int groupId, GroupStore store) {
         this.groupId = groupId;
         this.store = store;
-        try {
-            hardState = HardState.parseFrom(store.getHardState());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("The hard state of group " + groupId + " is malformed", e);
-        }
+        hardState = Messages.parseMessage(HardState.parser(), store.getHardState());
         var snapshot = store.getSnapshotHeader();
         // A snapshot is saved outside the write-ahead log, so it can be durable before the term that preceded it.
         if (snapshot.term() > hardState.getTerm()) {
@@ -162,6 +159,12 @@ public final class RaftLog {
             configurations.put(getLastIndex(), Members.parseFrom(entry.getConfiguration()));
             updateMembers();
         }
+    }
+
+    /** Appends a payload in the current term, without causing a sync. */
+    void appendProposal(ByteString payload) {
+        store.appendDeferredEntry(
+                LogEntry.newBuilder().setTerm(currentTerm).setPayload(payload).build());
     }
 
     void truncateAfter(long index) {

@@ -19,6 +19,7 @@ final class Replicator {
     private static final int CONGESTED_APPEND_BYTES = 4096;
 
     private final Replica replica;
+    private final Leader leader;
     private final NodeContext node;
     private final RaftLog log;
     private final Peer peer;
@@ -47,9 +48,10 @@ final class Replicator {
     private boolean closed;
     private @Nullable SnapshotSender snapshotSender;
 
-    Replicator(Replica replica, GroupMember member, RelayRouter relayRouter) {
+    Replicator(Replica replica, Leader leader, GroupMember member, RelayRouter relayRouter) {
         this.relayRouter = relayRouter;
         this.replica = replica;
+        this.leader = leader;
         this.node = replica.node;
         this.log = replica.log;
         this.peer = node.peers.getOrAddPeer(member.getNodeId());
@@ -190,7 +192,7 @@ final class Replicator {
 
     /** A learner gets only committed entries, so one message brings it an entry and the right to apply it. */
     private long getSendLimit() {
-        return voter ? log.getLastIndex() : log.getCommitIndex();
+        return voter ? leader.getReleasedIndex() : log.getCommitIndex();
     }
 
     private void rewindTo(long index) {

@@ -1,10 +1,10 @@
 package io.callswitch.replication.peer;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.callswitch.replication.proto.GroupRestart;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StoredRestarts;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.Storage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -69,13 +69,10 @@ public final class RestartTable {
     }
 
     public void loadTable() {
-        try {
-            var stored = StoredRestarts.parseFrom(storage.getValues().getOrDefault(STORAGE_KEY, ByteString.EMPTY));
-            reserveGeneration(stored.getReservation());
-            addRestarts(stored.getRestartsList());
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("The stored value " + STORAGE_KEY + " is malformed", exception);
-        }
+        var stored = Messages.parseMessage(
+                StoredRestarts.parser(), storage.getValues().getOrDefault(STORAGE_KEY, ByteString.EMPTY));
+        reserveGeneration(stored.getReservation());
+        addRestarts(stored.getRestartsList());
     }
 
     /** Saves the table, and each later change. The storage must be active. */

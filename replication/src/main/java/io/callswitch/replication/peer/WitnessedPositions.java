@@ -1,7 +1,8 @@
 package io.callswitch.replication.peer;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import io.callswitch.replication.proto.DiskPosition;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.Storage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -59,12 +60,8 @@ final class WitnessedPositions {
         if (slot == null) {
             slot = new Slot(storageId);
             slots.put(storageId, slot);
-            var value = storage.getValues().get(slot.key);
-            try {
-                slot.position = value == null ? slot.position : DiskPosition.parseFrom(value);
-            } catch (InvalidProtocolBufferException e) {
-                throw new IllegalStateException("The stored value " + slot.key + " is not a disk position", e);
-            }
+            slot.position = Messages.parseMessage(
+                    DiskPosition.parser(), storage.getValues().getOrDefault(slot.key, ByteString.EMPTY));
         }
         return slot;
     }

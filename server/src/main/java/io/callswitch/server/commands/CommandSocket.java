@@ -52,6 +52,7 @@ final class CommandSocket implements StreamListener {
         this.scheduler = exchange.getScheduler();
         this.sendTask = new CycleEndTask(scheduler, this::sendReplies);
         this.connection = exchange.acceptWebSocket(this);
+        connection.paceReads();
     }
 
     @Override

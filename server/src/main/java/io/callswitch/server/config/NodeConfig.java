@@ -71,7 +71,7 @@ public record NodeConfig(
                 "quotas",
                 new Quotas(10_000, 10_000),
                 "threads",
-                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), 1000, 250),
+                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), 0, 0, 2000),
                 "log_level",
                 Level.INFO,
                 "settings",
@@ -141,9 +141,14 @@ public record NodeConfig(
     }
 
     /** The thread count of a gateway, and the pacing of each kind of thread. */
-    public record Threads(int deliveryCount, long coreCycleIntervalMicros, long deliveryCycleIntervalMicros) {
+    public record Threads(
+            int deliveryCount,
+            long coreCycleIntervalMicros,
+            long deliveryCycleIntervalMicros,
+            long roundIntervalMicros) {
         public Threads {
             checkRange(deliveryCount, 1, 256, "delivery_count");
+            checkRange(roundIntervalMicros, 0, MAX_CYCLE_INTERVAL_MICROS, "round_interval_micros");
             checkRange(coreCycleIntervalMicros, 0, MAX_CYCLE_INTERVAL_MICROS, "core_cycle_interval_micros");
             checkRange(deliveryCycleIntervalMicros, 0, MAX_CYCLE_INTERVAL_MICROS, "delivery_cycle_interval_micros");
         }

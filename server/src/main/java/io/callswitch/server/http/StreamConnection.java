@@ -2,6 +2,7 @@ package io.callswitch.server.http;
 
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.FlushTask;
+import io.callswitch.transport.ReadPacer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -23,12 +24,14 @@ public final class StreamConnection {
     private final EventLoopScheduler scheduler;
     private final boolean webSocket;
     private final FlushTask flushTask;
+    private final ReadPacer readPacer;
     private boolean closing;
 
     StreamConnection(Channel channel, EventLoopScheduler scheduler, boolean webSocket) {
         this.channel = channel;
         this.scheduler = scheduler;
         this.webSocket = webSocket;
+        this.readPacer = new ReadPacer(channel, scheduler);
         this.flushTask = new FlushTask(scheduler, channel::flush);
     }
 
@@ -55,7 +58,12 @@ public final class StreamConnection {
 
     /** Stops or resumes reading from the socket. Messages that were already read are still delivered. */
     public void setReading(boolean reading) {
-        channel.config().setAutoRead(reading || closing);
+        readPacer.setReading(reading || closing);
+    }
+
+    /** From now on, a busy thread reads the socket once per round. */
+    public void paceReads() {
+        readPacer.startPacing();
     }
 
     /** Sends what was written, then closes the connection. Idempotent. */

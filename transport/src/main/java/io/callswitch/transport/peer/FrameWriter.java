@@ -13,10 +13,13 @@ final class FrameWriter {
     private final Channel socket;
     private final FlushTask flushTask;
     private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
+    private final EventLoopScheduler scheduler;
     private long unsentBytes;
+    private boolean roundRequested;
 
     FrameWriter(Channel socket, EventLoopScheduler scheduler) {
         this.socket = socket;
+        this.scheduler = scheduler;
         this.flushTask = new FlushTask(scheduler, () -> {
             submitFrames(batch);
             socket.flush();
@@ -41,7 +44,19 @@ final class FrameWriter {
             Frames.writeFrame(frame, channelNumber, message);
             submitFrames(frame);
         }
-        flushTask.requestFlush();
+    }
+
+    /** Flushes the socket at the end of this cycle, or if {@code paced}, no later than the end of the next round. */
+    void requestFlush(boolean paced) {
+        if (!paced) {
+            flushTask.requestFlush();
+        } else if (!roundRequested) {
+            roundRequested = true;
+            scheduler.runAtRoundEnd(() -> {
+                roundRequested = false;
+                flushTask.requestFlush();
+            });
+        }
     }
 
     private void submitFrames(ByteBuffer frames) {

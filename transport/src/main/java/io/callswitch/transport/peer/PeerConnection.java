@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.ReadPacer;
 import io.callswitch.transport.Sockets;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -69,9 +70,10 @@ final class PeerConnection extends ByteToMessageDecoder {
         return writer.getUnsentBytes();
     }
 
-    void sendFrame(int channelNumber, MessageLite message) {
+    void sendFrame(int channelNumber, MessageLite message, boolean paced) {
         sentInInterval = true;
         writer.writeFrame(channelNumber, message);
+        writer.requestFlush(paced);
     }
 
     void close() {
@@ -138,6 +140,7 @@ final class PeerConnection extends ByteToMessageDecoder {
                 silentIntervals = 0;
                 if (Trunks.isTrunk(getPeerId())) {
                     Sockets.limitReadsPerCycle(socket);
+                    new ReadPacer(socket, scheduler).startPacing();
                 }
                 scheduler.runGuarded(() -> listener.onAuthenticated(this));
             }
@@ -164,7 +167,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     }
 
     private void sendControlFrame(MessageLite message) {
-        sendFrame(Frames.CONTROL_CHANNEL, message);
+        sendFrame(Frames.CONTROL_CHANNEL, message, /* paced= */ false);
     }
 
     private void closeAfterFailure(Throwable cause) {

@@ -105,7 +105,7 @@ public final class PeerNetwork implements Network {
         } else {
             sentMessageCount++;
             sentBytes += message.getSerializedSize();
-            connection.sendFrame(channel.id().getNumber(), message);
+            connection.sendFrame(channel.id().getNumber(), message, channel.id().isPaced());
         }
     }
 
@@ -172,7 +172,12 @@ public final class PeerNetwork implements Network {
     private <M extends MessageLite> void deliverPayload(Registration<M> registration, String senderId, ByteBuf payload)
             throws IOException {
         M message = Frames.parsePayload(payload, registration.channel().parser(), parseBuffer);
-        scheduler.runGuarded(() -> registration.receiver().onMessage(senderId, message));
+        Runnable delivery = () -> registration.receiver().onMessage(senderId, message);
+        if (registration.channel().id().isPaced()) {
+            scheduler.runAtRoundStart(delivery);
+        } else {
+            scheduler.runGuarded(delivery);
+        }
     }
 
     private record Registration<M extends MessageLite>(Channel<M> channel, Receiver<M> receiver) {}
