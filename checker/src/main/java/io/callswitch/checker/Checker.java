@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -189,9 +188,9 @@ public final class Checker {
     }
 
     /** Submits an event to the rules if it is the next one. */
-    void offerEvent(long offset, int contentHash, byte[] json, int start, int length) {
+    void offerEvent(long offset, int contentHash, byte[] json) {
         if (submittedOffset == offset - 1) {
-            submitEvent(offset, new Input.FeedEvent(Arrays.copyOfRange(json, start, start + length), contentHash));
+            submitEvent(offset, new Input.FeedEvent(json, contentHash));
         }
     }
 

@@ -61,16 +61,12 @@ public final class ConsumerRecorder {
         advancePosition(afterOffset);
     }
 
+    /** Records an event's JSON exactly as received, without its framing. The caller must not modify it afterwards. */
     public void recordEvent(byte[] json) {
-        recordEvent(json, 0, json.length);
-    }
-
-    /** Records an event's JSON exactly as received, without its framing. The bytes are not retained. */
-    public void recordEvent(byte[] json, int start, int length) {
-        long offset = PublicJson.parseOffset(json, start, length);
-        int contentHash = PublicJson.hashContent(json, start, length);
+        long offset = PublicJson.parseOffset(json);
+        int contentHash = PublicJson.hashContent(json);
         if (unfiltered) {
-            checker.offerEvent(offset, contentHash, json, start, length);
+            checker.offerEvent(offset, contentHash, json);
         }
         recordDelivery(offset, contentHash);
     }

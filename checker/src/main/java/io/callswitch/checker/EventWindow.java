@@ -44,7 +44,11 @@ final class EventWindow {
 
     /** Returns the offset after which hashes are available. */
     long getHashFloor() {
-        return Math.max(startOffset, headOffset - hashWindow);
+        return getHashFloor(headOffset);
+    }
+
+    long getHashFloor(long observedHeadOffset) {
+        return Math.max(startOffset, observedHeadOffset - hashWindow);
     }
 
     /** Returns the offset after which summaries are available. */

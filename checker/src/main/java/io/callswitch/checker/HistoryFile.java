@@ -86,8 +86,8 @@ public final class HistoryFile {
     }
 
     private void replayEvent(byte[] json) {
-        long offset = PublicJson.parseOffset(json, 0, json.length);
-        checker.offerEvent(offset, PublicJson.hashContent(json, 0, json.length), json, 0, json.length);
+        long offset = PublicJson.parseOffset(json);
+        checker.offerEvent(offset, PublicJson.hashContent(json), json);
     }
 
     private void replayDeliveries(Observation.Deliveries line) {

@@ -102,13 +102,13 @@ final class PublicJson {
     }
 
     /** Returns the offset with which an event starts, or 0 if it starts otherwise. */
-    static long parseOffset(byte[] json, int start, int length) {
-        int index = start + OFFSET_PREFIX.length;
-        if (length < OFFSET_PREFIX.length
-                || !Arrays.equals(json, start, index, OFFSET_PREFIX, 0, OFFSET_PREFIX.length)) {
+    static long parseOffset(byte[] json) {
+        int index = OFFSET_PREFIX.length;
+        if (json.length < OFFSET_PREFIX.length
+                || !Arrays.equals(json, 0, index, OFFSET_PREFIX, 0, OFFSET_PREFIX.length)) {
             return 0;
         }
-        int end = Math.min(start + length, index + MAX_OFFSET_DIGITS);
+        int end = Math.min(json.length, index + MAX_OFFSET_DIGITS);
         long offset = 0;
         for (; index < end && json[index] >= '0' && json[index] <= '9'; index++) {
             offset = offset * 10 + json[index] - '0';
@@ -116,9 +116,9 @@ final class PublicJson {
         return offset;
     }
 
-    static int hashContent(byte[] json, int start, int length) {
+    static int hashContent(byte[] json) {
         var checksum = new CRC32C();
-        checksum.update(json, start, length);
+        checksum.update(json);
         return (int) checksum.getValue();
     }
 }

@@ -56,7 +56,7 @@ final class Stages {
             try {
                 parseEvent(event);
             } catch (JacksonException cause) {
-                long offset = PublicJson.parseOffset(event.json, 0, event.json.length);
+                long offset = PublicJson.parseOffset(event.json);
                 findings.report(Rule.MALFORMED_MESSAGE, "offset " + offset + ": " + cause.getOriginalMessage());
             }
         }

@@ -119,19 +119,20 @@ final class StreamVerifier {
             }
             skipThrough(skippedThrough);
             if (step.delivered) {
-                verifyDelivery(step);
+                verifyDelivery(step, headOffset);
                 skipThrough(step.offset);
             }
         }
     }
 
-    private void verifyDelivery(Step step) {
-        int expectedHash = window.getContentHash(step.offset);
-        if (step.offset <= window.getHashFloor()) {
+    private void verifyDelivery(Step step, long headOffset) {
+        boolean contentMatches = step.contentHash == window.getContentHash(step.offset);
+        // Another thread keeps writing the head, so it is read again only if the hash may have been overwritten.
+        if (step.offset <= (contentMatches ? window.getHashFloor(headOffset) : window.getHashFloor())) {
             findings.countUnverified(UnverifiedCause.HASH_WINDOW);
             return;
         }
-        if (step.contentHash != expectedHash) {
+        if (!contentMatches) {
             report(Rule.CONTENT_MISMATCH, "got other content for " + describeEvent(step.offset));
         }
         if (acknowledgments.hasCallAcks()

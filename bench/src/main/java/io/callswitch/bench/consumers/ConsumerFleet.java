@@ -31,7 +31,7 @@ import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All consumers of a run, spread over a few threads. */
+/** All consumers of a run, spread over a few threads. The one from which the feed is counted has the first to itself. */
 public final class ConsumerFleet implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ConsumerFleet.class);
     private static final int CONCURRENT_REQUEST_COUNT = 100;
@@ -64,7 +64,7 @@ public final class ConsumerFleet implements AutoCloseable {
         this.checker = checker;
         subscriptions = cluster.getClient().getSubscriptions();
         observer = new FeedObserver(clock);
-        for (int index = 0; index < threadCount; index++) {
+        for (int index = 0; index <= threadCount; index++) {
             EventLoopScheduler scheduler = TargetCluster.startScheduler("consumers-" + index);
             threads.add(new ConsumerThread(
                     scheduler,
@@ -241,7 +241,7 @@ public final class ConsumerFleet implements AutoCloseable {
     private EventConsumer startConsumer(Specification specification, int firstPlacementIndex, long afterOffset) {
         int index = consumers.size();
         int placementIndex = firstPlacementIndex + index;
-        ConsumerThread thread = threads.get(index % threads.size());
+        ConsumerThread thread = threads.get(index == 0 ? 0 : 1 + index % (threads.size() - 1));
         ConsumerGroup group = specification.group();
         Filter filter = specification.filter();
         List<URI> gatewayUrls = cluster.getGatewayUrls(group.gateway());

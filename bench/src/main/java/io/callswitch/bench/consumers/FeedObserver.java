@@ -5,12 +5,14 @@ import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.client.model.Event;
 import io.callswitch.protocol.CallIds;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Counts what actually happened, from one unfiltered consumer's events. Confined to that consumer's thread. */
 final class FeedObserver {
-    private static final String CALL_TYPE_FIELD = "\"type\":\"call.";
+    private static final byte[] TYPE_FIELD = "\"type\":\"".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] CALL_TYPE_PREFIX = "call.".getBytes(StandardCharsets.US_ASCII);
 
     private final RunClock clock;
     private final Map<Integer, String> ownersByShard = new HashMap<>();
@@ -38,7 +40,7 @@ final class FeedObserver {
             }
         }
         // This one thread sees every event, so it parses only those that can be about a whole call.
-        if (new String(event.getBytes(), StandardCharsets.ISO_8859_1).contains(CALL_TYPE_FIELD)) {
+        if (hasCallType(event.getBytes())) {
             recordCallEvent(event, transfer);
         }
     }
@@ -52,6 +54,19 @@ final class FeedObserver {
                 crossNodeTransferCount,
                 finishedMeasuredActionCount,
                 finishedMeasuredTransferCount);
+    }
+
+    private static boolean hasCallType(byte[] json) {
+        for (int index = 0; index + TYPE_FIELD.length + CALL_TYPE_PREFIX.length <= json.length; index++) {
+            if (json[index + 1] == TYPE_FIELD[1] && matchesAt(json, index, TYPE_FIELD)) {
+                return matchesAt(json, index + TYPE_FIELD.length, CALL_TYPE_PREFIX);
+            }
+        }
+        return false;
+    }
+
+    private static boolean matchesAt(byte[] json, int index, byte[] expected) {
+        return Arrays.equals(json, index, index + expected.length, expected, 0, expected.length);
     }
 
     private void recordCallEvent(Event event, boolean transfer) {
