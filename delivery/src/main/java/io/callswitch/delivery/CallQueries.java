@@ -1,5 +1,8 @@
 package io.callswitch.delivery;
 
+import io.callswitch.calls.json.EventJson;
+import io.callswitch.protocol.wire.WireMessage;
+
 import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.delivery.filter.EventMatcher;
@@ -78,8 +81,9 @@ public final class CallQueries {
     }
 
     private static Journal decodeJournal(JournalPage page) {
+var renderer = new EventJson();
         List<FeedEvent> events = page.entries().stream()
-                .map(entry -> FeedEvent.decode(entry.offset(), entry.event()))
+                .map(entry -> new FeedEvent(entry.offset(), WireMessage.wrapContent(entry.event(), EventJson.MAX_FIELD_NUMBER), renderer))
                 .toList();
         return new Journal(events, page.hasMore(), page.successors());
     }

@@ -1,5 +1,7 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.filter.FilterKeys;
+
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.proto.Event;
@@ -28,7 +30,7 @@ final class CompactPage extends EventPage {
     @Override
     void prepare() {
         for (int index = 0; index < getEventCount(); index++) {
-            Event event = decodeEvent(index).getEvent();
+            FilterKeys event = FilterKeys.fromEvent(getEncodedEvent(index));
             for (int fieldIndex = 0; fieldIndex < FIELDS.size(); fieldIndex++) {
                 signatures[fieldIndex][index] = FIELDS.get(fieldIndex).computeSignature(event);
             }
@@ -40,8 +42,7 @@ final class CompactPage extends EventPage {
         FeedEvent event = decodedEvents.findEvent(getFirstOffset() + index);
         if (event == null) {
             budget.chargeScan(MATCHES_PER_DECODE, 0);
-            event = decodeEvent(index);
-            decodedEvents.addEvent(event);
+            event = decodedEvents.decodeEvent(this, index);
         }
         return event;
     }

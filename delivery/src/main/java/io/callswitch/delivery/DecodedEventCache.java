@@ -1,5 +1,7 @@
 package io.callswitch.delivery;
 
+import io.callswitch.calls.json.EventJson;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,7 @@ final class DecodedEventCache {
     private static final int CAPACITY = 8192;
 
     private final @Nullable FeedEvent[] events = new FeedEvent[CAPACITY];
+private final EventJson renderer = new EventJson();
 
     @Nullable
     FeedEvent findEvent(long offset) {
@@ -15,8 +18,10 @@ final class DecodedEventCache {
         return event != null && event.getOffset() == offset ? event : null;
     }
 
-    void addEvent(FeedEvent event) {
+    FeedEvent decodeEvent(EventPage page, int index) {
+FeedEvent event = page.decodeEvent(index, renderer);
         events[Math.floorMod(event.getOffset(), CAPACITY)] = event;
+return event;
     }
 
     void clear() {

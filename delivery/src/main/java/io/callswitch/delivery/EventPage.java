@@ -1,18 +1,18 @@
 package io.callswitch.delivery;
 
+import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.protocol.wire.WireMessage;
 import java.util.function.Predicate;
 
 /** One or more consecutive events, in a form that filters can scan. */
 abstract sealed class EventPage permits RenderedPage, CompactPage {
     private final EventBatch batch;
-    private final long byteCount;
 
     EventPage(EventBatch batch) {
         this.batch = batch;
-        this.byteCount = batch.countBytes();
     }
 
     /** Does the page's expensive work now, so that a worker can do it instead of a delivery loop. */
@@ -31,19 +31,24 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
     }
 
     final int getEventCount() {
-        return batch.events().size();
+        return batch.eventCount();
     }
 
     final long getByteCount() {
-        return byteCount;
+        return batch.countBytes();
     }
 
     final boolean containsOffset(long offset) {
         return offset >= getFirstOffset() && offset <= getLastOffset();
     }
 
-    final FeedEvent decodeEvent(int index) {
-        return FeedEvent.decode(getFirstOffset() + index, batch.events().get(index));
+    final FeedEvent decodeEvent(int index, EventJson renderer) {
+        return new FeedEvent(getFirstOffset() + index, getEncodedEvent(index), renderer);
+    }
+
+    final WireMessage getEncodedEvent(int index) {
+        int start = batch.getStart(index);
+        return new WireMessage(batch.getArray(), start, start + batch.getLength(index), EventJson.MAX_FIELD_NUMBER);
     }
 
     /**
@@ -67,8 +72,8 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
             budget.chargeScan(1, index - startIndex);
             if (index < endIndex) {
                 FeedEvent event = getEvent(index, budget);
-                matcher.followEvent(event.getEvent());
-                if (matcher.matchesEvent(event.getEvent()) && !receiver.test(event)) {
+                matcher.followEvent(event.getKeys());
+                if (matcher.matchesEvent(event.getKeys()) && !receiver.test(event)) {
                     break;
                 }
                 index++;

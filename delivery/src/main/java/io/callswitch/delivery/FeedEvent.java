@@ -1,43 +1,39 @@
 package io.callswitch.delivery;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.callswitch.calls.json.EventJson;
+import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.protocol.proto.Event;
-import org.jspecify.annotations.Nullable;
+import io.callswitch.protocol.wire.WireMessage;
 
-/** A decoded event with its offset. It may be shared between threads only after {@link #getJson} was called. */
+/** An event that is ready to be matched and sent. Immutable. */
 public final class FeedEvent {
     private final long offset;
-    private final Event event;
-    private byte @Nullable [] json;
+    private final WireMessage encoded;
+    private final FilterKeys keys;
+    private final byte[] json;
 
-    private FeedEvent(long offset, Event event) {
+    FeedEvent(long offset, WireMessage encoded, EventJson renderer) {
         this.offset = offset;
-        this.event = event;
-    }
-
-    static FeedEvent decode(long offset, ByteString encoded) {
-        try {
-            return new FeedEvent(offset, Event.parseFrom(encoded));
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalStateException("The event at offset " + offset + " is malformed", exception);
-        }
+        this.encoded = encoded;
+        keys = FilterKeys.fromEvent(encoded);
+        json = renderer.renderEncodedEvent(offset, encoded);
     }
 
     public long getOffset() {
         return offset;
     }
 
+    /** Decodes the whole event, on each call. */
     public Event getEvent() {
-        return event;
+        return encoded.parseMessage(Event.parser());
     }
 
-    /** Returns the public JSON, which is rendered once. The caller must not modify it. */
+    /** Returns the public JSON. The caller must not modify it. */
     public byte[] getJson() {
-        if (json == null) {
-            json = EventJson.renderEvent(offset, event);
-        }
         return json;
+    }
+
+    FilterKeys getKeys() {
+        return keys;
     }
 }

@@ -1,5 +1,7 @@
 package io.callswitch.delivery;
 
+import io.callswitch.protocol.proto.Event;
+
 import io.callswitch.runtime.CycleEndTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -108,7 +110,7 @@ final class LiveFanOut {
     /** The first event stands for its page, so that a gateway with no stream decodes no other. */
     private void recordLatency(RenderedPage page) {
         long latencyMicros = context.scheduler().getWallMicros()
-                - page.decodeEvent(0).getEvent().getTimeMicros();
+                - page.getEncodedEvent(0).getLong(Event.TIME_MICROS_FIELD_NUMBER);
         context.metrics().latency.recordDuration(latencyMicros, page.getEventCount());
     }
 

@@ -1,5 +1,7 @@
 package io.callswitch.delivery;
 
+import io.callswitch.calls.json.EventJson;
+
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.feed.EventBatch;
 import java.util.ArrayList;
@@ -42,7 +44,7 @@ final class RenderedPage extends EventPage {
 
     private long[] computeSignatures(IndexedField field) {
         return getEvents().stream()
-                .mapToLong(event -> field.computeSignature(event.getEvent()))
+                .mapToLong(event -> field.computeSignature(event.getKeys()))
                 .toArray();
     }
 
@@ -50,10 +52,9 @@ final class RenderedPage extends EventPage {
         List<FeedEvent> rendered = events;
         if (rendered == null) {
             rendered = new ArrayList<>(getEventCount());
-            for (int index = 0; index < getEventCount(); index++) {
-                FeedEvent event = decodeEvent(index);
-                event.getJson();
-                rendered.add(event);
+var renderer = new EventJson();
+for (int index = 0; index < getEventCount(); index++) {
+rendered.add(decodeEvent(index, renderer));
             }
             events = rendered;
         }

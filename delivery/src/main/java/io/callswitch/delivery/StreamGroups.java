@@ -1,5 +1,7 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.filter.FilterKeys;
+
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.FilterIndex;
 import io.callswitch.protocol.proto.Event;
@@ -70,7 +72,7 @@ final class StreamGroups {
         forgetClosedCalls();
         for (RenderedPage page : pages) {
             for (FeedEvent event : page.getEvents()) {
-                index.visitCandidates(event.getEvent(), group -> matchEvent(group, event));
+                index.visitCandidates(event.getKeys(), group -> matchEvent(group, event));
                 while (!extendedGroups.isEmpty()) {
                     indexGroup(extendedGroups.removeLast());
                 }
@@ -90,7 +92,7 @@ final class StreamGroups {
             return;
         }
         group.lastVisitedOffset = event.getOffset();
-        if (group.decidedByIndex || applyMatcher(group, event.getEvent())) {
+        if (group.decidedByIndex || applyMatcher(group, event.getKeys())) {
             if (group.matches.isEmpty()) {
                 matchedGroups.add(group);
             }
@@ -98,7 +100,7 @@ final class StreamGroups {
         }
     }
 
-    private boolean applyMatcher(Group group, Event event) {
+    private boolean applyMatcher(Group group, FilterKeys event) {
         if (group.matcher.followEvent(event)) {
             extendedGroups.add(group);
         }

@@ -1,13 +1,16 @@
 package io.callswitch.calls.json;
 
+import static io.callswitch.calls.json.EventJson.MAX_FIELD_NUMBER;
+
 import io.callswitch.calls.Calls;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.ConferenceRole;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Playback;
 import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.proto.Recording;
-import java.util.List;
+import io.callswitch.protocol.wire.WireMessage;
 
 /** Renders a call for {@code GET /v1/calls/{call_id}} and {@code GET /v1/snapshot}. Thread-safe. */
 public final class CallJson {
@@ -37,83 +40,91 @@ public final class CallJson {
             output.writeString("owner", owner);
             output.writeOptionalString("interaction_id", call.getInteractionId());
             output.writeStrings("agent_ids", Calls.getAgentIds(call));
-            writeContent(output, call);
+            writeContent(output, WireMessage.wrapContent(call.toByteString(), MAX_FIELD_NUMBER));
             output.writeOptionalTime("closed_at", call.getClosedAtMicros());
             output.writeStrings("successors", Calls.getSuccessorIds(call));
         });
     }
 
     /** Writes what a call has in common with the {@code data} of its first event. */
-    static void writeContent(JsonOutput output, CallState call) {
-        output.writeOptionalString("conference_id", call.getConferenceId());
-        output.writeOptionalString("caller", call.getFrom());
-        output.writeOptionalString("from", call.getFrom());
-        output.writeOptionalString("to", call.getTo());
-        output.writeOptionalString("queue", call.getQueue());
-        output.writeAttributes(call.getAttributesList());
-        output.writeObjects("legs", call.getLegsList(), CallJson::writeLeg);
-        if (call.hasQueueStay()) {
-            output.writeObject("queue_stay", call.getQueueStay(), CallJson::writeQueueStay);
+    static void writeContent(JsonOutput output, WireMessage call) {
+        output.writeOptionalString("conference_id", call, CallState.CONFERENCE_ID_FIELD_NUMBER);
+        output.writeOptionalString("caller", call, CallState.FROM_FIELD_NUMBER);
+        output.writeOptionalString("from", call, CallState.FROM_FIELD_NUMBER);
+        output.writeOptionalString("to", call, CallState.TO_FIELD_NUMBER);
+        output.writeOptionalString("queue", call, CallState.QUEUE_FIELD_NUMBER);
+        output.writeAttributes(call, CallState.ATTRIBUTES_FIELD_NUMBER);
+        output.writeObjects("legs", call, CallState.LEGS_FIELD_NUMBER, CallJson::writeLeg);
+        if (call.hasField(CallState.QUEUE_STAY_FIELD_NUMBER)) {
+            output.writeObject(
+                    "queue_stay",
+                    call.getMessage(CallState.QUEUE_STAY_FIELD_NUMBER, MAX_FIELD_NUMBER),
+                    CallJson::writeQueueStay);
         }
-        if (call.hasRecording()) {
-            output.writeObject("recording", call.getRecording(), CallJson::writeRecording);
+        if (call.hasField(CallState.RECORDING_FIELD_NUMBER)) {
+            output.writeObject(
+                    "recording",
+                    call.getMessage(CallState.RECORDING_FIELD_NUMBER, MAX_FIELD_NUMBER),
+                    CallJson::writeRecording);
         }
-        List<Playback> playbacks = call.getPlaybacksList();
-        if (!playbacks.isEmpty()) {
-            output.writeObjects("playbacks", playbacks, CallJson::writePlayback);
+        if (call.hasField(CallState.PLAYBACKS_FIELD_NUMBER)) {
+            output.writeObjects("playbacks", call, CallState.PLAYBACKS_FIELD_NUMBER, CallJson::writePlayback);
         }
-        output.writeOptionalTime("expires_at", call.getEndDeadlineMicros());
+        output.writeOptionalTime("expires_at", call.getLong(CallState.END_DEADLINE_MICROS_FIELD_NUMBER));
     }
 
     /** Writes what a leg has in common with its bill. */
-    static void writeLegDetails(JsonOutput output, Leg leg) {
-        output.writeString("direction", leg.getInbound() ? "inbound" : "outbound");
-        output.writeString("trunk", leg.getTrunk());
-        output.writeOptionalString("from", leg.getFrom());
-        output.writeString("to", leg.getTo());
-        output.writeOptionalString("agent_id", leg.getAgentId());
-        output.writeOptionalTime("created_at", leg.getCreatedAtMicros());
-        output.writeOptionalTime("ringing_at", leg.getRingingAtMicros());
-        output.writeOptionalTime("answered_at", leg.getAnsweredAtMicros());
+    static void writeLegDetails(JsonOutput output, WireMessage leg) {
+        output.writeString("direction", leg.getLong(Leg.INBOUND_FIELD_NUMBER) != 0 ? "inbound" : "outbound");
+        output.writeString("trunk", leg, Leg.TRUNK_FIELD_NUMBER);
+        output.writeOptionalString("from", leg, Leg.FROM_FIELD_NUMBER);
+        output.writeString("to", leg, Leg.TO_FIELD_NUMBER);
+        output.writeOptionalString("agent_id", leg, Leg.AGENT_ID_FIELD_NUMBER);
+        output.writeOptionalTime("created_at", leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER));
+        output.writeOptionalTime("ringing_at", leg.getLong(Leg.RINGING_AT_MICROS_FIELD_NUMBER));
+        output.writeOptionalTime("answered_at", leg.getLong(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER));
     }
 
-    static void writeQueueStay(JsonOutput output, QueueStay stay) {
-        output.writeString("stay_id", stay.getStayId());
-        output.writeString("queue", stay.getQueue());
-        output.writeOptionalTime("enqueued_at", stay.getEnqueuedAtMicros());
+    static void writeQueueStay(JsonOutput output, WireMessage stay) {
+        output.writeString("stay_id", stay, QueueStay.STAY_ID_FIELD_NUMBER);
+        output.writeString("queue", stay, QueueStay.QUEUE_FIELD_NUMBER);
+        output.writeOptionalTime("enqueued_at", stay.getLong(QueueStay.ENQUEUED_AT_MICROS_FIELD_NUMBER));
     }
 
-    static void writeRecording(JsonOutput output, Recording recording) {
-        output.writeString("recording_id", recording.getRecordingId());
-        output.writeOptionalTime("started_at", recording.getStartedAtMicros());
-        output.writeBoolean("paused", recording.getPaused());
+    static void writeRecording(JsonOutput output, WireMessage recording) {
+        output.writeString("recording_id", recording, Recording.RECORDING_ID_FIELD_NUMBER);
+        output.writeOptionalTime("started_at", recording.getLong(Recording.STARTED_AT_MICROS_FIELD_NUMBER));
+        output.writeBoolean("paused", recording.getLong(Recording.PAUSED_FIELD_NUMBER) != 0);
     }
 
-    static void writePlayback(JsonOutput output, Playback playback) {
-        output.writeString("playback_id", playback.getPlaybackId());
-        output.writeOptionalString("leg_id", playback.getLegId());
-        output.writeOptionalString("media", playback.getMedia());
-        output.writeOptionalString("text", playback.getText());
+    static void writePlayback(JsonOutput output, WireMessage playback) {
+        output.writeString("playback_id", playback, Playback.PLAYBACK_ID_FIELD_NUMBER);
+        output.writeOptionalString("leg_id", playback, Playback.LEG_ID_FIELD_NUMBER);
+        output.writeOptionalString("media", playback, Playback.MEDIA_FIELD_NUMBER);
+        output.writeOptionalString("text", playback, Playback.TEXT_FIELD_NUMBER);
     }
 
-    static void writeGather(JsonOutput output, Gather gather) {
-        output.writeString("gather_id", gather.getGatherId());
-        output.writeNumber("max_digits", gather.getMaxDigits());
-        output.writeOptionalString("terminator", gather.getTerminator());
-        output.writeBoolean("sensitive", gather.getSensitive());
-        output.writeOptionalTime("expires_at", gather.getDeadlineMicros());
-        output.writeString("digits", gather.getDigits());
+    static void writeGather(JsonOutput output, WireMessage gather) {
+        output.writeString("gather_id", gather, Gather.GATHER_ID_FIELD_NUMBER);
+        output.writeNumber("max_digits", gather.getLong(Gather.MAX_DIGITS_FIELD_NUMBER));
+        output.writeOptionalString("terminator", gather, Gather.TERMINATOR_FIELD_NUMBER);
+        output.writeBoolean("sensitive", gather.getLong(Gather.SENSITIVE_FIELD_NUMBER) != 0);
+        output.writeOptionalTime("expires_at", gather.getLong(Gather.DEADLINE_MICROS_FIELD_NUMBER));
+        output.writeString("digits", gather, Gather.DIGITS_FIELD_NUMBER);
     }
 
-    private static void writeLeg(JsonOutput output, Leg leg) {
-        output.writeString("leg_id", leg.getLegId());
-        output.writeString("state", EnumNames.LEG_STATES.getName(leg.getState()));
+    private static void writeLeg(JsonOutput output, WireMessage leg) {
+        output.writeString("leg_id", leg, Leg.LEG_ID_FIELD_NUMBER);
+        output.writeString(
+                "state", EnumNames.LEG_STATES.getName(Leg.State.forNumber((int) leg.getLong(Leg.STATE_FIELD_NUMBER))));
         writeLegDetails(output, leg);
-        output.writeBoolean("muted", leg.getMuted());
-        output.writeString("role", EnumNames.ROLES.getName(leg.getRole()));
-        output.writeNumber("last_signal_sequence", leg.getLastSignalSequence());
-        if (leg.hasGather()) {
-            output.writeObject("gather", leg.getGather(), CallJson::writeGather);
+        output.writeBoolean("muted", leg.getLong(Leg.MUTED_FIELD_NUMBER) != 0);
+        output.writeString(
+                "role", EnumNames.ROLES.getName(ConferenceRole.forNumber((int) leg.getLong(Leg.ROLE_FIELD_NUMBER))));
+        output.writeNumber("last_signal_sequence", leg.getLong(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER));
+        if (leg.hasField(Leg.GATHER_FIELD_NUMBER)) {
+            output.writeObject(
+                    "gather", leg.getMessage(Leg.GATHER_FIELD_NUMBER, MAX_FIELD_NUMBER), CallJson::writeGather);
         }
     }
 }

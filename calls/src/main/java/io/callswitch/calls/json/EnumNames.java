@@ -50,7 +50,7 @@ public final class EnumNames<E extends Enum<E>> {
     }
 
     /** Returns the public name, or {@code unknown} for a constant that a newer version wrote. */
-    public String getName(E constant) {
+    public String getName(@Nullable E constant) {
         return names.getOrDefault(constant, "unknown");
     }
 

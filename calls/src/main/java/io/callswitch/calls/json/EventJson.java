@@ -1,73 +1,113 @@
 package io.callswitch.calls.json;
 
-import io.callswitch.calls.Calls;
 import io.callswitch.calls.HangupCause;
+import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.Bill;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.ConferenceRole;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.NewLeg;
+import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.protocol.proto.Recording;
 import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
+import java.util.Objects;
 
-/** Renders the public JSON of events. Thread-safe. */
+/** Renders the public JSON of events from their encoded form. An instance reuses a buffer, so it is not thread-safe. */
 public final class EventJson {
+    /** The highest field number that an event, or a message within one, may have. */
+    public static final int MAX_FIELD_NUMBER = 31;
+
+    private static final int INITIAL_CAPACITY = 2048;
+    private static final Event.PayloadCase[] PAYLOAD_CASES = Event.PayloadCase.values();
     private static final List<HangupCause> NAMED_CAUSES = List.of(HangupCause.values());
 
-    private EventJson() {}
+    private final JsonOutput output = new JsonOutput(INITIAL_CAPACITY);
 
-    /** Returns UTF-8 with no line break, which starts with the property {@code offset} and ends with {@code data}. */
     public static byte[] renderEvent(long offset, Event event) {
-        return JsonOutput.renderObject(output -> {
-            output.writeNumber("offset", offset);
-            output.writeString("call_id", event.getCallId());
-            output.writeNumber("sequence", event.getSequence());
-            output.writeNumber("epoch", event.getEpoch());
-            output.writeString("owner", event.getOwner());
-            output.writeString("type", EnumNames.EVENT_TYPES.getName(event.getType()));
-            output.writeOptionalTime("time", event.getTimeMicros());
-            output.writeString("interaction_id", event.getInteractionId());
-            output.writeOptionalString("leg_id", event.getLegId());
-            output.writeStrings("agent_ids", event.getAgentIdsList());
-            output.writeOptionalString("queue", event.getQueue());
-            output.writeOptionalString("request_id", event.getRequestId());
-            if (event.getSignalSequence() != 0) {
-                output.writeNumber("signal_sequence", event.getSignalSequence());
-            }
-            output.writeObject("data", event, EventJson::writeData);
-        });
+        return new EventJson()
+                .renderEncodedEvent(offset, WireMessage.wrapContent(event.toByteString(), MAX_FIELD_NUMBER));
     }
 
-    private static void writeData(JsonOutput output, Event event) {
-        if (event.getReason() != Event.Reason.REASON_UNSPECIFIED) {
-            output.writeString("reason", EnumNames.REASONS.getName(event.getReason()));
+    public static EventType getType(WireMessage event) {
+        return Objects.requireNonNullElse(
+                EventType.forNumber((int) event.getLong(Event.TYPE_FIELD_NUMBER)), EventType.UNRECOGNIZED);
+    }
+
+    /** Returns UTF-8 with no line break, which starts with the property {@code offset} and ends with {@code data}. */
+    public byte[] renderEncodedEvent(long offset, WireMessage event) {
+        output.startDocument();
+        output.writeNumber("offset", offset);
+        output.writeString("call_id", event, Event.CALL_ID_FIELD_NUMBER);
+        output.writeNumber("sequence", event.getLong(Event.SEQUENCE_FIELD_NUMBER));
+        output.writeNumber("epoch", event.getLong(Event.EPOCH_FIELD_NUMBER));
+        output.writeString("owner", event, Event.OWNER_FIELD_NUMBER);
+        output.writeString("type", EnumNames.EVENT_TYPES.getName(getType(event)));
+        output.writeOptionalTime("time", event.getLong(Event.TIME_MICROS_FIELD_NUMBER));
+        output.writeString("interaction_id", event, Event.INTERACTION_ID_FIELD_NUMBER);
+        output.writeOptionalString("leg_id", event, Event.LEG_ID_FIELD_NUMBER);
+        output.writeStrings("agent_ids", event.listStrings(Event.AGENT_IDS_FIELD_NUMBER));
+        output.writeOptionalString("queue", event, Event.QUEUE_FIELD_NUMBER);
+        output.writeOptionalString("request_id", event, Event.REQUEST_ID_FIELD_NUMBER);
+        if (event.getLong(Event.SIGNAL_SEQUENCE_FIELD_NUMBER) != 0) {
+            output.writeNumber("signal_sequence", event.getLong(Event.SIGNAL_SEQUENCE_FIELD_NUMBER));
         }
-        if (event.getType() == EventType.CALL_RESYNCHRONIZED) {
-            output.writeBoolean("live", event.hasCall());
-            if (event.hasCall()) {
-                output.writeNumber("last_sequence", event.getCall().getSequence());
+        output.writeObject("data", event, EventJson::writeData);
+        return output.finishDocument();
+    }
+
+    private static void writeData(JsonOutput output, WireMessage event) {
+        if (event.hasField(Event.REASON_FIELD_NUMBER)) {
+            output.writeString("reason", EnumNames.REASONS.getName(Event.Reason.forNumber((int)
+                    event.getLong(Event.REASON_FIELD_NUMBER))));
+        }
+        if (getType(event) == EventType.CALL_RESYNCHRONIZED) {
+            output.writeBoolean("live", event.hasField(Event.CALL_FIELD_NUMBER));
+            if (event.hasField(Event.CALL_FIELD_NUMBER)) {
+                output.writeNumber(
+                        "last_sequence",
+                        event.getMessage(Event.CALL_FIELD_NUMBER, MAX_FIELD_NUMBER)
+                                .getLong(CallState.SEQUENCE_FIELD_NUMBER));
             }
         }
-        output.writeOptionalString("source_call_id", event.getSourceCallId());
-        if (event.getSourcesCount() > 0) {
-            output.writeObjects("sources", event.getSourcesList(), EventJson::writeRelatedCall);
-            output.writeObjects("targets", event.getTargetsList(), EventJson::writeRelatedCall);
+        output.writeOptionalString("source_call_id", event, Event.SOURCE_CALL_ID_FIELD_NUMBER);
+        if (event.hasField(Event.SOURCES_FIELD_NUMBER)) {
+            output.writeObjects("sources", event, Event.SOURCES_FIELD_NUMBER, EventJson::writeRelatedCall);
+            output.writeObjects("targets", event, Event.TARGETS_FIELD_NUMBER, EventJson::writeRelatedCall);
         }
-        switch (event.getPayloadCase()) {
-            case CALL -> CallJson.writeContent(output, event.getCall());
+        switch (findPayloadCase(event)) {
+            case CALL -> CallJson.writeContent(output, event.getMessage(Event.CALL_FIELD_NUMBER, MAX_FIELD_NUMBER));
             case NEW_LEG -> writeNewLeg(output, event);
-            case BILL -> writeBill(output, event.getBill());
+            case BILL -> writeBill(output, event.getMessage(Event.BILL_FIELD_NUMBER, MAX_FIELD_NUMBER));
             case ATTRIBUTE_CHANGES ->
-                output.writeAttributes(event.getAttributeChanges().getAttributesList());
+                output.writeAttributes(
+                        event.getMessage(Event.ATTRIBUTE_CHANGES_FIELD_NUMBER, MAX_FIELD_NUMBER),
+                        AttributeChanges.ATTRIBUTES_FIELD_NUMBER);
             case QUEUE_STAY -> writeQueueStay(output, event);
-            case PLAYBACK -> CallJson.writePlayback(output, event.getPlayback());
-            case GATHER -> CallJson.writeGather(output, event.getGather());
+            case PLAYBACK ->
+                CallJson.writePlayback(output, event.getMessage(Event.PLAYBACK_FIELD_NUMBER, MAX_FIELD_NUMBER));
+            case GATHER -> CallJson.writeGather(output, event.getMessage(Event.GATHER_FIELD_NUMBER, MAX_FIELD_NUMBER));
             case RECORDING -> writeRecording(output, event);
-            case TEXT -> output.writeString(getTextProperty(event.getType()), event.getText());
-            case ROLE -> output.writeString("role", EnumNames.ROLES.getName(event.getRole()));
+            case TEXT -> output.writeString(getTextProperty(getType(event)), event, Event.TEXT_FIELD_NUMBER);
+            case ROLE ->
+                output.writeString("role", EnumNames.ROLES.getName(ConferenceRole.forNumber((int)
+                        event.getLong(Event.ROLE_FIELD_NUMBER))));
             case PAYLOAD_NOT_SET -> {}
         }
-        output.writeOptionalTime("occurred_at", event.getOccurredAtMicros());
-        output.writeOptionalString("user_data", event.getUserData());
+        output.writeOptionalTime("occurred_at", event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER));
+        output.writeOptionalString("user_data", event, Event.USER_DATA_FIELD_NUMBER);
+    }
+
+    private static Event.PayloadCase findPayloadCase(WireMessage event) {
+        for (Event.PayloadCase payload : PAYLOAD_CASES) {
+            if (payload != Event.PayloadCase.PAYLOAD_NOT_SET && event.hasField(payload.getNumber())) {
+                return payload;
+            }
+        }
+        return Event.PayloadCase.PAYLOAD_NOT_SET;
     }
 
     private static String getTextProperty(EventType type) {
@@ -78,56 +118,74 @@ public final class EventJson {
         };
     }
 
-    private static void writeRelatedCall(JsonOutput output, RelatedCall call) {
-        output.writeString("call_id", call.getCallId());
-        if (call.getLastSequence() != 0) {
-            output.writeNumber("last_sequence", call.getLastSequence());
+    private static void writeRelatedCall(JsonOutput output, WireMessage related) {
+        output.writeString("call_id", related, RelatedCall.CALL_ID_FIELD_NUMBER);
+        if (related.getLong(RelatedCall.LAST_SEQUENCE_FIELD_NUMBER) != 0) {
+            output.writeNumber("last_sequence", related.getLong(RelatedCall.LAST_SEQUENCE_FIELD_NUMBER));
         } else {
-            output.writeStrings("leg_ids", call.getLegIdsList());
+            output.writeStrings("leg_ids", related.listStrings(RelatedCall.LEG_IDS_FIELD_NUMBER));
         }
-        output.writeString("interaction_id", call.getInteractionId());
-        output.writeStrings("agent_ids", call.getAgentIdsList());
-        output.writeOptionalString("queue", call.getQueue());
+        output.writeString("interaction_id", related, RelatedCall.INTERACTION_ID_FIELD_NUMBER);
+        output.writeStrings("agent_ids", related.listStrings(RelatedCall.AGENT_IDS_FIELD_NUMBER));
+        output.writeOptionalString("queue", related, RelatedCall.QUEUE_FIELD_NUMBER);
     }
 
-    private static void writeNewLeg(JsonOutput output, Event event) {
-        CallJson.writeLegDetails(output, event.getNewLeg().getLeg());
-        output.writeOptionalString("caller", event.getNewLeg().getCaller());
-        output.writeOptionalString("queue", event.getQueue());
-        output.writeAttributes(event.getNewLeg().getAttributesList());
+    private static void writeNewLeg(JsonOutput output, WireMessage event) {
+        WireMessage newLeg = event.getMessage(Event.NEW_LEG_FIELD_NUMBER, MAX_FIELD_NUMBER);
+        CallJson.writeLegDetails(output, newLeg.getMessage(NewLeg.LEG_FIELD_NUMBER, MAX_FIELD_NUMBER));
+        output.writeOptionalString("caller", newLeg, NewLeg.CALLER_FIELD_NUMBER);
+        output.writeOptionalString("queue", event, Event.QUEUE_FIELD_NUMBER);
+        output.writeAttributes(newLeg, NewLeg.ATTRIBUTES_FIELD_NUMBER);
     }
 
-    private static void writeBill(JsonOutput output, Bill bill) {
-        Leg leg = bill.getLeg();
-        long endedAtMicros = bill.getEndedAtMicros();
-        output.writeNumber("cause", bill.getCause());
+    private static void writeBill(JsonOutput output, WireMessage bill) {
+        WireMessage leg = bill.getMessage(Bill.LEG_FIELD_NUMBER, MAX_FIELD_NUMBER);
+        long endedAtMicros = bill.getLong(Bill.ENDED_AT_MICROS_FIELD_NUMBER);
+        long causeCode = bill.getLong(Bill.CAUSE_FIELD_NUMBER);
+        output.writeNumber("cause", causeCode);
         for (HangupCause cause : NAMED_CAUSES) {
-            if (cause.getCode() == bill.getCause()) {
+            if (cause.getCode() == causeCode) {
                 output.writeString("cause_name", EnumNames.CAUSES.getName(cause));
             }
         }
-        output.writeString("hung_up_by", EnumNames.INITIATORS.getName(bill.getHungUpBy()));
+        output.writeString("hung_up_by", EnumNames.INITIATORS.getName(Bill.Initiator.forNumber((int)
+                bill.getLong(Bill.HUNG_UP_BY_FIELD_NUMBER))));
         CallJson.writeLegDetails(output, leg);
         output.writeOptionalTime("ended_at", endedAtMicros);
-        output.writeDuration("duration_ms", endedAtMicros - leg.getCreatedAtMicros());
-        output.writeDuration("talk_ms", Calls.isAnswered(leg) ? endedAtMicros - leg.getAnsweredAtMicros() : 0);
-        output.writeDuration("hold_ms", Calls.getHoldMicros(leg, endedAtMicros));
+        output.writeDuration("duration_ms", endedAtMicros - leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER));
+        Leg.State state = Leg.State.forNumber((int) leg.getLong(Leg.STATE_FIELD_NUMBER));
+        boolean held = state == Leg.State.HELD;
+        output.writeDuration(
+                "talk_ms",
+                held || state == Leg.State.ANSWERED
+                        ? endedAtMicros - leg.getLong(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER)
+                        : 0);
+        long openHoldMicros = held ? Math.max(0, endedAtMicros - leg.getLong(Leg.HELD_AT_MICROS_FIELD_NUMBER)) : 0;
+        output.writeDuration("hold_ms", leg.getLong(Leg.HOLD_MICROS_FIELD_NUMBER) + openHoldMicros);
     }
 
-    private static void writeQueueStay(JsonOutput output, Event event) {
-        CallJson.writeQueueStay(output, event.getQueueStay());
-        if (event.getType() == EventType.CALL_DEQUEUED) {
+    private static void writeQueueStay(JsonOutput output, WireMessage event) {
+        WireMessage stay = event.getMessage(Event.QUEUE_STAY_FIELD_NUMBER, MAX_FIELD_NUMBER);
+        CallJson.writeQueueStay(output, stay);
+        if (getType(event) == EventType.CALL_DEQUEUED) {
             output.writeDuration(
-                    "wait_ms", event.getTimeMicros() - event.getQueueStay().getEnqueuedAtMicros());
-            output.writeBoolean("abandoned", event.getReason() == Event.Reason.HANGUP);
+                    "wait_ms",
+                    event.getLong(Event.TIME_MICROS_FIELD_NUMBER)
+                            - stay.getLong(QueueStay.ENQUEUED_AT_MICROS_FIELD_NUMBER));
+            output.writeBoolean(
+                    "abandoned",
+                    Event.Reason.forNumber((int) event.getLong(Event.REASON_FIELD_NUMBER)) == Event.Reason.HANGUP);
         }
     }
 
-    private static void writeRecording(JsonOutput output, Event event) {
-        CallJson.writeRecording(output, event.getRecording());
-        if (event.getType() == EventType.RECORDING_STOPPED) {
+    private static void writeRecording(JsonOutput output, WireMessage event) {
+        WireMessage recording = event.getMessage(Event.RECORDING_FIELD_NUMBER, MAX_FIELD_NUMBER);
+        CallJson.writeRecording(output, recording);
+        if (getType(event) == EventType.RECORDING_STOPPED) {
             output.writeDuration(
-                    "duration_ms", event.getTimeMicros() - event.getRecording().getStartedAtMicros());
+                    "duration_ms",
+                    event.getLong(Event.TIME_MICROS_FIELD_NUMBER)
+                            - recording.getLong(Recording.STARTED_AT_MICROS_FIELD_NUMBER));
         }
     }
 }

@@ -1,44 +1,53 @@
 package io.callswitch.calls.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.callswitch.protocol.proto.Attribute;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
+import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
 
-/** Writes the properties of JSON objects with the API's conventions for absent values, times and durations. */
+/**
+ * Writes the properties of JSON objects with the API's conventions for absent values, times and durations. A method that
+ * takes a message and a field number copies the value from the encoded message.
+ */
 final class JsonOutput {
-    private static final JsonFactory FACTORY = new JsonFactory();
-    private static final byte[] TIME_TEMPLATE = "0000-00-00T00:00:00.000000Z".getBytes(StandardCharsets.US_ASCII);
-    private static final int MICROS_PER_SECOND = 1_000_000;
     private static final int MICROS_PER_MILLI = 1000;
+    private static final int INITIAL_CAPACITY = 256;
 
-    private final JsonGenerator generator;
+    private final JsonBuffer buffer;
 
-    private JsonOutput(JsonGenerator generator) {
-        this.generator = generator;
+    JsonOutput(int capacity) {
+        buffer = new JsonBuffer(capacity);
     }
 
     /** Returns one object as UTF-8 with no line break. */
     static byte[] renderObject(Consumer<JsonOutput> propertyWriter) {
-        // The generator has a recycled buffer and usually flushes once, so the stream grows to the exact size.
-        var bytes = new ByteArrayOutputStream(0);
-        try (JsonGenerator generator = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
-            generator.writeStartObject();
-            propertyWriter.accept(new JsonOutput(generator));
-            generator.writeEndObject();
-        }
-        return bytes.toByteArray();
+        var output = new JsonOutput(INITIAL_CAPACITY);
+        output.startDocument();
+        propertyWriter.accept(output);
+        return output.finishDocument();
+    }
+
+    void startDocument() {
+        buffer.appendByte('{');
+    }
+
+    /** Returns the document, after which this instance can start another. */
+    byte[] finishDocument() {
+        buffer.appendByte('}');
+        return buffer.takeBytes();
     }
 
     void writeString(String name, String value) {
-        generator.writeStringProperty(name, value);
+        buffer.appendName(name);
+        appendString(value);
+    }
+
+    void writeString(String name, WireMessage message, int field) {
+        buffer.appendName(name);
+        appendString(message, field);
     }
 
     /** Omits an empty {@code value}. */
@@ -48,12 +57,20 @@ final class JsonOutput {
         }
     }
 
+    void writeOptionalString(String name, WireMessage message, int field) {
+        if (message.hasField(field)) {
+            writeString(name, message, field);
+        }
+    }
+
     void writeNumber(String name, long value) {
-        generator.writeNumberProperty(name, value);
+        buffer.appendName(name);
+        buffer.appendNumber(value);
     }
 
     void writeBoolean(String name, boolean value) {
-        generator.writeBooleanProperty(name, value);
+        buffer.appendName(name);
+        buffer.appendAscii(Boolean.toString(value));
     }
 
     /** Writes milliseconds. A negative duration, which the clocks of two machines can produce, becomes 0. */
@@ -61,61 +78,79 @@ final class JsonOutput {
         writeNumber(name, Math.max(0, durationMicros) / MICROS_PER_MILLI);
     }
 
-    /** Writes an RFC 3339 time, or nothing for 0. {@code DateTimeFormatter} is too slow for every event. */
+    /** Writes an RFC 3339 time, or nothing for 0. */
     void writeOptionalTime(String name, long timeMicros) {
-        if (timeMicros == 0) {
-            return;
+        if (timeMicros != 0) {
+            buffer.appendName(name);
+            buffer.appendTime(timeMicros);
         }
-        var time = LocalDateTime.ofEpochSecond(Math.floorDiv(timeMicros, MICROS_PER_SECOND), 0, ZoneOffset.UTC);
-        byte[] text = TIME_TEMPLATE.clone();
-        putDigits(text, 3, time.getYear());
-        putDigits(text, 6, time.getMonthValue());
-        putDigits(text, 9, time.getDayOfMonth());
-        putDigits(text, 12, time.getHour());
-        putDigits(text, 15, time.getMinute());
-        putDigits(text, 18, time.getSecond());
-        putDigits(text, 25, Math.floorMod(timeMicros, MICROS_PER_SECOND));
-        generator.writeName(name).writeRawUTF8String(text, 0, text.length);
     }
 
     void writeStrings(String name, List<String> values) {
-        generator.writeArrayPropertyStart(name);
+        startArray(name);
         for (int index = 0; index < values.size(); index++) {
-            generator.writeString(values.get(index));
+            buffer.appendSeparator();
+            appendString(values.get(index));
         }
-        generator.writeEndArray();
+        buffer.appendByte(']');
     }
 
-    <T> void writeObject(String name, T value, BiConsumer<JsonOutput, T> propertyWriter) {
-        generator.writeObjectPropertyStart(name);
-        propertyWriter.accept(this, value);
-        generator.writeEndObject();
+    void writeObject(String name, WireMessage message, BiConsumer<JsonOutput, WireMessage> propertyWriter) {
+        buffer.appendName(name);
+        appendObject(message, propertyWriter);
     }
 
-    <T> void writeObjects(String name, Iterable<T> values, BiConsumer<JsonOutput, T> propertyWriter) {
-        generator.writeArrayPropertyStart(name);
-        for (T value : values) {
-            generator.writeStartObject();
-            propertyWriter.accept(this, value);
-            generator.writeEndObject();
+    void writeObjects(String name, WireMessage message, int field, BiConsumer<JsonOutput, WireMessage> propertyWriter) {
+        startArray(name);
+        for (WireMessage element : listMessages(message, field, EventJson.MAX_FIELD_NUMBER)) {
+            buffer.appendSeparator();
+            appendObject(element, propertyWriter);
         }
-        generator.writeEndArray();
+        buffer.appendByte(']');
     }
 
     /** Writes the property {@code attributes}, with null for a removed key. */
-    void writeAttributes(List<Attribute> attributes) {
-        generator.writeObjectPropertyStart("attributes");
-        for (Attribute attribute : attributes) {
-            String valueJson = attribute.getValueJson();
-            generator.writeName(attribute.getKey()).writeRawValue(valueJson.isEmpty() ? "null" : valueJson);
+    void writeAttributes(WireMessage message, int field) {
+        int valueField = Attribute.VALUE_JSON_FIELD_NUMBER;
+        buffer.appendName("attributes");
+        buffer.appendByte('{');
+        for (WireMessage attribute : listMessages(message, field, valueField)) {
+            buffer.appendSeparator();
+            appendString(attribute, Attribute.KEY_FIELD_NUMBER);
+            buffer.appendByte(':');
+            if (attribute.hasField(valueField)) {
+                buffer.appendBytes(
+                        attribute.getArray(),
+                        attribute.getContentOffset(valueField),
+                        attribute.getEndOffset(valueField));
+            } else {
+                buffer.appendAscii("null");
+            }
         }
-        generator.writeEndObject();
+        buffer.appendByte('}');
     }
 
-    private static void putDigits(byte[] text, int lastIndex, int value) {
-        int index = lastIndex;
-        for (int remainder = value; remainder > 0; remainder /= 10) {
-            text[index--] = (byte) ('0' + remainder % 10);
-        }
+    private static List<WireMessage> listMessages(WireMessage message, int field, int lastField) {
+        return message.listElements(field, (bytes, offset) -> new WireMessage(bytes, offset, lastField));
+    }
+
+    private void startArray(String name) {
+        buffer.appendName(name);
+        buffer.appendByte('[');
+    }
+
+    private void appendObject(WireMessage message, BiConsumer<JsonOutput, WireMessage> propertyWriter) {
+        buffer.appendByte('{');
+        propertyWriter.accept(this, message);
+        buffer.appendByte('}');
+    }
+
+    private void appendString(String value) {
+        byte[] text = value.getBytes(UTF_8);
+        buffer.appendString(text, 0, text.length);
+    }
+
+    private void appendString(WireMessage message, int field) {
+        buffer.appendString(message.getArray(), message.getContentOffset(field), message.getEndOffset(field));
     }
 }

@@ -88,46 +88,45 @@ public final class EventMatcher {
     }
 
     /** Follows a join or split into its targets. Returns whether that added a call. */
-    public boolean followEvent(Event event) {
+    public boolean followEvent(FilterKeys event) {
         if (!followsLineage) {
             return false;
         }
-        if (event.getType() == EventType.CALL_ENDED) {
-            markClosed(event.getCallId());
+        if (event.type() == EventType.CALL_ENDED) {
+            markClosed(event.call().callId());
         }
         boolean added = false;
-        for (int index = 0; index < event.getSourcesCount(); index++) {
-            RelatedCall source = event.getSources(index);
-            if (callDescendants.contains(source.getCallId())) {
+        for (FilterKeys.Call source : event.sources()) {
+            if (callDescendants.contains(source.callId())) {
                 added |= addTargets(callDescendants, event);
             }
-            if (followsInteraction(source.getCallId(), source.getInteractionId())) {
+            if (followsInteraction(source.callId(), source.interactionId())) {
                 added |= addTargets(interactionDescendants, event);
             }
-            markClosed(source.getCallId());
+            markClosed(source.callId());
         }
         if (added) {
-            event.getTargetsList().forEach(target -> signatures.addValue(target.getCallId()));
+            event.targets().forEach(target -> signatures.addValue(target.callId()));
         }
         return added;
     }
 
-    public boolean matchesEvent(Event event) {
+    public boolean matchesEvent(FilterKeys event) {
         if (empty) {
             return true;
         }
-        if (!types.isEmpty() && !types.contains(event.getType())) {
+        if (!types.isEmpty() && !types.contains(event.type())) {
             return false;
         }
-        return matchesValues(event.getCallId(), event.getInteractionId(), event.getAgentIdsList(), event.getQueue())
-                || matchesAny(event.getSourcesList())
-                || matchesAny(event.getTargetsList());
+        return matchesValues(event.call())
+                || matchesAny(event.sources())
+                || matchesAny(event.targets());
     }
 
     /** Matches a live call, to which {@code types} does not apply. */
     public boolean matchesCall(CallState call) {
         List<String> callAgentIds = agentIds.isEmpty() ? List.of() : Calls.getAgentIds(call);
-        return matchesValues(call.getCallId(), call.getInteractionId(), callAgentIds, call.getQueue());
+        return matchesValues(new FilterKeys.Call(call.getCallId(), call.getInteractionId(), callAgentIds, call.getQueue()));
     }
 
     public boolean hasClosedCalls() {
@@ -158,29 +157,28 @@ public final class EventMatcher {
         }
     }
 
-    private static boolean addTargets(Set<String> descendants, Event event) {
+    private static boolean addTargets(Set<String> descendants, FilterKeys event) {
         boolean added = false;
-        for (RelatedCall target : event.getTargetsList()) {
-            added |= descendants.add(target.getCallId());
+        for (FilterKeys.Call target : event.targets()) {
+            added |= descendants.add(target.callId());
         }
         return added;
     }
 
-    private boolean matchesAny(List<RelatedCall> calls) {
+    private boolean matchesAny(List<FilterKeys.Call> calls) {
         for (int index = 0; index < calls.size(); index++) {
-            RelatedCall call = calls.get(index);
-            if (matchesValues(call.getCallId(), call.getInteractionId(), call.getAgentIdsList(), call.getQueue())) {
+            if (matchesValues(calls.get(index))) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean matchesValues(String callId, String interactionId, List<String> callAgentIds, String queue) {
-        return (queues.isEmpty() || queues.contains(queue))
-                && (agentIds.isEmpty() || containsAgent(callAgentIds))
-                && (filter.getCallIdsCount() == 0 || callDescendants.contains(callId))
-                && (interactionIds.isEmpty() || followsInteraction(callId, interactionId));
+    private boolean matchesValues(FilterKeys.Call call) {
+        return (queues.isEmpty() || queues.contains(call.queue()))
+                && (agentIds.isEmpty() || containsAgent(call.agentIds()))
+                && (filter.getCallIdsCount() == 0 || callDescendants.contains(call.callId()))
+                && (interactionIds.isEmpty() || followsInteraction(call.callId(), call.interactionId()));
     }
 
     private boolean followsInteraction(String callId, String interactionId) {

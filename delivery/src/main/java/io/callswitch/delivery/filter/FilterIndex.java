@@ -46,27 +46,25 @@ public final class FilterIndex<T> {
     }
 
     /** Visits the value of every filter that {@code event} may match, some of them more than once. */
-    public void visitCandidates(Event event, Consumer<T> visitor) {
-        byType.visitValues(event.getType(), visitor);
-        visitCall(event.getCallId(), event.getInteractionId(), event.getAgentIdsList(), event.getQueue(), visitor);
-        visitRelatedCalls(event.getSourcesList(), visitor);
-        visitRelatedCalls(event.getTargetsList(), visitor);
+    public void visitCandidates(FilterKeys event, Consumer<T> visitor) {
+        byType.visitValues(event.type(), visitor);
+        visitCall(event.call(), visitor);
+        visitCalls(event.sources(), visitor);
+        visitCalls(event.targets(), visitor);
     }
 
-    private void visitRelatedCalls(List<RelatedCall> calls, Consumer<T> visitor) {
+    private void visitCalls(List<FilterKeys.Call> calls, Consumer<T> visitor) {
         for (int index = 0; index < calls.size(); index++) {
-            RelatedCall call = calls.get(index);
-            visitCall(call.getCallId(), call.getInteractionId(), call.getAgentIdsList(), call.getQueue(), visitor);
+            visitCall(calls.get(index), visitor);
         }
     }
 
-    private void visitCall(
-            String callId, String interactionId, List<String> agentIds, String queue, Consumer<T> visitor) {
-        byCallId.visitValues(callId, visitor);
-        byInteractionId.visitValues(interactionId, visitor);
-        byQueue.visitValues(queue, visitor);
-        for (int index = 0; index < agentIds.size(); index++) {
-            byAgentId.visitValues(agentIds.get(index), visitor);
+    private void visitCall(FilterKeys.Call call, Consumer<T> visitor) {
+        byCallId.visitValues(call.callId(), visitor);
+        byInteractionId.visitValues(call.interactionId(), visitor);
+        byQueue.visitValues(call.queue(), visitor);
+        for (int index = 0; index < call.agentIds().size(); index++) {
+            byAgentId.visitValues(call.agentIds().get(index), visitor);
         }
     }
 

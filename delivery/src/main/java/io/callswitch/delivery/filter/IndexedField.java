@@ -32,17 +32,12 @@ public enum IndexedField {
     }
 
     /** Returns the signature of the event's values of this field, for {@link EventMatcher#isCandidate}. */
-    public long computeSignature(Event event) {
+    public long computeSignature(FilterKeys event) {
         if (this == TYPE) {
-            return Signatures.extendSignature(Signatures.EMPTY, event.getType().name());
+            return Signatures.extendSignature(Signatures.EMPTY, event.type().name());
         }
-        long signature = addCall(
-                Signatures.EMPTY,
-                event.getCallId(),
-                event.getInteractionId(),
-                event.getAgentIdsList(),
-                event.getQueue());
-        return addCalls(addCalls(signature, event.getSourcesList()), event.getTargetsList());
+long signature = addCall(Signatures.EMPTY, event.call());
+        return addCalls(addCalls(signature, event.sources()), event.targets());
     }
 
     Signatures collectValues(EventMatcher matcher) {
@@ -59,21 +54,19 @@ public enum IndexedField {
                 });
     }
 
-    private long addCalls(long signature, List<RelatedCall> calls) {
+    private long addCalls(long signature, List<FilterKeys.Call> calls) {
         long extended = signature;
         for (int index = 0; index < calls.size(); index++) {
-            RelatedCall call = calls.get(index);
-            extended = addCall(
-                    extended, call.getCallId(), call.getInteractionId(), call.getAgentIdsList(), call.getQueue());
+extended = addCall(extended, calls.get(index));
         }
         return extended;
     }
 
-    private long addCall(long signature, String callId, String interactionId, List<String> agentIds, String queue) {
+    private long addCall(long signature, FilterKeys.Call call) {
         return switch (this) {
-            case LINEAGE -> Signatures.extendSignature(Signatures.extendSignature(signature, callId), interactionId);
-            case AGENT -> addValues(signature, agentIds);
-            case QUEUE -> Signatures.extendSignature(signature, queue);
+            case LINEAGE -> Signatures.extendSignature(Signatures.extendSignature(signature, call.callId()), call.interactionId());
+            case AGENT -> addValues(signature, call.agentIds());
+            case QUEUE -> Signatures.extendSignature(signature, call.queue());
             case TYPE -> signature;
         };
     }

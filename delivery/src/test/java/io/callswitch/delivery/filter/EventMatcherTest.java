@@ -1,5 +1,8 @@
 package io.callswitch.delivery.filter;
 
+import io.callswitch.calls.json.EventJson;
+import io.callswitch.protocol.wire.WireMessage;
+
 import static io.callswitch.delivery.TestEvents.createCall;
 import static io.callswitch.delivery.TestEvents.createEvent;
 import static io.callswitch.delivery.TestEvents.createJoin;
@@ -22,11 +25,11 @@ class EventMatcherTest {
         RelatedCall withAgent = createCall("c2", "", "a1");
         RelatedCall transferred = createCall("c5", "", "a2");
 
-        assertThat(matcher.matchesEvent(createSplit(createCall("c1", ""), 4, withAgent, createCall("c3", ""))))
+        assertThat(matcher.matchesEvent(readKeys(createSplit(createCall("c1", ""), 4, withAgent, createCall("c3", "")))))
                 .isTrue();
-        assertThat(matcher.matchesEvent(createJoin(withAgent, createCall("c4", ""), transferred)))
+        assertThat(matcher.matchesEvent(readKeys(createJoin(withAgent, createCall("c4", ""), transferred))))
                 .isTrue();
-        assertThat(matcher.matchesEvent(createEvent(transferred, 2, EventType.LEG_HELD)))
+        assertThat(matcher.matchesEvent(readKeys(createEvent(transferred, 2, EventType.LEG_HELD))))
                 .isFalse();
     }
 
@@ -38,11 +41,11 @@ class EventMatcherTest {
                 .addTypes("leg.hangup")
                 .build());
 
-        assertThat(matcher.matchesEvent(createEvent(createCall("c1", "billing"), 2, EventType.LEG_HANGUP)))
+        assertThat(matcher.matchesEvent(readKeys(createEvent(createCall("c1", "billing"), 2, EventType.LEG_HANGUP))))
                 .isTrue();
-        assertThat(matcher.matchesEvent(createEvent(createCall("c1", "billing"), 2, EventType.LEG_HELD)))
+        assertThat(matcher.matchesEvent(readKeys(createEvent(createCall("c1", "billing"), 2, EventType.LEG_HELD))))
                 .isFalse();
-        assertThat(matcher.matchesEvent(createEvent(createCall("c1", "support"), 2, EventType.LEG_HANGUP)))
+        assertThat(matcher.matchesEvent(readKeys(createEvent(createCall("c1", "support"), 2, EventType.LEG_HANGUP))))
                 .isFalse();
     }
 
@@ -50,8 +53,8 @@ class EventMatcherTest {
     void keepsOnlyTheLiveCallsOfALongLineage() {
         var matcher = new EventMatcher(Filter.newBuilder().addCallIds("c0").build());
         for (int index = 0; index < 1000; index++) {
-            matcher.followEvent(createJoin(
-                    createCall("c" + index, ""), createCall("other" + index, ""), createCall("c" + (index + 1), "")));
+            matcher.followEvent(readKeys(createJoin(
+                    createCall("c" + index, ""), createCall("other" + index, ""), createCall("c" + (index + 1), ""))));
         }
         matcher.forgetClosedCalls();
 
@@ -65,12 +68,12 @@ class EventMatcherTest {
         var matcher = new EventMatcher(filter.build());
 
         long candidateCount = IntStream.range(0, 7000)
-                .mapToObj(agent -> createEvent(createCall("c1", "", "a" + agent), 2, EventType.LEG_HELD))
+                .mapToObj(agent -> readKeys(createEvent(createCall("c1", "", "a" + agent), 2, EventType.LEG_HELD)))
                 .filter(event -> matcher.isCandidate(IndexedField.AGENT.computeSignature(event)))
                 .count();
 
         assertThat(candidateCount).isBetween(70L, 100L);
-        Event conference = createEvent(createCall("c1", "", "a1", "b2", "b3", "b4", "b5", "b6"), 2, EventType.LEG_HELD);
+        FilterKeys conference = readKeys(createEvent(createCall("c1", "", "a1", "b2", "b3", "b4", "b5", "b6"), 2, EventType.LEG_HELD));
         assertThat(matcher.isCandidate(IndexedField.AGENT.computeSignature(conference)))
                 .isTrue();
     }
@@ -90,8 +93,12 @@ class EventMatcherTest {
         List<Integer> visited = new ArrayList<>();
 
         index.visitCandidates(
-                createEvent(createCall("c1", "sales", "a17", "a18", "a19"), 2, EventType.LEG_HELD), visited::add);
+                readKeys(createEvent(createCall("c1", "sales", "a17", "a18", "a19"), 2, EventType.LEG_HELD)), visited::add);
 
         assertThat(visited).containsExactly(17, 19);
+    }
+
+    private static FilterKeys readKeys(Event event) {
+        return FilterKeys.fromEvent(WireMessage.wrapContent(event.toByteString(), EventJson.MAX_FIELD_NUMBER));
     }
 }

@@ -1,0 +1,35 @@
+package io.callswitch.delivery.filter;
+
+import io.callswitch.calls.json.EventJson;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.protocol.wire.WireMessage;
+import java.util.List;
+
+/** The values of an event that filters match. Only a join or a split has {@code sources} and {@code targets}. */
+public record FilterKeys(EventType type, Call call, List<Call> sources, List<Call> targets) {
+    /** The values of one call. */
+    public record Call(String callId, String interactionId, List<String> agentIds, String queue) {}
+
+    public static FilterKeys fromEvent(WireMessage event) {
+        return new FilterKeys(
+                EventJson.getType(event),
+                new Call(
+                        event.getString(Event.CALL_ID_FIELD_NUMBER),
+                        event.getString(Event.INTERACTION_ID_FIELD_NUMBER),
+                        event.listStrings(Event.AGENT_IDS_FIELD_NUMBER),
+                        event.getString(Event.QUEUE_FIELD_NUMBER)),
+                event.listElements(Event.SOURCES_FIELD_NUMBER, FilterKeys::readRelatedCall),
+                event.listElements(Event.TARGETS_FIELD_NUMBER, FilterKeys::readRelatedCall));
+    }
+
+    private static Call readRelatedCall(byte[] bytes, int fieldOffset) {
+        var call = new WireMessage(bytes, fieldOffset, EventJson.MAX_FIELD_NUMBER);
+        return new Call(
+                call.getString(RelatedCall.CALL_ID_FIELD_NUMBER),
+                call.getString(RelatedCall.INTERACTION_ID_FIELD_NUMBER),
+                call.listStrings(RelatedCall.AGENT_IDS_FIELD_NUMBER),
+                call.getString(RelatedCall.QUEUE_FIELD_NUMBER));
+    }
+}
