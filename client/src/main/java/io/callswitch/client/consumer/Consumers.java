@@ -8,6 +8,7 @@ import io.callswitch.client.transport.RetryPolicy;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,7 +62,7 @@ public final class Consumers {
         consumer.start();
         if (!monitoring && gateways.endpoints().size() > 1) {
             monitoring = true;
-            gateways.endpoints().forEach(this::scheduleSilenceCheck);
+            gateways.endpoints().forEach(gateway -> scheduleSilenceCheck(gateway, System.nanoTime()));
         }
         return consumer;
     }
@@ -78,31 +79,34 @@ public final class Consumers {
         return new EndpointGroup(gateways.endpoints(), () -> index);
     }
 
-    private void scheduleSilenceCheck(Endpoint gateway) {
+    private void scheduleSilenceCheck(Endpoint gateway, long startNanos) {
         if (!closed) {
-            long startNanos = System.nanoTime();
             requests.getEventLoop()
                     .schedule(
                             () -> checkSilence(gateway, startNanos),
-                            policy.hedgeDelay().toNanos() / 2,
+                            startNanos + policy.hedgeDelay().toNanos() / 2 - System.nanoTime(),
                             TimeUnit.NANOSECONDS);
         }
     }
 
     private void checkSilence(Endpoint gateway, long startNanos) {
-        if (gateway.hasProgressedSince(startNanos)
-                || running.stream().noneMatch(consumer -> consumer.usesGateway(gateway))) {
-            scheduleSilenceCheck(gateway);
+        if (gateway.hasProgressedSince(startNanos)) {
+            scheduleSilenceCheck(gateway, gateway.getLastProgressNanos());
             return;
         }
-        requests.probeLiveness(gateway, policy.hedgeDelay()).thenAccept(alive -> {
+        if (running.stream().noneMatch(consumer -> consumer.usesGateway(gateway))) {
+            scheduleSilenceCheck(gateway, System.nanoTime());
+            return;
+        }
+        Duration probeTimeout = policy.hedgeDelay().multipliedBy(3).dividedBy(4);
+        requests.probeLiveness(gateway, probeTimeout).thenAccept(alive -> {
             if (!alive && !closed && !gateway.hasProgressedSince(startNanos)) {
                 requests.reportFailure(gateway, startNanos);
                 if (gateways.hasHealthyAlternative(gateway)) {
                     running.forEach(consumer -> consumer.failOverFrom(gateway));
                 }
             }
-            scheduleSilenceCheck(gateway);
+            scheduleSilenceCheck(gateway, System.nanoTime());
         });
     }
 }

@@ -141,7 +141,7 @@ public final class EventConsumer implements AutoCloseable {
     void failOverFrom(Endpoint gateway) {
         loop.execute(() -> {
             // A gateway that absorbs a reconnect storm is slow to answer a probe, and leaving it would move the storm.
-            if (stream.usesGateway(gateway) && stream.isReady()) {
+            if (stream.usesGateway(gateway) && (stream.isReady() || stream.isFailingBack())) {
                 stream.abortConnection("failed a liveness probe");
             }
         });

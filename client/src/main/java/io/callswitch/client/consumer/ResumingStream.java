@@ -154,6 +154,11 @@ final class ResumingStream implements MessageConnection.Listener {
         return ready;
     }
 
+    /** Returns whether the stream left a working connection for the one that it is opening. */
+    boolean isFailingBack() {
+        return !ready && attemptCount > 1 && failureCount == 0;
+    }
+
     long getConsumerEpoch() {
         return consumerEpoch;
     }

@@ -27,6 +27,10 @@ public final class Endpoint {
         lastProgressNanos = System.nanoTime();
     }
 
+    public long getLastProgressNanos() {
+        return lastProgressNanos;
+    }
+
     public boolean hasProgressedSince(long nanos) {
         return lastProgressNanos - nanos > 0;
     }
