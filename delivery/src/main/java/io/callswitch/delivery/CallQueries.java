@@ -1,8 +1,6 @@
 package io.callswitch.delivery;
 
 import io.callswitch.calls.json.EventJson;
-import io.callswitch.protocol.wire.WireMessage;
-
 import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.delivery.filter.EventMatcher;
@@ -16,6 +14,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.util.List;
@@ -81,9 +80,10 @@ public final class CallQueries {
     }
 
     private static Journal decodeJournal(JournalPage page) {
-var renderer = new EventJson();
+        var renderer = new EventJson();
         List<FeedEvent> events = page.entries().stream()
-                .map(entry -> new FeedEvent(entry.offset(), WireMessage.wrapContent(entry.event(), EventJson.MAX_FIELD_NUMBER), renderer))
+                .map(entry -> new FeedEvent(
+                        entry.offset(), WireMessage.wrapContent(entry.event(), EventJson.MAX_FIELD_NUMBER), renderer))
                 .toList();
         return new Journal(events, page.hasMore(), page.successors());
     }

@@ -12,15 +12,21 @@ import java.util.List;
 final class CatchUp {
     private static final int RENDERED_CACHE_PAGES = 20;
 
+    /** JSON is about twice as large, so catch-up may read at about three times the feed's rate. */
+    private static final int JSON_BYTES_PER_LIVE_BYTE = 6;
+
     private final LoopContext context;
+    private final LiveFanOut fanOut;
     private final PageLoader renderedLoader;
     private final PageLoader compactLoader;
     private final CycleEndTask readTask;
     private final DecodedEventCache decodedEvents = new DecodedEventCache();
     private final Deque<BacklogReader> readyReaders = new ArrayDeque<>();
+    private long previousLiveBytes;
 
     CatchUp(LoopContext context, LiveFanOut fanOut) {
         this.context = context;
+        this.fanOut = fanOut;
         DeliverySettings settings = context.settings();
         var renderedCache = new PageCache((long) RENDERED_CACHE_PAGES * settings.pageBytes());
         var compactCache = new PageCache(context.divideLimit(settings.pageCacheBytes()));
@@ -43,7 +49,7 @@ final class CatchUp {
     private void serveReaders() {
         renderedLoader.selectPriorityReader(findReadyReaders(renderedLoader));
         compactLoader.selectPriorityReader(findReadyReaders(compactLoader));
-        var budget = new ScanBudget(context.settings());
+        ScanBudget budget = createBudget();
         while (!readyReaders.isEmpty() && !budget.isSpent()) {
             serveReader(readyReaders.remove(), budget);
         }
@@ -52,6 +58,15 @@ final class CatchUp {
         } else if (getReaderCount() == 0) {
             decodedEvents.clear();
         }
+    }
+
+    /** A busy loop has few cycles with large rounds, where a fixed budget would read more slowly than the feed grows. */
+    private ScanBudget createBudget() {
+        DeliverySettings settings = context.settings();
+        long liveBytes = Math.min(fanOut.getSentBytes() - previousLiveBytes, settings.roundBytes());
+        previousLiveBytes = fanOut.getSentBytes();
+        return new ScanBudget(
+                settings, 1 + (int) (liveBytes * JSON_BYTES_PER_LIVE_BYTE / settings.catchUpJsonBytesPerCycle()));
     }
 
     private List<BacklogReader> findReadyReaders(PageLoader loader) {
@@ -78,7 +93,6 @@ final class CatchUp {
                 } else {
                     readyReaders.addFirst(reader);
                 }
-                loader.requestPages(reader);
                 return;
             }
             EventPage page = loader.findLoadedPage(reader.getPosition() + 1);
@@ -87,6 +101,10 @@ final class CatchUp {
                 return;
             }
             reader.readPage(page, budget);
+            // Also for a reader whose socket is now full, which returns within a cycle or two.
+            if (reader.getPosition() < fanOut.getOffset() && !loader.isRecent(reader.getPosition() + 1)) {
+                loader.requestPages(reader);
+            }
             turnFinished = reader.getPosition() == page.getLastOffset() && !loader.isRecent(reader.getPosition());
             if (turnFinished && getReaderCount() == 0) {
                 // No other reader needs it, and the garbage collector would copy it while it stayed cached.

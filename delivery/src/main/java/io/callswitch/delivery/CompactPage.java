@@ -1,10 +1,8 @@
 package io.callswitch.delivery;
 
 import io.callswitch.delivery.filter.FilterKeys;
-
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.feed.EventBatch;
-import io.callswitch.protocol.proto.Event;
 import java.util.List;
 
 /**

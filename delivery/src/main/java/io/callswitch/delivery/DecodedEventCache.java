@@ -1,7 +1,6 @@
 package io.callswitch.delivery;
 
 import io.callswitch.calls.json.EventJson;
-
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +9,7 @@ final class DecodedEventCache {
     private static final int CAPACITY = 8192;
 
     private final @Nullable FeedEvent[] events = new FeedEvent[CAPACITY];
-private final EventJson renderer = new EventJson();
+    private final EventJson renderer = new EventJson();
 
     @Nullable
     FeedEvent findEvent(long offset) {
@@ -19,9 +18,9 @@ private final EventJson renderer = new EventJson();
     }
 
     FeedEvent decodeEvent(EventPage page, int index) {
-FeedEvent event = page.decodeEvent(index, renderer);
+        FeedEvent event = page.decodeEvent(index, renderer);
         events[Math.floorMod(event.getOffset(), CAPACITY)] = event;
-return event;
+        return event;
     }
 
     void clear() {

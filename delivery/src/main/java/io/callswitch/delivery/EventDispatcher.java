@@ -1,6 +1,5 @@
 package io.callswitch.delivery;
 
-import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedListener;
@@ -15,7 +14,7 @@ final class EventDispatcher implements FeedListener {
     private final List<DeliveryLoop> loops;
     private final int maxPageBytes;
     private final CycleEndTask dispatchTask;
-    private final List<ByteString> events = new ArrayList<>();
+    private final List<EventBatch> batches = new ArrayList<>();
     private long byteCount;
     private long lastOffset;
 
@@ -30,10 +29,11 @@ final class EventDispatcher implements FeedListener {
     @Override
     public void onEvents(EventBatch batch) {
         skipTo(batch.firstOffset() - 1);
-        for (ByteString event : batch.events()) {
-            events.add(event);
-            lastOffset++;
-            byteCount += event.size();
+        while (lastOffset < batch.getLastOffset()) {
+            EventBatch prefix = batch.sliceAfter(lastOffset).slicePrefix(maxPageBytes - byteCount);
+            batches.add(prefix);
+            lastOffset = prefix.getLastOffset();
+            byteCount += prefix.countBytes();
             if (byteCount >= maxPageBytes) {
                 dispatchPage();
             }
@@ -52,20 +52,21 @@ final class EventDispatcher implements FeedListener {
             dispatchPage();
             lastOffset = offset;
             for (DeliveryLoop loop : loops) {
-                loop.getScheduler().execute(() -> loop.getFanOut().skipTo(offset));
+                loop.getFanOut().submitSkip(offset);
             }
         }
     }
 
     private void dispatchPage() {
-        if (events.isEmpty()) {
+        if (batches.isEmpty()) {
             return;
         }
-        var page = new RenderedPage(new EventBatch(lastOffset + 1 - events.size(), events));
-        events.clear();
+        var page = new RenderedPage(
+                EventBatch.concatenateBatches(batches.getFirst().firstOffset(), batches));
+        batches.clear();
         byteCount = 0;
         for (DeliveryLoop loop : loops) {
-            loop.getScheduler().execute(() -> loop.getFanOut().addPage(page));
+            loop.getFanOut().submitPage(page);
         }
     }
 }

@@ -1,12 +1,13 @@
 package io.callswitch.delivery;
 
 import io.callswitch.protocol.proto.Event;
-
 import io.callswitch.runtime.CycleEndTask;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,15 +23,21 @@ final class LiveFanOut {
     private final PageCache recentPages;
     private final Queue<RenderedPage> pendingPages = new ArrayDeque<>();
     private final CycleEndTask roundTask;
+    /** The core thread's changes, which a round applies when it starts. */
+    private final Queue<Runnable> submittedChanges = new ConcurrentLinkedQueue<>();
+
+    private final AtomicBoolean roundScheduled = new AtomicBoolean();
+
     private long pendingBytes;
+    private long sentBytes;
     private long offset;
-    private long nextRoundMicros = Long.MIN_VALUE;
-    private boolean roundScheduled;
+    private long nextRoundMicros;
 
     LiveFanOut(LoopContext context, long offset) {
         this.context = context;
         this.settings = context.settings();
         this.offset = offset;
+        nextRoundMicros = context.scheduler().getMonotonicMicros();
         recentPages = new PageCache(settings.recentBytes());
         roundTask = new CycleEndTask(context.scheduler(), this::runRound);
     }
@@ -38,6 +45,11 @@ final class LiveFanOut {
     /** Returns the last offset of the latest round. */
     long getOffset() {
         return offset;
+    }
+
+    /** Returns the encoded size of the events of all rounds so far. */
+    long getSentBytes() {
+        return sentBytes;
     }
 
     @Nullable
@@ -56,27 +68,34 @@ final class LiveFanOut {
         context.metrics().liveStreams.decrement();
     }
 
-    /** Adds the events that directly follow those added before. */
-    void addPage(RenderedPage page) {
+    /** Adds the events that directly follow those added before. Thread-safe. */
+    void submitPage(RenderedPage page) {
+        submitChange(() -> addPage(page));
+    }
+
+    /** Continues after {@code newOffset}. The live streams read the events up to it from the feed. Thread-safe. */
+    void submitSkip(long newOffset) {
+        submitChange(() -> skipTo(newOffset));
+    }
+
+    /** Wakes the loop only if no round is scheduled, so a busy loop wakes per round and not per commit. */
+    private void submitChange(Runnable change) {
+        submittedChanges.add(change);
+        if (!roundScheduled.getAndSet(true)) {
+            context.scheduler().execute(roundTask::requestRun);
+        }
+    }
+
+    private void addPage(RenderedPage page) {
         if (pendingBytes > settings.maxPendingBytes()) {
             context.metrics().liveOverflows.increment();
             skipTo(page.getFirstOffset() - 1);
         }
         pendingPages.add(page);
         pendingBytes += page.getByteCount();
-        if (!roundScheduled) {
-            roundScheduled = true;
-            long nowMicros = context.scheduler().getMonotonicMicros();
-            if (nowMicros >= nextRoundMicros) {
-                roundTask.requestRun();
-            } else {
-                context.scheduler().schedule(nextRoundMicros - nowMicros, roundTask::requestRun);
-            }
-        }
     }
 
-    /** Continues after {@code newOffset}. The live streams read the events up to it from the feed. */
-    void skipTo(long newOffset) {
+    private void skipTo(long newOffset) {
         groups.copyStreams().forEach(EventStream::startCatchUp);
         pendingPages.clear();
         pendingBytes = 0;
@@ -84,6 +103,9 @@ final class LiveFanOut {
     }
 
     private void runRound() {
+        for (Runnable change = submittedChanges.poll(); change != null; change = submittedChanges.poll()) {
+            change.run();
+        }
         List<RenderedPage> pages = new ArrayList<>();
         long roundBytes = 0;
         while (!pendingPages.isEmpty() && roundBytes < settings.roundBytes()) {
@@ -93,6 +115,7 @@ final class LiveFanOut {
             roundBytes += page.getByteCount();
         }
         pendingBytes -= roundBytes;
+        sentBytes += roundBytes;
         if (!pages.isEmpty()) {
             if (!groups.isEmpty()) {
                 sendPages(pages);
@@ -100,17 +123,28 @@ final class LiveFanOut {
             pages.forEach(this::recordLatency);
             offset = pages.getLast().getLastOffset();
         }
-        roundScheduled = !pendingPages.isEmpty();
-        if (roundScheduled) {
+        scheduleNextRound();
+    }
+
+    private void scheduleNextRound() {
+        long delayMicros = nextRoundMicros - context.scheduler().getMonotonicMicros();
+        if (!pendingPages.isEmpty()) {
             // The next cycle, so that the sockets are flushed in between.
             context.scheduler().execute(roundTask::requestRun);
+        } else if (delayMicros > 0) {
+            context.scheduler().schedule(delayMicros, roundTask::requestRun);
+        } else {
+            roundScheduled.set(false);
+            if (!submittedChanges.isEmpty()) {
+                submitChange(() -> {});
+            }
         }
     }
 
     /** The first event stands for its page, so that a gateway with no stream decodes no other. */
     private void recordLatency(RenderedPage page) {
-        long latencyMicros = context.scheduler().getWallMicros()
-                - page.getEncodedEvent(0).getLong(Event.TIME_MICROS_FIELD_NUMBER);
+        long latencyMicros =
+                context.scheduler().getWallMicros() - page.getEncodedEvent(0).getLong(Event.TIME_MICROS_FIELD_NUMBER);
         context.metrics().latency.recordDuration(latencyMicros, page.getEventCount());
     }
 

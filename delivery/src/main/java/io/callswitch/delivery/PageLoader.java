@@ -1,6 +1,5 @@
 package io.callswitch.delivery;
 
-import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -204,7 +203,7 @@ final class PageLoader {
             requestMissingPages();
         };
         Consumer<EventBatch> onSuccess = batch -> {
-            if (batch.events().isEmpty()) {
+            if (batch.eventCount() == 0) {
                 onFailure.accept(new Problem(
                         ErrorCode.UNAVAILABLE, "This gateway has no event after offset " + afterOffset + "."));
                 return;
@@ -231,13 +230,12 @@ final class PageLoader {
     }
 
     private List<EventPage> splitBatch(EventBatch batch) {
-        int eventCount = batch.events().size();
+        int eventCount = batch.eventCount();
         int pageCount = Math.clamp(batch.countBytes() / context.settings().pageBytes(), 1, eventCount);
         int eventsPerPage = Math.ceilDiv(eventCount, pageCount);
         List<EventPage> pages = new ArrayList<>();
         for (int start = 0; start < eventCount; start += eventsPerPage) {
-            List<ByteString> events = batch.events().subList(start, Math.min(start + eventsPerPage, eventCount));
-            pages.add(pageFactory.apply(new EventBatch(batch.firstOffset() + start, events)));
+            pages.add(pageFactory.apply(batch.slice(start, Math.min(start + eventsPerPage, eventCount))));
         }
         return pages;
     }

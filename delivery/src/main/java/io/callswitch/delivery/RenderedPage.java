@@ -1,7 +1,6 @@
 package io.callswitch.delivery;
 
 import io.callswitch.calls.json.EventJson;
-
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.feed.EventBatch;
 import java.util.ArrayList;
@@ -52,9 +51,9 @@ final class RenderedPage extends EventPage {
         List<FeedEvent> rendered = events;
         if (rendered == null) {
             rendered = new ArrayList<>(getEventCount());
-var renderer = new EventJson();
-for (int index = 0; index < getEventCount(); index++) {
-rendered.add(decodeEvent(index, renderer));
+            var renderer = new EventJson();
+            for (int index = 0; index < getEventCount(); index++) {
+                rendered.add(decodeEvent(index, renderer));
             }
             events = rendered;
         }

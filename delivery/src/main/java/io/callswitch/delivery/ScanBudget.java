@@ -5,12 +5,12 @@ final class ScanBudget {
     /** Skipping this many events by their signatures costs about as much as matching one. */
     private static final int SKIPS_PER_MATCH = 64;
 
-    private int eventCount;
-    private int jsonByteCount;
+    private long eventCount;
+    private long jsonByteCount;
 
-    ScanBudget(DeliverySettings settings) {
-        eventCount = settings.catchUpEventsPerCycle();
-        jsonByteCount = settings.catchUpJsonBytesPerCycle();
+    ScanBudget(DeliverySettings settings, int multiplier) {
+        eventCount = (long) multiplier * settings.catchUpEventsPerCycle();
+        jsonByteCount = (long) multiplier * settings.catchUpJsonBytesPerCycle();
     }
 
     boolean isSpent() {

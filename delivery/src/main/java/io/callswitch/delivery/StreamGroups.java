@@ -1,10 +1,8 @@
 package io.callswitch.delivery;
 
-import io.callswitch.delivery.filter.FilterKeys;
-
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.FilterIndex;
-import io.callswitch.protocol.proto.Event;
+import io.callswitch.delivery.filter.FilterKeys;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

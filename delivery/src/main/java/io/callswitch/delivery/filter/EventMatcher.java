@@ -5,9 +5,7 @@ import io.callswitch.calls.json.EnumNames;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.RelatedCall;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -118,15 +116,14 @@ public final class EventMatcher {
         if (!types.isEmpty() && !types.contains(event.type())) {
             return false;
         }
-        return matchesValues(event.call())
-                || matchesAny(event.sources())
-                || matchesAny(event.targets());
+        return matchesValues(event.call()) || matchesAny(event.sources()) || matchesAny(event.targets());
     }
 
     /** Matches a live call, to which {@code types} does not apply. */
     public boolean matchesCall(CallState call) {
         List<String> callAgentIds = agentIds.isEmpty() ? List.of() : Calls.getAgentIds(call);
-        return matchesValues(new FilterKeys.Call(call.getCallId(), call.getInteractionId(), callAgentIds, call.getQueue()));
+        return matchesValues(
+                new FilterKeys.Call(call.getCallId(), call.getInteractionId(), callAgentIds, call.getQueue()));
     }
 
     public boolean hasClosedCalls() {

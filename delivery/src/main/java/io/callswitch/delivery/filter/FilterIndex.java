@@ -1,9 +1,7 @@
 package io.callswitch.delivery.filter;
 
 import io.callswitch.feed.proto.Filter;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.RelatedCall;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;

@@ -1,9 +1,7 @@
 package io.callswitch.delivery.filter;
 
 import io.callswitch.feed.proto.Filter;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.RelatedCall;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -36,7 +34,7 @@ public enum IndexedField {
         if (this == TYPE) {
             return Signatures.extendSignature(Signatures.EMPTY, event.type().name());
         }
-long signature = addCall(Signatures.EMPTY, event.call());
+        long signature = addCall(Signatures.EMPTY, event.call());
         return addCalls(addCalls(signature, event.sources()), event.targets());
     }
 
@@ -57,14 +55,15 @@ long signature = addCall(Signatures.EMPTY, event.call());
     private long addCalls(long signature, List<FilterKeys.Call> calls) {
         long extended = signature;
         for (int index = 0; index < calls.size(); index++) {
-extended = addCall(extended, calls.get(index));
+            extended = addCall(extended, calls.get(index));
         }
         return extended;
     }
 
     private long addCall(long signature, FilterKeys.Call call) {
         return switch (this) {
-            case LINEAGE -> Signatures.extendSignature(Signatures.extendSignature(signature, call.callId()), call.interactionId());
+            case LINEAGE ->
+                Signatures.extendSignature(Signatures.extendSignature(signature, call.callId()), call.interactionId());
             case AGENT -> addValues(signature, call.agentIds());
             case QUEUE -> Signatures.extendSignature(signature, call.queue());
             case TYPE -> signature;

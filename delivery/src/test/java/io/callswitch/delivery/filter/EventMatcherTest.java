@@ -1,18 +1,17 @@
 package io.callswitch.delivery.filter;
 
-import io.callswitch.calls.json.EventJson;
-import io.callswitch.protocol.wire.WireMessage;
-
 import static io.callswitch.delivery.TestEvents.createCall;
 import static io.callswitch.delivery.TestEvents.createEvent;
 import static io.callswitch.delivery.TestEvents.createJoin;
 import static io.callswitch.delivery.TestEvents.createSplit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.calls.json.EventJson;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.protocol.wire.WireMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,7 +24,8 @@ class EventMatcherTest {
         RelatedCall withAgent = createCall("c2", "", "a1");
         RelatedCall transferred = createCall("c5", "", "a2");
 
-        assertThat(matcher.matchesEvent(readKeys(createSplit(createCall("c1", ""), 4, withAgent, createCall("c3", "")))))
+        assertThat(matcher.matchesEvent(
+                        readKeys(createSplit(createCall("c1", ""), 4, withAgent, createCall("c3", "")))))
                 .isTrue();
         assertThat(matcher.matchesEvent(readKeys(createJoin(withAgent, createCall("c4", ""), transferred))))
                 .isTrue();
@@ -73,7 +73,8 @@ class EventMatcherTest {
                 .count();
 
         assertThat(candidateCount).isBetween(70L, 100L);
-        FilterKeys conference = readKeys(createEvent(createCall("c1", "", "a1", "b2", "b3", "b4", "b5", "b6"), 2, EventType.LEG_HELD));
+        FilterKeys conference =
+                readKeys(createEvent(createCall("c1", "", "a1", "b2", "b3", "b4", "b5", "b6"), 2, EventType.LEG_HELD));
         assertThat(matcher.isCandidate(IndexedField.AGENT.computeSignature(conference)))
                 .isTrue();
     }
@@ -93,7 +94,8 @@ class EventMatcherTest {
         List<Integer> visited = new ArrayList<>();
 
         index.visitCandidates(
-                readKeys(createEvent(createCall("c1", "sales", "a17", "a18", "a19"), 2, EventType.LEG_HELD)), visited::add);
+                readKeys(createEvent(createCall("c1", "sales", "a17", "a18", "a19"), 2, EventType.LEG_HELD)),
+                visited::add);
 
         assertThat(visited).containsExactly(17, 19);
     }
