@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Attribute;
-import java.util.ArrayList;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireEditor;
+import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
 
-/** Operations on attribute lists that are sorted by key. Results share their elements with the arguments. */
+/** Operations on attribute lists that are sorted by key. */
 public final class Attributes {
     /** The two quotes, the colon, and the comma or closing brace of an attribute in a JSON object. */
     private static final int PUNCTUATION_BYTES = 4;
@@ -38,22 +40,38 @@ public final class Attributes {
         }
     }
 
-    /** Returns {@code attributes} with {@code changes} applied. A change with an empty value removes its key. */
-    static List<Attribute> mergeChanges(List<Attribute> attributes, List<Attribute> changes) {
-        var merged = new ArrayList<Attribute>(attributes.size() + changes.size());
+    /** The same check for the attributes of an encoded {@link CallState}. */
+    static void requireWithinLimit(WireMessage call, ErrorCode errorCode) {
+        if (call.getFieldBytes(CallState.ATTRIBUTES_FIELD_NUMBER) >= CallLimits.MAX_ATTRIBUTE_BYTES) {
+            requireWithinLimit(call.parseMessage(CallState.parser()).getAttributesList(), errorCode);
+        }
+    }
+
+    /**
+     * Applies the changes in {@code sourceField} to the attributes of {@code call}, which {@code editor} edits. A change
+     * with an empty value removes its key.
+     */
+    static void mergeChanges(WireEditor editor, WireCall call, WireMessage source, int sourceField) {
+        List<WireMessage> attributes =
+                call.listMessages(CallState.ATTRIBUTES_FIELD_NUMBER, Attribute.VALUE_JSON_FIELD_NUMBER);
         int index = 0;
-        for (Attribute change : changes) {
-            while (index < attributes.size() && attributes.get(index).getKey().compareTo(change.getKey()) < 0) {
-                merged.add(attributes.get(index++));
-            }
-            if (index < attributes.size() && attributes.get(index).getKey().equals(change.getKey())) {
+        for (WireMessage change : source.listMessages(sourceField, Attribute.VALUE_JSON_FIELD_NUMBER)) {
+            while (index < attributes.size() && compareKeys(attributes.get(index), change) < 0) {
                 index++;
             }
-            if (!change.getValueJson().isEmpty()) {
-                merged.add(change);
+            if (index < attributes.size() && compareKeys(attributes.get(index), change) == 0) {
+                editor.removeElement(CallState.ATTRIBUTES_FIELD_NUMBER, attributes.get(index++));
+            }
+            if (change.hasField(Attribute.VALUE_JSON_FIELD_NUMBER)) {
+                editor.insertElement(
+                        CallState.ATTRIBUTES_FIELD_NUMBER,
+                        index < attributes.size() ? attributes.get(index) : null,
+                        change);
             }
         }
-        merged.addAll(attributes.subList(index, attributes.size()));
-        return merged;
+    }
+
+    private static int compareKeys(WireMessage first, WireMessage second) {
+        return first.compareStrings(Attribute.KEY_FIELD_NUMBER, second);
     }
 }

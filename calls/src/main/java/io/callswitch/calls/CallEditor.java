@@ -4,33 +4,31 @@ import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
-import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 
-/** Appends one action's events to one call. The state changes only by applying those events. */
+/** Appends one action's events to one call. The state changes only through {@link CallReducer}. */
 final class CallEditor {
-    private final TransitionBuilder transition;
-    private CallState call;
+    private static final int INITIAL_PATCH_BYTES = 48;
 
+    private final TransitionBuilder transition;
+    private final boolean created;
+    private final WireWriter patch = new WireWriter(INITIAL_PATCH_BYTES);
+    private final List<WireEvent> events = new ArrayList<>(1);
+    private WireCall call;
     /** Never shrinks, so an agent who leaves receives the rest of the action, including {@code call.ended}. */
     private List<String> agentIds;
 
-    CallEditor(TransitionBuilder transition, CallState call) {
+    CallEditor(TransitionBuilder transition, WireCall call) {
         this.transition = transition;
         this.call = call;
-        this.agentIds = Calls.getAgentIds(call);
+        this.created = call.getSequence() == 0 && call.isActive();
+        this.agentIds = call.getAgentIds();
     }
 
-    static Event.Builder createEvent(EventType type) {
-        return Event.newBuilder().setType(type);
-    }
-
-    static Event.Builder createLegEvent(EventType type, String legId) {
-        return createEvent(type).setLegId(legId);
-    }
-
-    CallState getCall() {
+    WireCall getCall() {
         return call;
     }
 
@@ -51,23 +49,47 @@ final class CallEditor {
         }
     }
 
-    /** Completes the header of {@code event} and applies it. A call's first event gets the state as its payload. */
-    void emitEvent(Event.Builder event) {
-        boolean first = call.getSequence() == 0;
-        if (first) {
-            event.setCall(call.toBuilder().setSequence(1));
+    /** Encodes the event and applies it. A call's first event gets the state as its payload. */
+    void emitEvent(EventDraft draft) {
+        long sequence = call.getSequence() + 1;
+        if (sequence == 1) {
+            var state = new WireWriter(call.getSizeBytes() + INITIAL_PATCH_BYTES);
+            state.copyField(call, CallState.CALL_ID_FIELD_NUMBER);
+            state.writeVarint(CallState.SEQUENCE_FIELD_NUMBER, 1);
+            state.copyFields(call, CallState.SEQUENCE_FIELD_NUMBER + 1, WireCall.LAST_FIELD);
+            draft.setPayload(Event.CALL_FIELD_NUMBER, state.toByteString());
         }
-        event.setCallId(call.getCallId())
-                .setSequence(call.getSequence() + 1)
-                .setInteractionId(call.getInteractionId())
-                .setQueue(event.hasQueueStay() ? event.getQueueStay().getQueue() : call.getQueue())
-                .addAllAgentIds(agentIds);
-        call = CallReducer.applyEvent(first ? null : call, transition.addEvent(event));
+        WireEvent event = transition.addEvent(draft, call, sequence, agentIds);
+        events.add(event);
+        call = CallReducer.applyEvent(sequence == 1 ? null : call, event, patch);
     }
 
     /** Emits the result event of {@code command}, and returns the response for further fields. */
-    CommandResult.Builder emitResult(Command command, Event.Builder event) {
-        emitEvent(event.setRequestId(command.getRequestId()).setUserData(command.getUserData()));
+    CommandResult.Builder emitResult(Command command, EventDraft event) {
+        emitEvent(event.setCommand(command.getRequestId(), command.getUserData()));
         return transition.getResult().setCallId(call.getCallId()).setSequence(call.getSequence());
+    }
+
+    /** Consumes the number of a signal that has no event. */
+    void skipSignal(WireLeg leg, long signalSequence) {
+        call = CallReducer.skipSignal(call, leg, signalSequence, patch);
+    }
+
+    /** Returns the call's change, and adds the directives that it causes to {@code directives}. */
+    ChangedCall finishChange(List<LegDirective> directives) {
+        int previousCount = directives.size();
+        boolean replaced = created || !call.isActive();
+        boolean deadlineChanged = replaced;
+        for (int index = 0; index < events.size(); index++) {
+            Directives.collectChanges(call, events.get(index), directives);
+            deadlineChanged |= CallReducer.mayChangeDeadline(events.get(index).getType());
+        }
+        if (events.size() > 1 && call.isActive()) {
+            // Several events may have added the same directive.
+            var legIds = new HashSet<String>();
+            directives.subList(previousCount, directives.size()).removeIf(directive -> !legIds.add(directive.legId()));
+        }
+        return new ChangedCall(
+                call, replaced ? null : patch, created, deadlineChanged, directives.size() > previousCount);
     }
 }

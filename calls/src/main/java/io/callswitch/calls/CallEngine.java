@@ -6,7 +6,6 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Signal;
 import java.util.function.Predicate;
 
@@ -25,7 +24,7 @@ public final class CallEngine {
     }
 
     /** Runs a command that is neither a creation nor a join. A split's transition has up to three calls. */
-    public static Transition executeCommand(CallState call, Command command, CallContext context) {
+    public static Transition executeCommand(WireCall call, Command command, CallContext context) {
         Calls.requireActive(call);
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
@@ -66,23 +65,23 @@ public final class CallEngine {
      * @param otherEventIndex the {@code RelatedCall.last_event_index} of {@code other}, or 0 if it is in the same shard
      */
     public static Transition joinCalls(
-            CallState addressed, CallState other, long otherEventIndex, Command command, CallContext context) {
+            WireCall addressed, WireCall other, long otherEventIndex, Command command, CallContext context) {
         var transition = new TransitionBuilder(context);
         Joins.joinCalls(transition, addressed, other, otherEventIndex, command);
         return transition.build();
     }
 
     /** Applies a signal to {@code call}, which may have any status. */
-    public static SignalResult applySignal(CallState call, Signal signal, CallContext context) {
+    public static SignalResult applySignal(WireCall call, Signal signal, CallContext context) {
         return Signals.applySignal(call, signal, context);
     }
 
     /** Fires every timer whose deadline is not after the context's time. With none, the transition has no event. */
-    public static Transition expireTimers(CallState call, CallContext context) {
+    public static Transition expireTimers(WireCall call, CallContext context) {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
         long nowMicros = transition.getNowMicros();
-        for (Leg leg : call.getLegsList()) {
+        for (WireLeg leg : call.getLegs()) {
             if (isDue(leg.getGather().getDeadlineMicros(), nowMicros)) {
                 Digits.finishGather(editor, leg, Reason.TIMEOUT);
             }
@@ -102,17 +101,17 @@ public final class CallEngine {
      * Ends the legs whose phone is lost, because their trunk timed out or does not know them. If no leg matches {@code
      * isLost}, the transition has no event.
      */
-    public static Transition endLostLegs(CallState call, Predicate<Leg> isLost, CallContext context) {
+    public static Transition endLostLegs(WireCall call, Predicate<WireLeg> isLost, CallContext context) {
         var transition = new TransitionBuilder(context);
         Hangups.releaseLegs(transition.editCall(call), isLost, HangupCause.NETWORK_OUT_OF_ORDER, Reason.TRUNK_LOST);
         return transition.build();
     }
 
     /** Ends a call that cannot continue, because a recovery has lost some of its entries. */
-    public static Transition endAfterDataLoss(CallState call, CallContext context) {
+    public static Transition endAfterDataLoss(WireCall call, CallContext context) {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
-        if (call.getLegsCount() == 0) {
+        if (call.getLegs().isEmpty()) {
             Hangups.completeHangup(editor, /* answered= */ false, Reason.DATA_LOSS);
         } else {
             Hangups.releaseLegs(editor, _ -> true, HangupCause.NETWORK_OUT_OF_ORDER, Reason.DATA_LOSS);
@@ -125,13 +124,17 @@ public final class CallEngine {
      * lost events. It is not part of the call's journal, so its sequence is 0.
      */
     public static Event createResynchronization(CallState call, boolean live, CallContext context) {
-        Event.Builder event = CallEditor.createEvent(EventType.CALL_RESYNCHRONIZED)
+        Event.Builder event = Event.newBuilder()
+                .setType(EventType.CALL_RESYNCHRONIZED)
+                .setEpoch(context.getEpoch())
+                .setOwner(context.getOwner())
+                .setTimeMicros(context.getNowMicros())
                 .setReason(Reason.DATA_LOSS)
                 .setCallId(call.getCallId())
                 .setInteractionId(call.getInteractionId())
                 .setQueue(call.getQueue())
                 .addAllAgentIds(Calls.getAgentIds(call));
-        return new TransitionBuilder(context).addEvent(live ? event.setCall(call) : event);
+        return (live ? event.setCall(call) : event).build();
     }
 
     private static boolean isDue(long deadlineMicros, long nowMicros) {

@@ -1,188 +1,269 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
-import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.protocol.proto.NewLeg;
+import io.callswitch.protocol.proto.Playback;
+import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.protocol.proto.Recording;
+import io.callswitch.protocol.wire.WireEditor;
+import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Derives a call's state from its events. Owners and gateways both use it, so their states agree. */
+/**
+ * Derives a call's state from its events. Owners and gateways both use it, so their states agree. It edits the encoded
+ * state, so the fields that an event does not change are only copied.
+ */
 public final class CallReducer {
     private static final int RETAINED_SENT_DIGIT_COUNT = 256;
+    private static final int USUAL_CLOSED_STATE_BYTES = 128;
 
     private CallReducer() {}
 
     /**
-     * Returns the state of the call {@code event.getCallId()} after {@code event}. For a {@code CALL_JOINED}, the caller
-     * also applies {@link #supersedeByJoin} to each source that it holds.
+     * Returns the state of the event's call after {@code event}. For a {@code CALL_JOINED}, the caller also applies {@link
+     * #supersedeByJoin} to each source that it holds.
      *
      * @param call the state before the event, or null if the event has sequence 1
      */
+    public static WireCall applyEvent(@Nullable WireCall call, WireEvent event) {
+        return applyEvent(call, event, new WireWriter(0));
+    }
+
+    /** The same as {@link #applyEvent(WireCall, WireEvent)}, at the cost of encoding both arguments. */
     public static CallState applyEvent(@Nullable CallState call, Event event) {
+        var encoded = new WireEvent(WireMessage.wrapContent(event.toByteString(), WireEvent.LAST_FIELD));
+        return applyEvent(call == null ? null : WireCall.encodeState(call), encoded)
+                .decodeState();
+    }
+
+    /** Appends the edits to {@code patch}, unless the event creates or closes the call. */
+    static WireCall applyEvent(@Nullable WireCall call, WireEvent event, WireWriter patch) {
         long previousSequence = call == null ? 0 : call.getSequence();
-        if (event.getSequence() != previousSequence + 1 || (call != null && !Calls.isActive(call))) {
-            throw new IllegalStateException("Event " + event.getSequence() + " (" + event.getType() + ") of call "
-                    + event.getCallId() + " cannot follow sequence " + previousSequence
-                    + (call == null ? "" : " in status " + call.getStatus()));
+        if (event.getSequence() != previousSequence + 1 || (call != null && !call.isActive())) {
+            throw createUnexpectedEvent(
+                    event,
+                    "cannot follow sequence " + previousSequence
+                            + (call == null ? "" : " in status " + call.getStatus()));
         }
         if (call == null) {
-            return event.getCall();
+            return new WireCall(event.getMessage(Event.CALL_FIELD_NUMBER, WireCall.LAST_FIELD));
         }
-        CallState.Builder next = switch (event.getType()) {
-            case CALL_ENDED -> closeCall(call, CallState.Status.ENDED, event.getTimeMicros());
-            case CALL_SPLIT -> supersedeBySplit(call, event);
-            default -> updateCall(call, event);
+        return switch (event.getType()) {
+            case CALL_ENDED -> closeCall(call, event.getSequence(), event.getTimeMicros(), List.of());
+            case CALL_SPLIT -> supersedeBySplit(call, event.parseMessage(Event.parser()));
+            default -> {
+                var editor = new WireEditor(call, patch);
+                editor.setVarint(CallState.SEQUENCE_FIELD_NUMBER, previousSequence + 1);
+                updateCall(call, event, editor);
+                yield new WireCall(editor.toMessage(), call.getNumber());
+            }
         };
-        return next.setSequence(event.getSequence()).build();
     }
 
     /** Returns the state of a join's source once the call {@code successorId} has replaced it. */
-    public static CallState supersedeByJoin(CallState source, String successorId, long timeMicros) {
-        return closeCall(source, CallState.Status.SUPERSEDED, timeMicros)
-                .addSuccessors(
-                        CallState.Successor.newBuilder().setCallId(successorId).addAllLegIds(Calls.getLegIds(source)))
-                .build();
+    public static WireCall supersedeByJoin(WireCall source, String successorId, long timeMicros) {
+        return closeCall(
+                source, source.getSequence(), timeMicros, List.of(createSuccessor(successorId, source.getLegIds())));
     }
 
     /** Returns the state of a call whose last entries a recovery has lost. Its sequence is 0, for unknown. */
-    public static CallState abandonCall(CallState call) {
-        return closeCall(call, CallState.Status.ENDED, 0)
-                .clearSequence()
-                .addAllEndedInheritedLegIds(Calls.getLegIds(call))
-                .build();
+    public static WireCall abandonCall(WireCall call) {
+        return WireCall.encodeState(closeCall(call, 0, 0, List.of()).decodeState().toBuilder()
+                .addAllEndedInheritedLegIds(call.getLegIds())
+                .build());
     }
 
     /** Returns the state after a signal whose result was {@link SignalResult.Skipped}. */
-    public static CallState skipSignal(CallState call, String legId, long signalSequence) {
-        int index = getLegIndex(call, legId);
-        return call.toBuilder()
-                .setLegs(index, call.getLegs(index).toBuilder().setLastSignalSequence(signalSequence))
+    static WireCall skipSignal(WireCall call, WireLeg leg, long signalSequence, WireWriter patch) {
+        var editor = new WireEditor(call, patch);
+        WireEditor legEditor = editor.editElement(CallState.LEGS_FIELD_NUMBER, leg);
+        legEditor.setVarint(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER, signalSequence);
+        legEditor.finishElement();
+        return new WireCall(editor.toMessage(), call.getNumber());
+    }
+
+    /** Returns false for the frequent events that leave {@link WireCall#getNextDeadlineMicros} as it is. */
+    static boolean mayChangeDeadline(EventType type) {
+        return switch (type) {
+            case SPEECH_TRANSCRIBED,
+                    DTMF_RECEIVED,
+                    CALL_ATTRIBUTES_CHANGED,
+                    LEG_RINGING,
+                    LEG_HELD,
+                    LEG_UNHELD,
+                    PLAYBACK_STARTED,
+                    PLAYBACK_FINISHED -> false;
+            default -> true;
+        };
+    }
+
+    private static WireCall supersedeBySplit(WireCall source, Event event) {
+        return closeCall(
+                source,
+                event.getSequence(),
+                event.getTimeMicros(),
+                event.getTargetsList().stream()
+                        .map(target -> createSuccessor(target.getCallId(), target.getLegIdsList()))
+                        .toList());
+    }
+
+    private static CallState.Successor createSuccessor(String callId, List<String> legIds) {
+        return CallState.Successor.newBuilder()
+                .setCallId(callId)
+                .addAllLegIds(legIds)
                 .build();
     }
 
-    private static CallState.Builder supersedeBySplit(CallState source, Event event) {
-        CallState.Builder closed = closeCall(source, CallState.Status.SUPERSEDED, event.getTimeMicros());
-        for (RelatedCall target : event.getTargetsList()) {
-            closed.addSuccessors(CallState.Successor.newBuilder()
-                    .setCallId(target.getCallId())
-                    .addAllLegIds(target.getLegIdsList()));
-        }
-        return closed;
+    /** Keeps only what late commands, signals and reads need. A call with no successor has ended. */
+    private static WireCall closeCall(
+            WireCall call, long sequence, long timeMicros, List<CallState.Successor> successors) {
+        var closed = new WireWriter(USUAL_CLOSED_STATE_BYTES);
+        closed.copyField(call, CallState.CALL_ID_FIELD_NUMBER);
+        closed.writeVarint(CallState.SEQUENCE_FIELD_NUMBER, sequence);
+        closed.writeVarint(
+                CallState.STATUS_FIELD_NUMBER,
+                successors.isEmpty() ? CallState.Status.ENDED_VALUE : CallState.Status.SUPERSEDED_VALUE);
+        closed.copyFields(call, CallState.INTERACTION_ID_FIELD_NUMBER, CallState.DIRECTIVE_VERSION_BASE_FIELD_NUMBER);
+        closed.writeFixed64(CallState.CLOSED_AT_MICROS_FIELD_NUMBER, timeMicros);
+        successors.forEach(successor -> closed.writeMessage(CallState.SUCCESSORS_FIELD_NUMBER, successor));
+        return new WireCall(closed.wrapMessage(0, WireCall.LAST_FIELD), call.getNumber());
     }
 
-    /** Keeps only what late commands, signals and reads need. */
-    private static CallState.Builder closeCall(CallState call, CallState.Status status, long timeMicros) {
-        return CallState.newBuilder()
-                .setCallId(call.getCallId())
-                .setSequence(call.getSequence())
-                .setStatus(status)
-                .setInteractionId(call.getInteractionId())
-                .setConferenceId(call.getConferenceId())
-                .setCreatedLegCount(call.getCreatedLegCount())
-                .addAllEndedInheritedLegIds(call.getEndedInheritedLegIdsList())
-                .setDirectiveVersionBase(call.getDirectiveVersionBase())
-                .setClosedAtMicros(timeMicros);
-    }
-
-    private static CallState.Builder updateCall(CallState call, Event event) {
-        CallState.Builder next = call.toBuilder();
+    private static void updateCall(WireCall call, WireEvent event, WireEditor editor) {
         switch (event.getType()) {
             case CALL_ATTRIBUTES_CHANGED ->
-                next.clearAttributes()
-                        .addAllAttributes(Attributes.mergeChanges(
-                                call.getAttributesList(),
-                                event.getAttributeChanges().getAttributesList()));
-            case CALL_ENQUEUED ->
-                next.setQueueStay(event.getQueueStay())
-                        .setQueue(event.getQueueStay().getQueue());
+                Attributes.mergeChanges(
+                        editor,
+                        call,
+                        event.getMessage(
+                                Event.ATTRIBUTE_CHANGES_FIELD_NUMBER, AttributeChanges.ATTRIBUTES_FIELD_NUMBER),
+                        AttributeChanges.ATTRIBUTES_FIELD_NUMBER);
+            case CALL_ENQUEUED -> {
+                editor.setField(CallState.QUEUE_FIELD_NUMBER, event, Event.QUEUE_FIELD_NUMBER);
+                editor.setField(CallState.QUEUE_STAY_FIELD_NUMBER, event, Event.QUEUE_STAY_FIELD_NUMBER);
+            }
             case CALL_DEQUEUED -> {
                 // After a join, the event may close the other source's stay, which the state never held.
-                if (call.getQueueStay().getStayId().equals(event.getQueueStay().getStayId())) {
-                    next.clearQueueStay();
+                QueueStay stay = event.parseField(Event.QUEUE_STAY_FIELD_NUMBER, QueueStay.parser());
+                if (call.getQueueStay().getStayId().equals(stay.getStayId())) {
+                    editor.clearField(CallState.QUEUE_STAY_FIELD_NUMBER);
                 }
             }
-            case RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED -> next.setRecording(event.getRecording());
+            case RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED ->
+                editor.setField(CallState.RECORDING_FIELD_NUMBER, event, Event.RECORDING_FIELD_NUMBER);
             case RECORDING_STOPPED -> {
-                if (call.getRecording()
-                        .getRecordingId()
-                        .equals(event.getRecording().getRecordingId())) {
-                    next.clearRecording();
+                Recording recording = event.parseField(Event.RECORDING_FIELD_NUMBER, Recording.parser());
+                if (call.getRecording().getRecordingId().equals(recording.getRecordingId())) {
+                    editor.clearField(CallState.RECORDING_FIELD_NUMBER);
                 }
             }
-            case PLAYBACK_STARTED -> next.addPlaybacks(event.getPlayback());
-            case PLAYBACK_FINISHED -> {
-                next.removePlaybacks(
-                        Calls.findPlaybackIndex(call, event.getPlayback().getPlaybackId()));
-                if (event.getSignalSequence() != 0) {
-                    updateLeg(call, event, next);
-                }
+            case PLAYBACK_STARTED ->
+                editor.appendElement(CallState.PLAYBACKS_FIELD_NUMBER, event, Event.PLAYBACK_FIELD_NUMBER);
+            case PLAYBACK_FINISHED -> finishPlayback(call, event, editor);
+            case LEG_CREATED -> {
+                editor.setVarint(CallState.CREATED_LEG_COUNT_FIELD_NUMBER, call.getCreatedLegCount() + 1);
+                editor.appendElement(
+                        CallState.LEGS_FIELD_NUMBER,
+                        event.getMessage(Event.NEW_LEG_FIELD_NUMBER, NewLeg.ATTRIBUTES_FIELD_NUMBER),
+                        NewLeg.LEG_FIELD_NUMBER);
             }
-            case LEG_CREATED ->
-                next.addLegs(event.getNewLeg().getLeg()).setCreatedLegCount(call.getCreatedLegCount() + 1);
             case LEG_HANGUP -> {
-                next.removeLegs(getLegIndex(call, event.getLegId()));
+                editor.removeElement(CallState.LEGS_FIELD_NUMBER, getLeg(call, event));
                 if (!Calls.hasCreatedLeg(call, event.getLegId())) {
-                    next.addEndedInheritedLegIds(event.getLegId());
+                    editor.appendElement(
+                            CallState.ENDED_INHERITED_LEG_IDS_FIELD_NUMBER, event, Event.LEG_ID_FIELD_NUMBER);
                 }
             }
-            default -> updateLeg(call, event, next);
+            default -> updateLeg(call, event, editor);
         }
-        return next;
     }
 
-    private static void updateLeg(CallState call, Event event, CallState.Builder next) {
-        int index = getLegIndex(call, event.getLegId());
-        Leg previous = call.getLegs(index);
-        Leg.Builder leg = previous.toBuilder();
-        long timeMicros = event.getTimeMicros();
+    private static void finishPlayback(WireCall call, WireEvent event, WireEditor editor) {
+        String playbackId = event.getMessage(Event.PLAYBACK_FIELD_NUMBER, WirePlayback.LAST_FIELD)
+                .getString(Playback.PLAYBACK_ID_FIELD_NUMBER);
+        WirePlayback playback = call.findPlayback(playbackId);
+        if (playback == null) {
+            throw createUnexpectedEvent(event, "names the unknown playback " + playbackId);
+        }
+        editor.removeElement(CallState.PLAYBACKS_FIELD_NUMBER, playback);
         if (event.getSignalSequence() != 0) {
-            leg.setLastSignalSequence(event.getSignalSequence());
-            timeMicros = event.getOccurredAtMicros();
+            updateLeg(call, event, editor);
+        }
+    }
+
+    private static void updateLeg(WireCall call, WireEvent event, WireEditor callEditor) {
+        WireLeg leg = getLeg(call, event);
+        WireEditor editor = callEditor.editElement(CallState.LEGS_FIELD_NUMBER, leg);
+        long timeMicros = event.getTimeMicros();
+        if (event.hasField(Event.SIGNAL_SEQUENCE_FIELD_NUMBER)) {
+            editor.setVarint(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER, event.getSignalSequence());
+            timeMicros = event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER);
         }
         switch (event.getType()) {
-            case LEG_RINGING -> leg.setState(Leg.State.RINGING).setRingingAtMicros(timeMicros);
-            case LEG_ANSWERED ->
-                leg.setState(Leg.State.ANSWERED).setAnsweredAtMicros(timeMicros).clearRingDeadlineMicros();
-            case LEG_HELD -> leg.setState(Leg.State.HELD).setHeldAtMicros(timeMicros);
-            case LEG_UNHELD ->
-                leg.setState(Leg.State.ANSWERED)
-                        .setHoldMicros(Calls.getHoldMicros(previous, timeMicros))
-                        .clearHeldAtMicros();
-            case LEG_MUTED, LEG_UNMUTED -> leg.setMuted(event.getType() == EventType.LEG_MUTED);
-            case LEG_ROLE_CHANGED -> leg.setRole(event.getRole());
-            case GATHER_STARTED -> leg.setGather(event.getGather());
-            case GATHER_FINISHED -> leg.clearGather();
-            case DTMF_RECEIVED -> collectDigit(leg, event.getText());
-            case DTMF_SENT -> appendSentDigits(leg, event.getText());
+            case LEG_RINGING -> setState(editor, Leg.State.RINGING, Leg.RINGING_AT_MICROS_FIELD_NUMBER, timeMicros);
+            case LEG_ANSWERED -> {
+                setState(editor, Leg.State.ANSWERED, Leg.ANSWERED_AT_MICROS_FIELD_NUMBER, timeMicros);
+                editor.clearField(Leg.RING_DEADLINE_MICROS_FIELD_NUMBER);
+            }
+            case LEG_HELD -> setState(editor, Leg.State.HELD, Leg.HELD_AT_MICROS_FIELD_NUMBER, timeMicros);
+            case LEG_UNHELD -> {
+                long holdMicros = Math.max(0, timeMicros - leg.getLong(Leg.HELD_AT_MICROS_FIELD_NUMBER));
+                setState(editor, Leg.State.ANSWERED, Leg.HELD_AT_MICROS_FIELD_NUMBER, 0);
+                editor.setVarint(Leg.HOLD_MICROS_FIELD_NUMBER, leg.getLong(Leg.HOLD_MICROS_FIELD_NUMBER) + holdMicros);
+            }
+            case LEG_MUTED -> editor.setVarint(Leg.MUTED_FIELD_NUMBER, 1);
+            case LEG_UNMUTED -> editor.clearField(Leg.MUTED_FIELD_NUMBER);
+            case LEG_ROLE_CHANGED -> editor.setVarint(Leg.ROLE_FIELD_NUMBER, event.getLong(Event.ROLE_FIELD_NUMBER));
+            case GATHER_STARTED -> editor.setField(Leg.GATHER_FIELD_NUMBER, event, Event.GATHER_FIELD_NUMBER);
+            case GATHER_FINISHED -> editor.clearField(Leg.GATHER_FIELD_NUMBER);
+            case DTMF_RECEIVED -> collectDigit(leg, event.getString(Event.TEXT_FIELD_NUMBER), editor);
+            case DTMF_SENT -> appendSentDigits(leg, event.getString(Event.TEXT_FIELD_NUMBER), editor);
             case SPEECH_TRANSCRIBED, PLAYBACK_FINISHED -> {}
-            default ->
-                throw new IllegalStateException("Event " + event.getSequence() + " of call " + event.getCallId()
-                        + " has the unexpected type " + event.getTypeValue());
+            default -> throw createUnexpectedEvent(event, "has an unexpected type");
         }
-        next.setLegs(index, leg);
+        editor.finishElement();
     }
 
-    private static void collectDigit(Leg.Builder leg, String digit) {
+    private static void setState(WireEditor editor, Leg.State state, int timeField, long timeMicros) {
+        editor.setVarint(Leg.STATE_FIELD_NUMBER, state.getNumber());
+        editor.setFixed64(timeField, timeMicros);
+    }
+
+    private static void collectDigit(WireLeg leg, String digit, WireEditor editor) {
         Gather gather = leg.getGather();
         if (leg.hasGather() && !digit.equals(gather.getTerminator())) {
-            leg.setGather(gather.toBuilder().setDigits(gather.getDigits() + digit));
+            editor.setMessage(
+                    Leg.GATHER_FIELD_NUMBER,
+                    gather.toBuilder().setDigits(gather.getDigits() + digit).build());
         }
     }
 
-    private static void appendSentDigits(Leg.Builder leg, String digits) {
-        String allDigits = leg.getSentDigits() + digits;
-        leg.setSentDigits(allDigits.substring(Math.max(0, allDigits.length() - RETAINED_SENT_DIGIT_COUNT)))
-                .setSentDigitCount(leg.getSentDigitCount() + digits.length());
+    private static void appendSentDigits(WireLeg leg, String digits, WireEditor editor) {
+        String allDigits = leg.getString(Leg.SENT_DIGITS_FIELD_NUMBER) + digits;
+        editor.setVarint(
+                Leg.SENT_DIGIT_COUNT_FIELD_NUMBER, leg.getLong(Leg.SENT_DIGIT_COUNT_FIELD_NUMBER) + digits.length());
+        editor.setString(
+                Leg.SENT_DIGITS_FIELD_NUMBER,
+                allDigits.substring(Math.max(0, allDigits.length() - RETAINED_SENT_DIGIT_COUNT)));
     }
 
-    private static int getLegIndex(CallState call, String legId) {
-        int index = Calls.findLegIndex(call, legId);
-        if (index < 0) {
-            throw new IllegalStateException(
-                    "Call " + call.getCallId() + " has no leg " + legId + " at sequence " + call.getSequence());
+    private static WireLeg getLeg(WireCall call, WireEvent event) {
+        WireLeg leg = call.findLeg(event.getLegId());
+        if (leg == null) {
+            throw createUnexpectedEvent(event, "names the unknown leg " + event.getLegId());
         }
-        return index;
+        return leg;
+    }
+
+    private static IllegalStateException createUnexpectedEvent(WireEvent event, String problem) {
+        return new IllegalStateException("Event " + event.getSequence() + " (" + event.getType() + ") of call "
+                + event.getString(Event.CALL_ID_FIELD_NUMBER) + " " + problem);
     }
 }

@@ -8,12 +8,10 @@ import io.callswitch.protocol.proto.Leg;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
-/** Queries on a {@link CallState}. */
+/** Queries and checks on a call's state. */
 public final class Calls {
-    /** The result of {@link #getNextDeadlineMicros} for a call with no timer. */
-    public static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private Calls() {}
 
@@ -22,13 +20,13 @@ public final class Calls {
     }
 
     /** Throws {@code call_ended} or {@code call_superseded} unless {@code call} is active. */
-    public static void requireActive(CallState call) {
+    public static void requireActive(WireCall call) {
         if (call.getStatus() == CallState.Status.ENDED) {
             throw new ProblemException(new Problem(
                     ErrorCode.CALL_ENDED, "Call " + call.getCallId() + " has ended.", call.getCallId(), List.of()));
         }
         if (call.getStatus() == CallState.Status.SUPERSEDED) {
-            List<String> successorIds = getSuccessorIds(call);
+            List<String> successorIds = getSuccessorIds(call.decodeState());
             String detail = "Call " + call.getCallId() + " was superseded by " + String.join(", ", successorIds) + ".";
             throw new ProblemException(new Problem(ErrorCode.CALL_SUPERSEDED, detail, call.getCallId(), successorIds));
         }
@@ -40,31 +38,17 @@ public final class Calls {
                 .toList();
     }
 
-    /** Returns the time from which {@link CallEngine#expireTimers} has an effect, or {@link #NO_DEADLINE}. */
-    public static long getNextDeadlineMicros(CallState call) {
-        long deadlineMicros = call.getEndDeadlineMicros();
-        for (int index = 0; index < call.getLegsCount(); index++) {
-            Leg leg = call.getLegs(index);
-            deadlineMicros = selectEarlierDeadline(deadlineMicros, leg.getRingDeadlineMicros());
-            deadlineMicros =
-                    selectEarlierDeadline(deadlineMicros, leg.getGather().getDeadlineMicros());
-        }
-        return deadlineMicros == 0 ? NO_DEADLINE : deadlineMicros;
-    }
-
-    /** Returns the leg, unless it has hung up or is not in {@code call}. */
-    public static @Nullable Leg findLeg(CallState call, String legId) {
-        int index = findLegIndex(call, legId);
-        return index < 0 ? null : call.getLegs(index);
-    }
-
     /** Returns the distinct agents of the call's legs, in leg order. */
     public static List<String> getAgentIds(CallState call) {
+        return collectAgentIds(call.getLegsList(), Leg::getAgentId);
+    }
+
+    static <L> List<String> collectAgentIds(List<L> legs, Function<L, String> getAgentId) {
         String firstAgentId = null;
         // Most calls have at most one agent and need no set.
         Set<String> agentIds = null;
-        for (int index = 0; index < call.getLegsCount(); index++) {
-            String agentId = call.getLegs(index).getAgentId();
+        for (int index = 0; index < legs.size(); index++) {
+            String agentId = getAgentId.apply(legs.get(index));
             if (agentId.isEmpty()) {
                 continue;
             }
@@ -88,7 +72,11 @@ public final class Calls {
     }
 
     public static boolean isAnswered(Leg leg) {
-        return leg.getState() == Leg.State.ANSWERED || leg.getState() == Leg.State.HELD;
+        return isAnswered(leg.getState());
+    }
+
+    static boolean isAnswered(Leg.State state) {
+        return state == Leg.State.ANSWERED || state == Leg.State.HELD;
     }
 
     /** Returns the total time that {@code leg} was on hold until {@code timeMicros}. */
@@ -97,26 +85,8 @@ public final class Calls {
         return leg.getHoldMicros() + (held ? Math.max(0, timeMicros - leg.getHeldAtMicros()) : 0);
     }
 
-    static int findLegIndex(CallState call, String legId) {
-        for (int index = 0; index < call.getLegsCount(); index++) {
-            if (call.getLegs(index).getLegId().equals(legId)) {
-                return index;
-            }
-        }
-        return -1;
-    }
-
-    static int findPlaybackIndex(CallState call, String playbackId) {
-        for (int index = 0; index < call.getPlaybacksCount(); index++) {
-            if (call.getPlaybacks(index).getPlaybackId().equals(playbackId)) {
-                return index;
-            }
-        }
-        return -1;
-    }
-
-    static Leg requireLeg(CallState call, String legId) {
-        Leg leg = findLeg(call, legId);
+    static WireLeg requireLeg(WireCall call, String legId) {
+        WireLeg leg = call.findLeg(legId);
         if (leg == null) {
             throw createInvalidState("Leg " + legId + " has hung up or is not in call " + call.getCallId() + ".");
         }
@@ -124,7 +94,7 @@ public final class Calls {
     }
 
     /** Returns whether {@code call} itself created the leg, which a leg id tells without any stored list. */
-    static boolean hasCreatedLeg(CallState call, String legId) {
+    static boolean hasCreatedLeg(WireCall call, String legId) {
         String prefix = call.getCallId() + "-";
         if (!legId.startsWith(prefix)) {
             return false;

@@ -1,6 +1,7 @@
 package io.callswitch.calls;
 
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.wire.Wire;
 import java.util.zip.CRC32C;
 
 /** The properties of a command that routing and de-duplication need. */
@@ -22,9 +23,11 @@ public final class Commands {
      * white space of the JSON body do not affect it.
      */
     public static int computeFingerprint(Command command) {
-        byte[] bytes = command.toBuilder().clearRequestId().build().toByteArray();
+        byte[] bytes = command.toByteArray();
+        // The request id is the first field.
+        int start = command.getRequestId().isEmpty() ? 0 : Wire.skipField(bytes, 0);
         var checksum = new CRC32C();
-        checksum.update(bytes);
+        checksum.update(bytes, start, bytes.length - start);
         return (int) checksum.getValue();
     }
 }

@@ -1,12 +1,12 @@
 package io.callswitch.calls;
 
-import static io.callswitch.calls.CallEditor.createLegEvent;
+import static io.callswitch.calls.EventDraft.createLegEvent;
 
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Gather;
-import io.callswitch.protocol.proto.Leg;
 import java.util.concurrent.TimeUnit;
 
 /** Sends DTMF digits, and gathers received ones. */
@@ -27,13 +27,13 @@ public final class Digits {
     }
 
     static void sendDigits(CallEditor editor, Command command) {
-        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         editor.emitResult(
                 command, createLegEvent(EventType.DTMF_SENT, leg.getLegId()).setText(command.getDigits()));
     }
 
     static void startGather(CallEditor editor, Command command) {
-        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         if (leg.hasGather()) {
             throw Calls.createInvalidState("Leg " + leg.getLegId() + " already runs gather "
                     + leg.getGather().getGatherId() + ".");
@@ -48,19 +48,20 @@ public final class Digits {
                 .build();
         editor.emitResult(
                         command,
-                        createLegEvent(EventType.GATHER_STARTED, leg.getLegId()).setGather(gather))
+                        createLegEvent(EventType.GATHER_STARTED, leg.getLegId())
+                                .setPayload(Event.GATHER_FIELD_NUMBER, gather))
                 .setGatherId(gather.getGatherId());
     }
 
     /** Masks a sensitive digit that a trunk sent in clear, as it does until the gather's directive reaches it. */
-    static String maskDigit(Leg leg, String digit) {
+    static String maskDigit(WireLeg leg, String digit) {
         Gather gather = leg.getGather();
         return gather.getSensitive() && !digit.equals(gather.getTerminator()) ? MASK : digit;
     }
 
     /** Finishes the leg's gather if {@code digit}, whose event is already emitted, completes it. */
     static void finishGatherIfComplete(CallEditor editor, String legId, String digit) {
-        Leg leg = Calls.requireLeg(editor.getCall(), legId);
+        WireLeg leg = Calls.requireLeg(editor.getCall(), legId);
         if (!leg.hasGather()) {
             return;
         }
@@ -72,9 +73,9 @@ public final class Digits {
         }
     }
 
-    static void finishGather(CallEditor editor, Leg leg, Reason reason) {
+    static void finishGather(CallEditor editor, WireLeg leg, Reason reason) {
         editor.emitEvent(createLegEvent(EventType.GATHER_FINISHED, leg.getLegId())
-                .setGather(leg.getGather())
+                .setPayload(Event.GATHER_FIELD_NUMBER, leg.getGather())
                 .setReason(reason));
     }
 }

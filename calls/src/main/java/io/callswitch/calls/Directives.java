@@ -1,52 +1,30 @@
 package io.callswitch.calls;
 
 import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Playback;
+import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireWriter;
+import java.util.List;
 
 /**
  * Derives directives from call state. A version is the call's version base plus its sequence, so it rises for each leg
  * through joins and splits with no counter in the leg. Legs on the manual trunk have no directives.
  */
 public final class Directives {
+    private static final int USUAL_DIRECTIVE_BYTES = 96;
+
     private Directives() {}
 
-    /** Passes the current directive of each live leg to {@code sink}, as a new owner or a reconnected trunk needs. */
-    public static void collectAll(CallState call, Sink sink) {
-        for (int index = 0; index < call.getLegsCount(); index++) {
-            collectLeg(call, call.getLegs(index), sink);
-        }
-    }
-
-    /**
-     * Passes the directives that {@code event} changed to {@code sink}. A leg that hung up is no longer in the state, so
-     * the caller must keep its {@code RELEASE} until the trunk acknowledges it.
-     *
-     * @param call the state of the event's call after {@code event}, or after a later event
-     */
-    public static void collectChanges(CallState call, Event event, Sink sink) {
-        switch (event.getType()) {
-            case CALL_CREATED, CALL_JOINED, RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED, RECORDING_STOPPED ->
-                collectAll(call, sink);
-            case PLAYBACK_STARTED, PLAYBACK_FINISHED -> {
-                if (event.getPlayback().getLegId().isEmpty()) {
-                    collectAll(call, sink);
-                } else {
-                    collectEventLeg(call, event, sink);
-                }
-            }
-            case GATHER_STARTED, GATHER_FINISHED -> {
-                if (event.getGather().getSensitive()) {
-                    collectEventLeg(call, event, sink);
-                }
-            }
-            case LEG_CREATED, LEG_ANSWERED, LEG_HELD, LEG_UNHELD, LEG_MUTED, LEG_UNMUTED, LEG_ROLE_CHANGED, DTMF_SENT ->
-                collectEventLeg(call, event, sink);
-            case LEG_HANGUP -> collectRelease(call, event, sink);
-            default -> {}
+    /** Adds the current directive of each live leg to {@code directives}, as a new owner or a reconnected trunk needs. */
+    public static void collectAll(WireCall call, List<LegDirective> directives) {
+        for (WireLeg leg : call.getLegs()) {
+            collectLeg(call, leg, leg.getLegId(), directives);
         }
     }
 
@@ -54,15 +32,46 @@ public final class Directives {
         return call.getDirectiveVersionBase() + call.getSequence();
     }
 
-    private static void collectEventLeg(CallState call, Event event, Sink sink) {
-        Leg leg = Calls.findLeg(call, event.getLegId());
-        if (leg != null) {
-            collectLeg(call, leg, sink);
+    /**
+     * Adds the directives that {@code event} changed to {@code directives}. A leg that hung up is no longer in the state,
+     * so the owner must keep its {@code RELEASE} until the trunk acknowledges it.
+     *
+     * @param call the state of the event's call after {@code event}, or after a later event
+     */
+    static void collectChanges(WireCall call, WireEvent event, List<LegDirective> directives) {
+        switch (event.getType()) {
+            case CALL_CREATED, CALL_JOINED, RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED, RECORDING_STOPPED ->
+                collectAll(call, directives);
+            case PLAYBACK_STARTED, PLAYBACK_FINISHED -> {
+                if (!event.getMessage(Event.PLAYBACK_FIELD_NUMBER, WirePlayback.LAST_FIELD)
+                        .hasField(Playback.LEG_ID_FIELD_NUMBER)) {
+                    collectAll(call, directives);
+                } else {
+                    collectEventLeg(call, event, directives);
+                }
+            }
+            case GATHER_STARTED, GATHER_FINISHED -> {
+                if (event.parseField(Event.GATHER_FIELD_NUMBER, Gather.parser()).getSensitive()) {
+                    collectEventLeg(call, event, directives);
+                }
+            }
+            case LEG_CREATED, LEG_ANSWERED, LEG_HELD, LEG_UNHELD, LEG_MUTED, LEG_UNMUTED, LEG_ROLE_CHANGED, DTMF_SENT ->
+                collectEventLeg(call, event, directives);
+            case LEG_HANGUP -> collectRelease(call, event, directives);
+            default -> {}
         }
     }
 
-    private static void collectLeg(CallState call, Leg leg, Sink sink) {
-        if (leg.getTrunk().equals(Trunks.MANUAL)) {
+    private static void collectEventLeg(WireCall call, WireEvent event, List<LegDirective> directives) {
+        WireLeg leg = call.findLeg(event.getLegId());
+        if (leg != null) {
+            collectLeg(call, leg, event.getLegId(), directives);
+        }
+    }
+
+    private static void collectLeg(WireCall call, WireLeg leg, String legId, List<LegDirective> directives) {
+        String trunk = leg.getTrunk();
+        if (trunk.equals(Trunks.MANUAL)) {
             return;
         }
         Directive.State state = switch (leg.getState()) {
@@ -70,52 +79,69 @@ public final class Directives {
             case HELD -> Directive.State.HOLD;
             case CREATED, RINGING, UNRECOGNIZED -> Directive.State.RING;
         };
-        Directive.Builder directive = createDirective(call, leg)
-                .setState(state)
-                .setMuted(leg.getMuted())
-                .setRole(leg.getRole())
-                .setRecording(call.hasRecording() && !call.getRecording().getPaused())
-                .setMaskDigits(leg.getGather().getSensitive())
-                .setSentDigitCount(leg.getSentDigitCount())
-                .setSentDigits(leg.getSentDigits());
-        for (Playback playback : call.getPlaybacksList()) {
-            if (Playbacks.isAudible(playback, leg.getLegId())) {
-                directive.addPlaybacks(Directive.Playback.newBuilder()
-                        .setPlaybackId(playback.getPlaybackId())
-                        .setMedia(playback.getMedia())
-                        .setText(playback.getText()));
+        WireWriter output = beginDirective(call, leg, legId, state);
+        output.writeBoolean(Directive.MUTED_FIELD_NUMBER, leg.isMuted());
+        output.writeBoolean(
+                Directive.RECORDING_FIELD_NUMBER,
+                call.hasRecording() && !call.getRecording().getPaused());
+        for (WirePlayback playback : call.getPlaybacks()) {
+            if (playback.isAudible(legId)) {
+                writePlayback(output, playback);
             }
         }
-        sink.addDirective(leg.getTrunk(), directive.build());
+        output.writeBoolean(Directive.MASK_DIGITS_FIELD_NUMBER, leg.getGather().getSensitive());
+        output.copyField(Directive.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER, leg, Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER);
+        output.copyField(Directive.ROLE_FIELD_NUMBER, leg, Leg.ROLE_FIELD_NUMBER);
+        output.copyField(Directive.SENT_DIGIT_COUNT_FIELD_NUMBER, leg, Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);
+        output.copyField(Directive.SENT_DIGITS_FIELD_NUMBER, leg, Leg.SENT_DIGITS_FIELD_NUMBER);
+        directives.add(new LegDirective(
+                trunk,
+                legId,
+                call.getNumber(),
+                call.getDirectiveVersion(),
+                /* release= */ false,
+                output.toByteString()));
     }
 
-    private static void collectRelease(CallState call, Event event, Sink sink) {
-        Leg leg = event.getBill().getLeg();
-        if (!leg.getTrunk().equals(Trunks.MANUAL)) {
-            Directive release = createDirective(call, leg)
-                    .setLegId(event.getLegId())
-                    .setState(Directive.State.RELEASE)
-                    .setCause(event.getBill().getCause())
-                    .setLastSignalSequence(Math.max(leg.getLastSignalSequence(), event.getSignalSequence()))
-                    .build();
-            sink.addDirective(leg.getTrunk(), release);
+    private static void writePlayback(WireWriter output, WirePlayback playback) {
+        int start = output.beginMessage(Directive.PLAYBACKS_FIELD_NUMBER);
+        output.copyField(Directive.Playback.PLAYBACK_ID_FIELD_NUMBER, playback, Playback.PLAYBACK_ID_FIELD_NUMBER);
+        output.copyField(Directive.Playback.MEDIA_FIELD_NUMBER, playback, Playback.MEDIA_FIELD_NUMBER);
+        output.copyField(Directive.Playback.TEXT_FIELD_NUMBER, playback, Playback.TEXT_FIELD_NUMBER);
+        output.endContent(start);
+    }
+
+    private static void collectRelease(WireCall call, WireEvent event, List<LegDirective> directives) {
+        WireMessage bill = event.getMessage(Event.BILL_FIELD_NUMBER, Bill.HUNG_UP_BY_FIELD_NUMBER);
+        WireMessage leg = bill.getMessage(Bill.LEG_FIELD_NUMBER, WireLeg.LAST_FIELD);
+        String trunk = leg.getString(Leg.TRUNK_FIELD_NUMBER);
+        if (trunk.equals(Trunks.MANUAL)) {
+            return;
         }
+        WireWriter output = beginDirective(call, leg, event.getLegId(), Directive.State.RELEASE);
+        output.copyField(Directive.CAUSE_FIELD_NUMBER, bill, Bill.CAUSE_FIELD_NUMBER);
+        output.writeVarint(
+                Directive.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER,
+                Math.max(leg.getLong(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER), event.getSignalSequence()));
+        directives.add(new LegDirective(
+                trunk,
+                event.getLegId(),
+                call.getNumber(),
+                call.getDirectiveVersion(),
+                /* release= */ true,
+                output.toByteString()));
     }
 
-    private static Directive.Builder createDirective(CallState call, Leg leg) {
-        return Directive.newBuilder()
-                .setLegId(leg.getLegId())
-                .setVersion(getVersion(call))
-                .setCallId(call.getCallId())
-                .setInbound(leg.getInbound())
-                .setFrom(leg.getFrom())
-                .setTo(leg.getTo())
-                .setAgentId(leg.getAgentId())
-                .setLastSignalSequence(leg.getLastSignalSequence());
-    }
-
-    /** Receives directives with the name of their trunk. */
-    public interface Sink {
-        void addDirective(String trunk, Directive directive);
+    private static WireWriter beginDirective(WireCall call, WireMessage leg, String legId, Directive.State state) {
+        var output = new WireWriter(USUAL_DIRECTIVE_BYTES);
+        output.writeString(Directive.LEG_ID_FIELD_NUMBER, legId);
+        output.writeVarint(Directive.VERSION_FIELD_NUMBER, call.getDirectiveVersion());
+        output.copyField(Directive.CALL_ID_FIELD_NUMBER, call, CallState.CALL_ID_FIELD_NUMBER);
+        output.writeVarint(Directive.STATE_FIELD_NUMBER, state.getNumber());
+        output.copyField(Directive.INBOUND_FIELD_NUMBER, leg, Leg.INBOUND_FIELD_NUMBER);
+        output.copyField(Directive.FROM_FIELD_NUMBER, leg, Leg.FROM_FIELD_NUMBER);
+        output.copyField(Directive.TO_FIELD_NUMBER, leg, Leg.TO_FIELD_NUMBER);
+        output.copyField(Directive.AGENT_ID_FIELD_NUMBER, leg, Leg.AGENT_ID_FIELD_NUMBER);
+        return output;
     }
 }

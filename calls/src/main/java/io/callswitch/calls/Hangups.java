@@ -1,45 +1,48 @@
 package io.callswitch.calls;
 
-import static io.callswitch.calls.CallEditor.createEvent;
-import static io.callswitch.calls.CallEditor.createLegEvent;
+import static io.callswitch.calls.EventDraft.createEvent;
+import static io.callswitch.calls.EventDraft.createLegEvent;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Bill.Initiator;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.wire.WireWriter;
 import java.util.function.Predicate;
 
 /** Ends legs and calls, after closing whatever they have open. */
 final class Hangups {
+    private static final int ENDING_BYTES = 24;
+
     private Hangups() {}
 
     static void executeHangup(CallEditor editor, Command command) {
         if (command.getLegId().isEmpty()) {
-            for (Leg leg : editor.getCall().getLegsList()) {
+            for (WireLeg leg : editor.getCall().getLegs()) {
                 editor.emitEvent(prepareCommandHangup(editor, leg, command));
             }
             editor.emitResult(command, prepareCallEnd(editor, Reason.HANGUP));
             return;
         }
-        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         editor.emitResult(command, prepareCommandHangup(editor, leg, command));
-        completeHangup(editor, Calls.isAnswered(leg), Reason.HANGUP);
+        completeHangup(editor, leg.isAnswered(), Reason.HANGUP);
     }
 
     /** Hangs up the legs that match {@code selector} on the switch's own initiative. */
-    static void releaseLegs(CallEditor editor, Predicate<Leg> selector, HangupCause cause, Reason reason) {
+    static void releaseLegs(CallEditor editor, Predicate<WireLeg> selector, HangupCause cause, Reason reason) {
         boolean released = false;
         boolean answered = false;
-        for (Leg leg : editor.getCall().getLegsList()) {
+        for (WireLeg leg : editor.getCall().getLegs()) {
             if (selector.test(leg)) {
                 releaseLeg(editor, leg, cause, reason);
                 released = true;
-                answered |= Calls.isAnswered(leg);
+                answered |= leg.isAnswered();
             }
         }
         if (released) {
@@ -48,19 +51,14 @@ final class Hangups {
     }
 
     /** Closes the gather and playbacks of {@code leg}, and returns its hangup event for the caller to emit. */
-    static Event.Builder prepareHangup(CallEditor editor, Leg leg, Bill.Builder bill, Reason reason) {
+    static EventDraft prepareHangup(CallEditor editor, WireLeg leg, Ending ending, Reason reason) {
         if (leg.hasGather()) {
             Digits.finishGather(editor, leg, Reason.HANGUP);
         }
         Playbacks.finishPlaybacks(editor, leg.getLegId(), Reason.HANGUP);
-        bill.setLeg(leg.toBuilder().clearLegId().clearGather().clearSentDigits().clearRingDeadlineMicros());
         return createLegEvent(EventType.LEG_HANGUP, leg.getLegId())
-                .setBill(bill)
+                .setPayload(Event.BILL_FIELD_NUMBER, encodeBill(leg, ending))
                 .setReason(reason);
-    }
-
-    static Bill.Builder createBill(Initiator initiator, int cause, long endedAtMicros) {
-        return Bill.newBuilder().setHungUpBy(initiator).setCause(cause).setEndedAtMicros(endedAtMicros);
     }
 
     /**
@@ -69,14 +67,14 @@ final class Hangups {
      * @param answered whether a leg that has just hung up was answered
      */
     static void completeHangup(CallEditor editor, boolean answered, Reason reason) {
-        CallState call = editor.getCall();
+        WireCall call = editor.getCall();
         ReleasePolicy policy = call.getReleasePolicy();
         boolean releasesPeer =
                 policy == ReleasePolicy.RELEASE || (policy == ReleasePolicy.RELEASE_IF_ANSWERED && answered);
-        if (call.getLegsCount() == 1 && releasesPeer) {
-            releaseLeg(editor, call.getLegs(0), HangupCause.NORMAL_CLEARING, Reason.PEER_HANGUP);
+        if (call.getLegs().size() == 1 && releasesPeer) {
+            releaseLeg(editor, call.getLegs().getFirst(), HangupCause.NORMAL_CLEARING, Reason.PEER_HANGUP);
         }
-        if (editor.getCall().getLegsCount() == 0) {
+        if (editor.getCall().getLegs().isEmpty()) {
             editor.emitEvent(prepareCallEnd(editor, reason));
         }
     }
@@ -86,23 +84,23 @@ final class Hangups {
         return command.getKeepOnFailure() ? ReleasePolicy.RELEASE_IF_ANSWERED : ReleasePolicy.RELEASE;
     }
 
-    private static void releaseLeg(CallEditor editor, Leg leg, HangupCause cause, Reason reason) {
-        Bill.Builder bill = createBill(Initiator.SWITCH, cause.getCode(), editor.getNowMicros());
-        editor.emitEvent(prepareHangup(editor, leg, bill, reason));
+    private static void releaseLeg(CallEditor editor, WireLeg leg, HangupCause cause, Reason reason) {
+        var ending = new Ending(Initiator.SWITCH, cause.getCode(), editor.getNowMicros());
+        editor.emitEvent(prepareHangup(editor, leg, ending, reason));
     }
 
-    private static Event.Builder prepareCommandHangup(CallEditor editor, Leg leg, Command command) {
-        boolean rejected = leg.getInbound() && !Calls.isAnswered(leg);
+    private static EventDraft prepareCommandHangup(CallEditor editor, WireLeg leg, Command command) {
+        boolean rejected = leg.isInbound() && !leg.isAnswered();
         HangupCause defaultCause = rejected ? HangupCause.CALL_REJECTED : HangupCause.NORMAL_CLEARING;
         int cause = command.getCause() == 0 ? defaultCause.getCode() : command.getCause();
         return prepareHangup(
-                editor, leg, createBill(Initiator.APPLICATION, cause, editor.getNowMicros()), Reason.HANGUP);
+                editor, leg, new Ending(Initiator.APPLICATION, cause, editor.getNowMicros()), Reason.HANGUP);
     }
 
     /** Closes the call's playbacks, recording and queue stay, and returns its last event for the caller to emit. */
-    private static Event.Builder prepareCallEnd(CallEditor editor, Reason reason) {
+    private static EventDraft prepareCallEnd(CallEditor editor, Reason reason) {
         Playbacks.finishPlaybacks(editor, "", Reason.HANGUP);
-        CallState call = editor.getCall();
+        WireCall call = editor.getCall();
         if (call.hasRecording()) {
             editor.emitEvent(Recordings.createStoppedEvent(call.getRecording(), Reason.HANGUP));
         }
@@ -111,4 +109,20 @@ final class Hangups {
         }
         return createEvent(EventType.CALL_ENDED).setReason(reason);
     }
+
+    /** The bill's leg omits its id, which the event has, and what only a live leg needs. */
+    private static ByteString encodeBill(WireLeg leg, Ending ending) {
+        var bill = new WireWriter(leg.getSizeBytes() + ENDING_BYTES);
+        int start = bill.beginMessage(Bill.LEG_FIELD_NUMBER);
+        bill.copyFields(leg, Leg.STATE_FIELD_NUMBER, Leg.HOLD_MICROS_FIELD_NUMBER);
+        bill.copyField(leg, Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);
+        bill.endContent(start);
+        bill.writeFixed64(Bill.ENDED_AT_MICROS_FIELD_NUMBER, ending.timeMicros());
+        bill.writeVarint(Bill.CAUSE_FIELD_NUMBER, ending.cause());
+        bill.writeVarint(Bill.HUNG_UP_BY_FIELD_NUMBER, ending.initiator().getNumber());
+        return bill.toByteString();
+    }
+
+    /** Who hung up a leg, with which Q.850 cause, and when. */
+    record Ending(Initiator initiator, int cause, long timeMicros) {}
 }

@@ -1,16 +1,18 @@
 package io.callswitch.calls;
 
-import static io.callswitch.calls.CallEditor.createEvent;
+import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
-import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.wire.WireEditor;
+import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
 
 /** Merges two calls into a new one: {@code bridge}, {@code attended_transfer} and {@code conference}. */
@@ -18,25 +20,28 @@ final class Joins {
     private Joins() {}
 
     static void joinCalls(
-            TransitionBuilder transition, CallState addressed, CallState other, long otherEventIndex, Command command) {
+            TransitionBuilder transition, WireCall addressed, WireCall other, long otherEventIndex, Command command) {
         validateSources(addressed, other, command.getDropLegIdsList());
-        List<Attribute> attributes = Attributes.mergeChanges(other.getAttributesList(), addressed.getAttributesList());
-        Attributes.requireWithinLimit(attributes, ErrorCode.INVALID_STATE);
+        var merger = new WireEditor(other, new WireWriter(0));
+        Attributes.mergeChanges(merger, other, addressed, CallState.ATTRIBUTES_FIELD_NUMBER);
+        WireMessage attributeSource = merger.toMessage();
+        Attributes.requireWithinLimit(attributeSource, ErrorCode.INVALID_STATE);
 
-        CallState.Builder builder = transition.allocateCall().addAllAttributes(attributes);
-        mergeLegs(builder, addressed, other, command);
-        mergeContext(builder, addressed, other);
-        CallState target = builder.build();
-        for (CallState source : List.of(addressed, other)) {
-            transition.editCall(CallReducer.supersedeByJoin(source, target.getCallId(), transition.getNowMicros()));
+        String targetId = transition.allocateCallId();
+        WireCall target = createTarget(targetId, addressed, other, attributeSource, command);
+        for (WireCall source : List.of(addressed, other)) {
+            transition.editCall(CallReducer.supersedeByJoin(source, targetId, transition.getNowMicros()));
         }
+
         CallEditor editor = transition.editCall(target);
+        var sources = List.of(
+                RelatedCalls.describeSource(addressed, addressed.getSequence()).build(),
+                RelatedCalls.describeSource(other, other.getSequence())
+                        .setLastEventIndex(otherEventIndex)
+                        .build());
         var event = createEvent(EventType.CALL_JOINED)
                 .setReason(Reason.valueOf(command.getType().name()))
-                .addSources(RelatedCalls.describeSource(addressed, addressed.getSequence()))
-                .addSources(
-                        RelatedCalls.describeSource(other, other.getSequence()).setLastEventIndex(otherEventIndex))
-                .addTargets(RelatedCalls.describeTarget(target));
+                .setRelatedCalls(sources, List.of(RelatedCalls.describeTarget(target)));
         editor.emitResult(command, event).setConferenceId(target.getConferenceId());
         Hangups.releaseLegs(
                 editor,
@@ -46,7 +51,6 @@ final class Joins {
 
         // Otherwise a leg that left one of the sources and now returns would hear such a playback twice.
         Playbacks.finishPlaybacks(editor, "", Reason.JOINED);
-
         // A source emits nothing after the join, so the target closes what lost a conflict.
         if (other.hasRecording() && !other.getRecording().equals(target.getRecording())) {
             editor.emitEvent(Recordings.createStoppedEvent(other.getRecording(), Reason.JOINED));
@@ -56,70 +60,88 @@ final class Joins {
         }
     }
 
-    private static void validateSources(CallState addressed, CallState other, List<String> dropLegIds) {
+    private static void validateSources(WireCall addressed, WireCall other, List<String> dropLegIds) {
         Calls.requireActive(addressed);
         if (addressed.getCallId().equals(other.getCallId())) {
             throw new ProblemException(
                     ErrorCode.INVALID_REQUEST, "other_call_id names the addressed call " + addressed.getCallId() + ".");
         }
         Calls.requireActive(other);
-        LegCommands.requireLegCount(addressed.getLegsCount() + other.getLegsCount());
-        Playbacks.requireCapacity(addressed, other.getPlaybacksList());
+        LegCommands.requireLegCount(addressed.getLegs().size() + other.getLegs().size());
+        Playbacks.requireCapacity(addressed, other.getPlaybacks());
         for (String legId : dropLegIds) {
-            if (Calls.findLeg(addressed, legId) == null && Calls.findLeg(other, legId) == null) {
+            if (addressed.findLeg(legId) == null && other.findLeg(legId) == null) {
                 throw Calls.createInvalidState("Leg " + legId + " of drop_leg_ids has hung up or is in neither "
                         + addressed.getCallId() + " nor " + other.getCallId() + ".");
             }
         }
-        for (CallState source : List.of(addressed, other)) {
-            if (!dropLegIds.isEmpty() && dropLegIds.containsAll(Calls.getLegIds(source))) {
+        for (WireCall source : List.of(addressed, other)) {
+            if (!dropLegIds.isEmpty() && dropLegIds.containsAll(source.getLegIds())) {
                 throw Calls.createInvalidState(
                         "Call " + source.getCallId() + " has no leg besides those in drop_leg_ids.");
             }
         }
     }
 
-    private static void mergeLegs(CallState.Builder target, CallState addressed, CallState other, Command command) {
-        target.addAllLegs(addressed.getLegsList());
-        for (Leg leg : other.getLegsList()) {
-            // Without an explicit role, a monitor of a merged conference must not become audible.
-            boolean keepsRole = command.getRoleValue() == 0;
-            target.addLegs(
-                    keepsRole ? leg : leg.toBuilder().setRole(command.getRole()).build());
+    private static WireCall createTarget(
+            String targetId, WireCall addressed, WireCall other, WireMessage attributeSource, Command command) {
+        String conferenceId = addressed.getConferenceId();
+        if (conferenceId.isEmpty()
+                && (command.getType() == Command.Type.CONFERENCE
+                        || !other.getConferenceId().isEmpty())) {
+            conferenceId = CallIds.formatConferenceId(targetId);
         }
-        if (!addressed.getConferenceId().isEmpty()) {
-            target.setConferenceId(addressed.getConferenceId());
-        } else if (command.getType() == Command.Type.CONFERENCE
-                || !other.getConferenceId().isEmpty()) {
-            target.setConferenceId(CallIds.formatConferenceId(target.getCallId()));
-        } else {
-            target.setReleasePolicy(Hangups.selectReleasePolicy(command));
+        var target = new WireWriter(addressed.getSizeBytes() + other.getSizeBytes());
+        target.writeString(CallState.CALL_ID_FIELD_NUMBER, targetId);
+        target.copyField(addressed, CallState.INTERACTION_ID_FIELD_NUMBER);
+        target.writeString(CallState.CONFERENCE_ID_FIELD_NUMBER, conferenceId);
+        target.writeVarint(
+                CallState.DIRECTIVE_VERSION_BASE_FIELD_NUMBER,
+                Math.max(addressed.getDirectiveVersion(), other.getDirectiveVersion()));
+        target.copyField(addressed, CallState.LEGS_FIELD_NUMBER);
+        writeOtherLegs(target, other, command);
+        target.copyField(attributeSource, CallState.ATTRIBUTES_FIELD_NUMBER);
+        writeContext(target, addressed, other);
+        if (conferenceId.isEmpty()) {
+            target.writeVarint(
+                    CallState.RELEASE_POLICY_FIELD_NUMBER,
+                    Hangups.selectReleasePolicy(command).getNumber());
+        }
+        return new WireCall(target.wrapMessage(0, WireCall.LAST_FIELD));
+    }
+
+    private static void writeOtherLegs(WireWriter target, WireCall other, Command command) {
+        // Without an explicit role, a monitor of a merged conference must not become audible.
+        if (command.getRoleValue() == 0) {
+            target.copyField(other, CallState.LEGS_FIELD_NUMBER);
+            return;
+        }
+        for (WireLeg leg : other.getLegs()) {
+            int start = target.beginMessage(CallState.LEGS_FIELD_NUMBER);
+            target.copyFields(leg, Leg.LEG_ID_FIELD_NUMBER, Leg.ROLE_FIELD_NUMBER - 1);
+            target.writeVarint(Leg.ROLE_FIELD_NUMBER, command.getRoleValue());
+            target.copyFields(leg, Leg.ROLE_FIELD_NUMBER + 1, WireLeg.LAST_FIELD);
+            target.endContent(start);
         }
     }
 
-    private static void mergeContext(CallState.Builder target, CallState addressed, CallState other) {
-        CallState callerSide = hasInboundLeg(other) && !hasInboundLeg(addressed) ? other : addressed;
-        target.setInteractionId(addressed.getInteractionId())
-                .setDirectiveVersionBase(Math.max(Directives.getVersion(addressed), Directives.getVersion(other)))
-                .setFrom(callerSide.getFrom())
-                .setTo(callerSide.getTo())
-                .setQueue(addressed.getQueue().isEmpty() ? other.getQueue() : addressed.getQueue())
-                .setEndDeadlineMicros(
-                        Calls.selectEarlierDeadline(addressed.getEndDeadlineMicros(), other.getEndDeadlineMicros()))
-                .addAllPlaybacks(addressed.getPlaybacksList())
-                .addAllPlaybacks(other.getPlaybacksList());
-        // The addressed call comes last, so it wins.
-        for (CallState source : List.of(other, addressed)) {
-            if (source.hasRecording()) {
-                target.setRecording(source.getRecording());
-            }
-            if (source.hasQueueStay() && source.getQueue().equals(target.getQueue())) {
-                target.setQueueStay(source.getQueueStay());
-            }
-        }
+    /** The addressed call wins each conflict. */
+    private static void writeContext(WireWriter target, WireCall addressed, WireCall other) {
+        WireCall callerSide = hasInboundLeg(other) && !hasInboundLeg(addressed) ? other : addressed;
+        target.copyFields(callerSide, CallState.FROM_FIELD_NUMBER, CallState.TO_FIELD_NUMBER);
+        String queue = addressed.getQueue().isEmpty() ? other.getQueue() : addressed.getQueue();
+        target.writeString(CallState.QUEUE_FIELD_NUMBER, queue);
+        boolean keepsOtherStay = !addressed.hasQueueStay() && other.getQueue().equals(queue);
+        target.copyField(keepsOtherStay ? other : addressed, CallState.QUEUE_STAY_FIELD_NUMBER);
+        target.copyField(addressed.hasRecording() ? addressed : other, CallState.RECORDING_FIELD_NUMBER);
+        target.copyField(addressed, CallState.PLAYBACKS_FIELD_NUMBER);
+        target.copyField(other, CallState.PLAYBACKS_FIELD_NUMBER);
+        target.writeFixed64(
+                CallState.END_DEADLINE_MICROS_FIELD_NUMBER,
+                Calls.selectEarlierDeadline(addressed.getEndDeadlineMicros(), other.getEndDeadlineMicros()));
     }
 
-    private static boolean hasInboundLeg(CallState call) {
-        return call.getLegsList().stream().anyMatch(Leg::getInbound);
+    private static boolean hasInboundLeg(WireCall call) {
+        return call.getLegs().stream().anyMatch(WireLeg::isInbound);
     }
 }

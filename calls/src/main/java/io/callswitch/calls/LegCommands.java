@@ -1,17 +1,18 @@
 package io.callswitch.calls;
 
-import static io.callswitch.calls.CallEditor.createLegEvent;
+import static io.callswitch.calls.EventDraft.createLegEvent;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.CallStateOrBuilder;
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.NewLeg;
-import java.util.List;
+import io.callswitch.protocol.wire.WireWriter;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
@@ -23,39 +24,54 @@ final class LegCommands {
 
     static void createCall(TransitionBuilder transition, Command command) {
         long nowMicros = transition.getNowMicros();
-        CallState.Builder call = transition.allocateCall();
-        Leg leg = createLeg(call, command, Trunks.SIMULATOR, nowMicros);
+        CallState.Builder call = CallState.newBuilder().setCallId(transition.allocateCallId());
+        Leg leg = createLeg(CallIds.formatLegId(call.getCallId(), 1), command, "", Trunks.SIMULATOR, nowMicros);
         call.setInteractionId(
                         command.getInteractionId().isEmpty()
                                 ? "i" + call.getCallId().substring(1)
                                 : command.getInteractionId())
                 .addLegs(leg)
                 .setCreatedLegCount(1)
-                .addAllAttributes(Attributes.mergeChanges(List.of(), command.getAttributesList()))
                 .setFrom(command.getFrom())
                 .setTo(command.getTo())
                 .setQueue(command.getQueue())
                 .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()));
+        for (Attribute attribute : command.getAttributesList()) {
+            if (!attribute.getValueJson().isEmpty()) {
+                call.addAttributes(attribute);
+            }
+        }
         var event = createLegEvent(EventType.CALL_CREATED, leg.getLegId())
                 .setReason(leg.getInbound() ? Reason.INCOMING : Reason.ORIGINATE);
-        transition.editCall(call.build()).emitResult(command, event).setLegId(leg.getLegId());
-    }
-
-    static void dialLeg(CallEditor editor, Command command) {
-        CallState call = editor.getCall();
-        requireLegCount(call.getLegsCount() + 1);
-        Leg leg = createLeg(call, command, call.getLegs(0).getTrunk(), editor.getNowMicros());
-        var newLeg =
-                NewLeg.newBuilder().setLeg(leg).setCaller(call.getFrom()).addAllAttributes(call.getAttributesList());
-        editor.addAgent(leg.getAgentId());
-        editor.emitResult(
-                        command,
-                        createLegEvent(EventType.LEG_CREATED, leg.getLegId()).setNewLeg(newLeg))
+        transition
+                .editCall(WireCall.encodeState(call.build()))
+                .emitResult(command, event)
                 .setLegId(leg.getLegId());
     }
 
-    /** Returns the next leg of {@code call}, for the destination in {@code command}. */
-    static Leg createLeg(CallStateOrBuilder call, Command command, String defaultTrunk, long nowMicros) {
+    static void dialLeg(CallEditor editor, Command command) {
+        WireCall call = editor.getCall();
+        requireLegCount(call.getLegs().size() + 1);
+        Leg leg = createLeg(
+                CallIds.formatLegId(call.getCallId(), call.getCreatedLegCount() + 1),
+                command,
+                call.getFrom(),
+                call.getLegs().getFirst().getTrunk(),
+                editor.getNowMicros());
+        var newLeg = new WireWriter(leg.getSerializedSize());
+        newLeg.writeMessage(NewLeg.LEG_FIELD_NUMBER, leg);
+        newLeg.copyField(NewLeg.CALLER_FIELD_NUMBER, call, CallState.FROM_FIELD_NUMBER);
+        newLeg.copyField(NewLeg.ATTRIBUTES_FIELD_NUMBER, call, CallState.ATTRIBUTES_FIELD_NUMBER);
+        editor.addAgent(leg.getAgentId());
+        editor.emitResult(
+                        command,
+                        createLegEvent(EventType.LEG_CREATED, leg.getLegId())
+                                .setPayload(Event.NEW_LEG_FIELD_NUMBER, newLeg.toByteString()))
+                .setLegId(leg.getLegId());
+    }
+
+    /** Returns a new leg for the destination in {@code command}. */
+    static Leg createLeg(String legId, Command command, String defaultFrom, String defaultTrunk, long nowMicros) {
         boolean inbound = command.getType() == Command.Type.INCOMING;
         String trunk = command.getTrunk().isEmpty() ? defaultTrunk : command.getTrunk();
         int ringTimeoutMillis = command.getRingTimeoutMs();
@@ -63,10 +79,10 @@ final class LegCommands {
             ringTimeoutMillis = DEFAULT_RING_TIMEOUT_MILLIS;
         }
         return Leg.newBuilder()
-                .setLegId(CallIds.formatLegId(call.getCallId(), call.getCreatedLegCount() + 1))
+                .setLegId(legId)
                 .setTrunk(trunk)
                 .setInbound(inbound)
-                .setFrom(command.getFrom().isEmpty() ? call.getFrom() : command.getFrom())
+                .setFrom(command.getFrom().isEmpty() ? defaultFrom : command.getFrom())
                 .setTo(command.getTo())
                 .setAgentId(command.getAgentId())
                 .setCreatedAtMicros(nowMicros)
@@ -82,8 +98,8 @@ final class LegCommands {
     }
 
     static void answerLeg(CallEditor editor, Command command) {
-        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
-        if (Calls.isAnswered(leg)) {
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        if (leg.isAnswered()) {
             throw Calls.createInvalidState("Leg " + leg.getLegId() + " is already answered.");
         }
         editor.emitResult(command, createLegEvent(EventType.LEG_ANSWERED, leg.getLegId()));
@@ -98,15 +114,15 @@ final class LegCommands {
     }
 
     static void setMuted(CallEditor editor, Command command, boolean muted) {
-        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
-        if (leg.getMuted() == muted) {
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        if (leg.isMuted() == muted) {
             throw Calls.createInvalidState("Leg " + leg.getLegId() + (muted ? " is already muted." : " is not muted."));
         }
         editor.emitResult(command, createLegEvent(muted ? EventType.LEG_MUTED : EventType.LEG_UNMUTED, leg.getLegId()));
     }
 
     static void setRole(CallEditor editor, Command command) {
-        Leg leg = requireConferenceLeg(editor.getCall(), command.getLegId());
+        WireLeg leg = requireConferenceLeg(editor.getCall(), command.getLegId());
         if (leg.getRole() == command.getRole()) {
             throw Calls.createInvalidState(
                     "Leg " + leg.getLegId() + " already has the role " + formatName(leg.getRole()) + ".");
@@ -116,7 +132,7 @@ final class LegCommands {
                 createLegEvent(EventType.LEG_ROLE_CHANGED, leg.getLegId()).setRole(command.getRole()));
     }
 
-    static Leg requireConferenceLeg(CallState call, String legId) {
+    static WireLeg requireConferenceLeg(WireCall call, String legId) {
         if (call.getConferenceId().isEmpty()) {
             throw Calls.createInvalidState("Call " + call.getCallId() + " is not a conference.");
         }
@@ -124,7 +140,7 @@ final class LegCommands {
     }
 
     private static void changeState(CallEditor editor, Command command, Leg.State expectedState, EventType type) {
-        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         if (leg.getState() != expectedState) {
             throw Calls.createInvalidState("Leg " + leg.getLegId() + " is in state " + formatName(leg.getState())
                     + ", and " + formatName(command.getType()) + " requires " + formatName(expectedState) + ".");

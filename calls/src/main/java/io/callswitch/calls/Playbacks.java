@@ -1,13 +1,13 @@
 package io.callswitch.calls;
 
-import static io.callswitch.calls.CallEditor.createLegEvent;
+import static io.callswitch.calls.EventDraft.createLegEvent;
 
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Playback;
+import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
 
 /** Starts and finishes playbacks. */
@@ -24,52 +24,54 @@ final class Playbacks {
                 .setMedia(command.getMedia())
                 .setText(command.getText())
                 .build();
-        requireCapacity(editor.getCall(), List.of(playback));
+        requireCapacity(editor.getCall(), 1, playback.getSerializedSize());
         editor.emitResult(
                         command,
                         createLegEvent(EventType.PLAYBACK_STARTED, command.getLegId())
-                                .setPlayback(playback))
+                                .setPayload(Event.PLAYBACK_FIELD_NUMBER, playback))
                 .setPlaybackId(playback.getPlaybackId());
     }
 
     static void stopPlayback(CallEditor editor, Command command) {
-        CallState call = editor.getCall();
-        int index = Calls.findPlaybackIndex(call, command.getPlaybackId());
-        if (index < 0) {
+        WireCall call = editor.getCall();
+        WirePlayback playback = call.findPlayback(command.getPlaybackId());
+        if (playback == null) {
             throw Calls.createInvalidState("Playback " + command.getPlaybackId() + " has finished or is not in call "
                     + call.getCallId() + ".");
         }
-        Playback playback = call.getPlaybacks(index);
-        if (!command.getLegId().isEmpty() && !isAudible(playback, command.getLegId())) {
+        if (!command.getLegId().isEmpty() && !playback.isAudible(command.getLegId())) {
             throw Calls.createInvalidState(
-                    "Playback " + playback.getPlaybackId() + " is not for leg " + command.getLegId() + ".");
+                    "Playback " + command.getPlaybackId() + " is not for leg " + command.getLegId() + ".");
         }
         editor.emitResult(command, createFinishedEvent(playback, Reason.STOPPED));
     }
 
     /** Finishes the playbacks of one leg or, for an empty {@code legId}, those of the whole call. */
     static void finishPlaybacks(CallEditor editor, String legId, Reason reason) {
-        for (Playback playback : editor.getCall().getPlaybacksList()) {
+        for (WirePlayback playback : editor.getCall().getPlaybacks()) {
             if (playback.getLegId().equals(legId)) {
                 editor.emitEvent(createFinishedEvent(playback, reason));
             }
         }
     }
 
-    static Event.Builder createFinishedEvent(Playback playback, Reason reason) {
+    static EventDraft createFinishedEvent(WirePlayback playback, Reason reason) {
+        var payload = new WireWriter(0);
+        payload.copyFields(playback, Playback.PLAYBACK_ID_FIELD_NUMBER, Playback.LEG_ID_FIELD_NUMBER);
         return createLegEvent(EventType.PLAYBACK_FINISHED, playback.getLegId())
-                .setPlayback(playback.toBuilder().clearMedia().clearText())
+                .setPayload(Event.PLAYBACK_FIELD_NUMBER, payload.toByteString())
                 .setReason(reason);
     }
 
-    static boolean isAudible(Playback playback, String legId) {
-        return playback.getLegId().isEmpty() || playback.getLegId().equals(legId);
+    /** Throws {@code invalid_state} unless {@code call} has room for {@code additions}. */
+    static void requireCapacity(WireCall call, List<WirePlayback> additions) {
+        requireCapacity(call, additions.size(), countBytes(additions));
     }
 
-    /** Throws {@code invalid_state} unless {@code call} has room for {@code additions}. */
-    static void requireCapacity(CallState call, List<Playback> additions) {
-        int playbackCount = call.getPlaybacksCount() + additions.size();
-        int byteCount = countBytes(call.getPlaybacksList()) + countBytes(additions);
+    private static void requireCapacity(WireCall call, int addedCount, int addedBytes) {
+        List<WirePlayback> playbacks = call.getPlaybacks();
+        int playbackCount = playbacks.size() + addedCount;
+        int byteCount = countBytes(playbacks) + addedBytes;
         if (playbackCount > CallLimits.MAX_PLAYBACK_COUNT || byteCount > CallLimits.MAX_PLAYBACK_BYTES) {
             throw Calls.createInvalidState("The call would have " + playbackCount + " unfinished playbacks of "
                     + byteCount + " bytes, and the limits are " + CallLimits.MAX_PLAYBACK_COUNT + " and "
@@ -77,10 +79,10 @@ final class Playbacks {
         }
     }
 
-    private static int countBytes(List<Playback> playbacks) {
+    private static int countBytes(List<WirePlayback> playbacks) {
         int byteCount = 0;
-        for (Playback playback : playbacks) {
-            byteCount += playback.getSerializedSize();
+        for (WirePlayback playback : playbacks) {
+            byteCount += playback.getSizeBytes();
         }
         return byteCount;
     }

@@ -1,8 +1,7 @@
 package io.callswitch.calls;
 
-import static io.callswitch.calls.CallEditor.createEvent;
+import static io.callswitch.calls.EventDraft.createEvent;
 
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
@@ -17,8 +16,8 @@ final class Recordings {
         if (editor.getCall().hasRecording()) {
             throw Calls.createInvalidState("Call " + editor.getCall().getCallId() + " already has a recording.");
         }
-        Event.Builder event = createStartedEvent(editor, false);
-        editor.emitResult(command, event).setRecordingId(event.getRecording().getRecordingId());
+        String recordingId = formatNextRecordingId(editor);
+        editor.emitResult(command, createStartedEvent(editor, false)).setRecordingId(recordingId);
     }
 
     static void setPaused(CallEditor editor, Command command, boolean paused) {
@@ -29,26 +28,37 @@ final class Recordings {
         }
         EventType type = paused ? EventType.RECORDING_PAUSED : EventType.RECORDING_RESUMED;
         editor.emitResult(
-                command, createEvent(type).setRecording(recording.toBuilder().setPaused(paused)));
+                command,
+                createEvent(type)
+                        .setPayload(
+                                Event.RECORDING_FIELD_NUMBER,
+                                recording.toBuilder().setPaused(paused).build()));
     }
 
     static void stopRecording(CallEditor editor, Command command) {
         editor.emitResult(command, createStoppedEvent(requireRecording(editor.getCall()), Reason.STOPPED));
     }
 
-    static Event.Builder createStartedEvent(CallEditor editor, boolean paused) {
+    static EventDraft createStartedEvent(CallEditor editor, boolean paused) {
         var recording = Recording.newBuilder()
-                .setRecordingId(editor.formatNextEventId('r'))
+                .setRecordingId(formatNextRecordingId(editor))
                 .setStartedAtMicros(editor.getNowMicros())
-                .setPaused(paused);
-        return createEvent(EventType.RECORDING_STARTED).setRecording(recording);
+                .setPaused(paused)
+                .build();
+        return createEvent(EventType.RECORDING_STARTED).setPayload(Event.RECORDING_FIELD_NUMBER, recording);
     }
 
-    static Event.Builder createStoppedEvent(Recording recording, Reason reason) {
-        return createEvent(EventType.RECORDING_STOPPED).setRecording(recording).setReason(reason);
+    static EventDraft createStoppedEvent(Recording recording, Reason reason) {
+        return createEvent(EventType.RECORDING_STOPPED)
+                .setPayload(Event.RECORDING_FIELD_NUMBER, recording)
+                .setReason(reason);
     }
 
-    private static Recording requireRecording(CallState call) {
+    private static String formatNextRecordingId(CallEditor editor) {
+        return editor.formatNextEventId('r');
+    }
+
+    private static Recording requireRecording(WireCall call) {
         if (!call.hasRecording()) {
             throw Calls.createInvalidState("Call " + call.getCallId() + " has no recording.");
         }

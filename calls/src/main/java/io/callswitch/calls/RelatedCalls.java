@@ -1,25 +1,24 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.RelatedCall;
 
 /** Describes the sources and targets of a join or split. */
 final class RelatedCalls {
     private RelatedCalls() {}
 
-    static RelatedCall.Builder describeSource(CallState call, long lastSequence) {
+    static RelatedCall.Builder describeSource(WireCall call, long lastSequence) {
         return describeCall(call).setLastSequence(lastSequence);
     }
 
-    static RelatedCall describeTarget(CallState call) {
-        return describeCall(call).addAllLegIds(Calls.getLegIds(call)).build();
+    static RelatedCall describeTarget(WireCall call) {
+        return describeCall(call).addAllLegIds(call.getLegIds()).build();
     }
 
-    private static RelatedCall.Builder describeCall(CallState call) {
+    private static RelatedCall.Builder describeCall(WireCall call) {
         return RelatedCall.newBuilder()
                 .setCallId(call.getCallId())
                 .setInteractionId(call.getInteractionId())
-                .addAllAgentIds(Calls.getAgentIds(call))
+                .addAllAgentIds(call.getAgentIds())
                 .setQueue(call.getQueue());
     }
 }

@@ -1,10 +1,9 @@
 package io.callswitch.calls;
 
-import static io.callswitch.calls.CallEditor.createEvent;
+import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.AttributeChanges;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
@@ -18,13 +17,15 @@ final class RoutingCommands {
     static void setAttributes(CallEditor editor, Command command) {
         var changes = AttributeChanges.newBuilder().addAllAttributes(command.getAttributesList());
         editor.emitResult(
-                command, createEvent(EventType.CALL_ATTRIBUTES_CHANGED).setAttributeChanges(changes));
+                command,
+                createEvent(EventType.CALL_ATTRIBUTES_CHANGED)
+                        .setPayload(Event.ATTRIBUTE_CHANGES_FIELD_NUMBER, changes.build()));
         // Checking the merged result avoids a second merge. A rejection discards the whole transition.
-        Attributes.requireWithinLimit(editor.getCall().getAttributesList(), ErrorCode.REQUEST_TOO_LARGE);
+        Attributes.requireWithinLimit(editor.getCall(), ErrorCode.REQUEST_TOO_LARGE);
     }
 
     static void enqueueCall(CallEditor editor, Command command) {
-        CallState call = editor.getCall();
+        WireCall call = editor.getCall();
         if (call.getQueueStay().getQueue().equals(command.getQueue())) {
             throw Calls.createInvalidState(
                     "Call " + call.getCallId() + " is already in queue " + command.getQueue() + ".");
@@ -33,7 +34,7 @@ final class RoutingCommands {
     }
 
     static void dequeueCall(CallEditor editor, Command command) {
-        CallState call = editor.getCall();
+        WireCall call = editor.getCall();
         if (!call.hasQueueStay()) {
             throw Calls.createInvalidState("Call " + call.getCallId() + " is not enqueued.");
         }
@@ -45,18 +46,24 @@ final class RoutingCommands {
     }
 
     /** Closes the current stay, and returns the event that starts one in {@code queue} for the caller to emit. */
-    static Event.Builder prepareEnqueue(CallEditor editor, String queue) {
+    static EventDraft prepareEnqueue(CallEditor editor, String queue) {
         if (editor.getCall().hasQueueStay()) {
             editor.emitEvent(createDequeuedEvent(editor.getCall().getQueueStay(), Reason.MOVED));
         }
         var stay = QueueStay.newBuilder()
                 .setStayId(editor.formatNextEventId('q'))
                 .setQueue(queue)
-                .setEnqueuedAtMicros(editor.getNowMicros());
-        return createEvent(EventType.CALL_ENQUEUED).setQueueStay(stay);
+                .setEnqueuedAtMicros(editor.getNowMicros())
+                .build();
+        return createEvent(EventType.CALL_ENQUEUED)
+                .setPayload(Event.QUEUE_STAY_FIELD_NUMBER, stay)
+                .setQueue(stay.getQueue());
     }
 
-    static Event.Builder createDequeuedEvent(QueueStay stay, Reason reason) {
-        return createEvent(EventType.CALL_DEQUEUED).setQueueStay(stay).setReason(reason);
+    static EventDraft createDequeuedEvent(QueueStay stay, Reason reason) {
+        return createEvent(EventType.CALL_DEQUEUED)
+                .setPayload(Event.QUEUE_STAY_FIELD_NUMBER, stay)
+                .setQueue(stay.getQueue())
+                .setReason(reason);
     }
 }

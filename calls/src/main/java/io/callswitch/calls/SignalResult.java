@@ -1,18 +1,12 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.CallState;
-
 /** What the owner must do with a signal. */
 public sealed interface SignalResult {
     /** Save the events, then confirm the signal. */
     record Applied(Transition transition) implements SignalResult {}
 
-    /**
-     * The signal has no event but consumes its number. Save that, then confirm the signal.
-     *
-     * @param call the new state
-     */
-    record Skipped(CallState call) implements SignalResult {}
+    /** The signal has no event but consumes its number. Save that, then confirm the signal. */
+    record Skipped(Transition transition) implements SignalResult {}
 
     /** The number is consumed or the leg has hung up. Confirm the signal once the given state is committed. */
     record Duplicate() implements SignalResult {}

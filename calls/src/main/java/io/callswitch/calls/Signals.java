@@ -1,10 +1,9 @@
 package io.callswitch.calls;
 
-import static io.callswitch.calls.CallEditor.createEvent;
+import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
@@ -15,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class Signals {
     private Signals() {}
 
-    static SignalResult applySignal(CallState call, Signal signal, CallContext context) {
-        Leg leg = Calls.findLeg(call, signal.getLegId());
+    static SignalResult applySignal(WireCall call, Signal signal, CallContext context) {
+        WireLeg leg = call.findLeg(signal.getLegId());
         if (leg == null) {
             return locateLeg(call, signal);
         }
@@ -32,41 +31,40 @@ final class Signals {
         if (occurredAtMicros <= 0 || occurredAtMicros > CallLimits.MAX_TIME_MICROS) {
             occurredAtMicros = transition.getNowMicros();
         }
-        Event.Builder event = prepareEvent(editor, leg, signal, occurredAtMicros);
+        EventDraft event = prepareEvent(editor, leg, signal, occurredAtMicros);
         if (event == null) {
-            return new SignalResult.Skipped(CallReducer.skipSignal(call, leg.getLegId(), expectedSequence));
+            editor.skipSignal(leg, expectedSequence);
+            return new SignalResult.Skipped(transition.build());
         }
-        editor.emitEvent(event.setLegId(leg.getLegId())
-                .setSignalSequence(expectedSequence)
-                .setOccurredAtMicros(occurredAtMicros)
-                .setUserData(signal.getUserData()));
+        editor.emitEvent(
+                event.setLegId(signal.getLegId()).setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
         if (signal.getType() == Signal.Type.HANGUP) {
-            Hangups.completeHangup(editor, Calls.isAnswered(leg), Reason.HANGUP);
+            Hangups.completeHangup(editor, leg.isAnswered(), Reason.HANGUP);
         } else if (signal.getType() == Signal.Type.DTMF) {
-            Digits.finishGatherIfComplete(editor, leg.getLegId(), signal.getDigit());
+            Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit());
         }
         return new SignalResult.Applied(transition.build());
     }
 
-    private static SignalResult locateLeg(CallState call, Signal signal) {
+    private static SignalResult locateLeg(WireCall call, Signal signal) {
         String legId = signal.getLegId();
-        for (CallState.Successor successor : call.getSuccessorsList()) {
+        for (CallState.Successor successor : call.getSuccessors()) {
             if (successor.getLegIdsList().contains(legId)) {
                 return new SignalResult.Forward(successor.getCallId());
             }
         }
         boolean hungUp = Calls.hasCreatedLeg(call, legId)
-                || call.getEndedInheritedLegIdsList().contains(legId);
+                || call.getEndedInheritedLegIds().contains(legId);
         boolean probe = signal.getSignalSequence() == 0;
         return hungUp && !probe ? new SignalResult.Duplicate() : new SignalResult.UnknownLeg();
     }
 
     /** Returns the event that {@code signal} maps to, or null if it does not apply to the leg's state. */
-    private static Event.@Nullable Builder prepareEvent(
-            CallEditor editor, Leg leg, Signal signal, long occurredAtMicros) {
+    private static @Nullable EventDraft prepareEvent(
+            CallEditor editor, WireLeg leg, Signal signal, long occurredAtMicros) {
         return switch (signal.getType()) {
             case RINGING -> leg.getState() == Leg.State.CREATED ? createEvent(EventType.LEG_RINGING) : null;
-            case ANSWER -> Calls.isAnswered(leg) ? null : createEvent(EventType.LEG_ANSWERED);
+            case ANSWER -> leg.isAnswered() ? null : createEvent(EventType.LEG_ANSWERED);
             case HOLD -> leg.getState() == Leg.State.ANSWERED ? createEvent(EventType.LEG_HELD) : null;
             case UNHOLD -> leg.getState() == Leg.State.HELD ? createEvent(EventType.LEG_UNHELD) : null;
             case DTMF ->
@@ -81,17 +79,17 @@ final class Signals {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;
                 int cause = hasCause ? signal.getCause() : HangupCause.NORMAL_CLEARING.getCode();
                 yield Hangups.prepareHangup(
-                        editor, leg, Hangups.createBill(Bill.Initiator.PHONE, cause, occurredAtMicros), Reason.HANGUP);
+                        editor, leg, new Hangups.Ending(Bill.Initiator.PHONE, cause, occurredAtMicros), Reason.HANGUP);
             }
             case TYPE_UNSPECIFIED, UNRECOGNIZED -> null;
         };
     }
 
-    private static Event.@Nullable Builder preparePlaybackEnd(CallState call, Signal signal) {
-        int index = Calls.findPlaybackIndex(call, signal.getPlaybackId());
-        if (index < 0 || !Playbacks.isAudible(call.getPlaybacks(index), signal.getLegId())) {
+    private static @Nullable EventDraft preparePlaybackEnd(WireCall call, Signal signal) {
+        WirePlayback playback = call.findPlayback(signal.getPlaybackId());
+        if (playback == null || !playback.isAudible(signal.getLegId())) {
             return null;
         }
-        return Playbacks.createFinishedEvent(call.getPlaybacks(index), Reason.COMPLETED);
+        return Playbacks.createFinishedEvent(playback, Reason.COMPLETED);
     }
 }

@@ -1,17 +1,18 @@
 package io.callswitch.calls;
 
-import static io.callswitch.calls.CallEditor.createEvent;
-import static io.callswitch.calls.CallEditor.createLegEvent;
+import static io.callswitch.calls.EventDraft.createEvent;
+import static io.callswitch.calls.EventDraft.createLegEvent;
 
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Playback;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ final class Splits {
     private Splits(TransitionBuilder transition, CallEditor sourceEditor, Command command, Leg leg) {
         this.transition = transition;
         this.sourceEditor = sourceEditor;
-        this.source = sourceEditor.getCall();
+        this.source = sourceEditor.getCall().decodeState();
         this.command = command;
         this.reason = Reason.valueOf(command.getType().name());
         this.moved = createTarget(
@@ -48,11 +49,16 @@ final class Splits {
     }
 
     static void transferLeg(TransitionBuilder transition, CallEditor editor, Command command) {
-        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId()).parseMessage(Leg.parser());
         var split = new Splits(transition, editor, command, leg);
         String newLegId = "";
         if (!command.getTo().isEmpty()) {
-            Leg newLeg = LegCommands.createLeg(split.moved, command, leg.getTrunk(), transition.getNowMicros());
+            Leg newLeg = LegCommands.createLeg(
+                    CallIds.formatLegId(split.moved.getCallId(), 1),
+                    command,
+                    split.moved.getFrom(),
+                    leg.getTrunk(),
+                    transition.getNowMicros());
             split.moved.addLegs(newLeg).setCreatedLegCount(1).setReleasePolicy(Hangups.selectReleasePolicy(command));
             editor.addAgent(newLeg.getAgentId());
             newLegId = newLeg.getLegId();
@@ -61,13 +67,14 @@ final class Splits {
     }
 
     static void leaveConference(TransitionBuilder transition, CallEditor editor, Command command) {
-        Leg leg = LegCommands.requireConferenceLeg(editor.getCall(), command.getLegId());
+        Leg leg = LegCommands.requireConferenceLeg(editor.getCall(), command.getLegId())
+                .parseMessage(Leg.parser());
         new Splits(transition, editor, command, leg).emitEvents("");
     }
 
     private static CallState.Builder createTarget(TransitionBuilder transition, CallState source, List<Leg> legs) {
-        CallState.Builder target = transition
-                .allocateCall()
+        CallState.Builder target = CallState.newBuilder()
+                .setCallId(transition.allocateCallId())
                 .setInteractionId(source.getInteractionId())
                 .setDirectiveVersionBase(Directives.getVersion(source) + 1)
                 .addAllLegs(legs)
@@ -100,12 +107,15 @@ final class Splits {
     }
 
     private void emitEvents(String newLegId) {
-        List<CallState> targets =
-                remainder == null ? List.of(moved.build()) : List.of(moved.build(), remainder.build());
-        Event.Builder event = createLegEvent(EventType.CALL_SPLIT, command.getLegId())
+        List<WireCall> targets = (remainder == null ? Stream.of(moved) : Stream.of(moved, remainder))
+                .map(target -> WireCall.encodeState(target.build()))
+                .toList();
+        EventDraft event = createLegEvent(EventType.CALL_SPLIT, command.getLegId())
                 .setReason(reason)
-                .addSources(RelatedCalls.describeSource(source, source.getSequence() + 1));
-        targets.forEach(target -> event.addTargets(RelatedCalls.describeTarget(target)));
+                .setRelatedCalls(
+                        List.of(RelatedCalls.describeSource(sourceEditor.getCall(), source.getSequence() + 1)
+                                .build()),
+                        targets.stream().map(RelatedCalls::describeTarget).toList());
         CommandResult.Builder result = sourceEditor.emitResult(command, event);
         result.setLegId(newLegId).setConferenceId(targets.getLast().getConferenceId());
         targets.forEach(target -> result.addSuccessors(target.getCallId()));
@@ -126,14 +136,14 @@ final class Splits {
 
     private void startRemainingCall(CallEditor editor) {
         editor.emitEvent(createFirstEvent());
-        if (source.getConferenceId().isEmpty() && editor.getCall().getLegsCount() == 1) {
+        if (source.getConferenceId().isEmpty() && editor.getCall().getLegs().size() == 1) {
             Hangups.releaseLegs(editor, _ -> true, HangupCause.NORMAL_CLEARING, reason);
         } else {
             continueRecording(editor);
         }
     }
 
-    private Event.Builder createFirstEvent() {
+    private EventDraft createFirstEvent() {
         return createEvent(EventType.CALL_CREATED).setReason(reason).setSourceCallId(source.getCallId());
     }
 

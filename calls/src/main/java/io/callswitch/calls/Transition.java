@@ -1,16 +1,40 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.CallState;
+import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
 
 /**
  * The effect of one action, which belongs in one log entry.
  *
- * @param events the events in journal order
- * @param calls the state of every affected call after {@code events}, equal to what {@link CallReducer} derives. A join
- *     lists both superseded sources, including one of another shard
+ * @param eventBlock the encoded events in journal order, each after its length as a varint
+ * @param changes every affected call, equal to what {@link CallReducer} derives. The sources of a join or split precede
+ *     its targets, and a join also lists a source of another shard
+ * @param directives what the trunks must be told once the entry is committed
  * @param result a command's response, or the default instance for any other action
  */
-public record Transition(List<Event> events, List<CallState> calls, CommandResult result) {}
+public record Transition(
+        ByteString eventBlock,
+        int eventCount,
+        List<ChangedCall> changes,
+        List<LegDirective> directives,
+        CommandResult result) {
+    public static final Transition EMPTY =
+            new Transition(ByteString.EMPTY, 0, List.of(), List.of(), CommandResult.getDefaultInstance());
+
+    /** Returns a transition that only publishes {@code event}. */
+    public static Transition ofEvent(Event event) {
+        var block = new WireWriter(event.getSerializedSize());
+        int start = block.beginContent();
+        block.copyFields(WireMessage.wrapContent(event.toByteString(), WireEvent.LAST_FIELD), 1, WireEvent.LAST_FIELD);
+        block.endContent(start);
+        return new Transition(block.toByteString(), 1, List.of(), List.of(), CommandResult.getDefaultInstance());
+    }
+
+    public Transition withChanges(List<ChangedCall> newChanges) {
+        return new Transition(eventBlock, eventCount, newChanges, directives, result);
+    }
+}

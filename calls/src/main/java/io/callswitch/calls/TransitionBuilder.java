@@ -1,57 +1,65 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.CallState;
+import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.CommandResult;
-import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the events, calls and result of one action. */
 final class TransitionBuilder {
     private final CallContext context;
-    private final long nowMicros;
-    private final List<Event> events = new ArrayList<>(2);
     private final List<CallEditor> editors = new ArrayList<>(1);
-    private final CommandResult.Builder result = CommandResult.newBuilder();
+    private @Nullable WireWriter eventBlock;
+    private int eventCount;
+    private CommandResult.@Nullable Builder result;
 
     TransitionBuilder(CallContext context) {
         this.context = context;
-        this.nowMicros = context.getNowMicros();
     }
 
     long getNowMicros() {
-        return nowMicros;
+        return context.getNowMicros();
     }
 
     CommandResult.Builder getResult() {
+        if (result == null) {
+            result = CommandResult.newBuilder();
+        }
         return result;
     }
 
-    /** Starts the state of a new call, whose sequence is 0 until its first event. */
-    CallState.Builder allocateCall() {
-        return CallState.newBuilder().setCallId(context.allocateCallId());
+    String allocateCallId() {
+        return context.allocateCallId();
     }
 
-    CallEditor editCall(CallState call) {
+    /** A new call has sequence 0 until its first event. */
+    CallEditor editCall(WireCall call) {
         var editor = new CallEditor(this, call);
         editors.add(editor);
         return editor;
     }
 
-    Event addEvent(Event.Builder builder) {
-        Event event = builder.setEpoch(context.getEpoch())
-                .setOwner(context.getOwner())
-                .setTimeMicros(nowMicros)
-                .build();
-        events.add(event);
-        return event;
+    WireEvent addEvent(EventDraft draft, WireCall call, long sequence, List<String> agentIds) {
+        if (eventBlock == null) {
+            eventBlock = new WireWriter(draft.estimateSizeBytes());
+        }
+        eventCount++;
+        return draft.appendEvent(eventBlock, call, sequence, agentIds, context);
     }
 
     Transition build() {
-        var calls = new ArrayList<CallState>(editors.size());
-        for (CallEditor editor : editors) {
-            calls.add(editor.getCall());
+        var changes = new ArrayList<ChangedCall>(editors.size());
+        var directives = new ArrayList<LegDirective>(0);
+        for (int index = 0; index < editors.size(); index++) {
+            changes.add(editors.get(index).finishChange(directives));
         }
-        return new Transition(events, calls, result.build());
+        return new Transition(
+                eventBlock == null ? ByteString.EMPTY : eventBlock.toByteString(),
+                eventCount,
+                changes,
+                directives,
+                result == null ? CommandResult.getDefaultInstance() : result.build());
     }
 }

@@ -135,7 +135,7 @@ class CallEngineTest {
         node.sendCommand(call, "{'type':'dial','to':'1','trunk':'carrier'}");
         for (int attempt = 0; attempt < 2; attempt++) {
             node.commitTransition(CallEngine.endLostLegs(
-                    node.calls.get(call), leg -> leg.getTrunk().equals("carrier"), node));
+                    node.getCall(call), leg -> leg.getTrunk().equals("carrier"), node));
         }
 
         assertThat(node.findValues("leg.hangup", "/data/reason")).containsExactly("trunk_lost");
@@ -213,10 +213,10 @@ class CallEngineTest {
         Signal.Builder signal = Signal.newBuilder().setLegId(callerLeg).setSignalSequence(1);
 
         assertThat(CallEngine.applySignal(
-                        node.calls.get(call), signal.setTypeValue(99).build(), node))
+                        node.getCall(call), signal.setTypeValue(99).build(), node))
                 .isInstanceOf(SignalResult.Skipped.class);
         assertThat(CallEngine.applySignal(
-                        node.calls.get(call), signal.setType(Signal.Type.DTMF).build(), node))
+                        node.getCall(call), signal.setType(Signal.Type.DTMF).build(), node))
                 .isInstanceOf(SignalResult.Skipped.class);
     }
 

@@ -2,6 +2,7 @@ package io.callswitch.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.json.CommandJson;
@@ -16,6 +17,9 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.wire.ResizableBytes;
+import io.callswitch.protocol.wire.WireWriter;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * One owner, one follower and one gateway with no replication, driven by JSON in which {@code '} stands for a quote.
- * After every action it checks that the follower derives the owner's state from the encoded events.
+ * After every action it checks that the follower derives the owner's state from the encoded events and from the patches.
  */
 final class InMemorySwitch implements CallContext {
     /** 2027-01-08T09:00:00Z. */
@@ -78,26 +82,27 @@ final class InMemorySwitch implements CallContext {
     JsonNode sendCommand(String callId, String body) {
         Command command = CommandJson.parseCommand(parseJson(body), "r" + ++requestCount);
         Transition transition = Commands.isJoin(command)
-                ? CallEngine.joinCalls(calls.get(callId), calls.get(command.getOtherCallId()), 0, command, this)
-                : CallEngine.executeCommand(calls.get(callId), command, this);
+                ? CallEngine.joinCalls(getCall(callId), getCall(command.getOtherCallId()), 0, command, this)
+                : CallEngine.executeCommand(getCall(callId), command, this);
         commitTransition(transition);
         return JsonMapper.shared().readTree(CommandJson.renderResult(command.getRequestId(), transition.result()));
     }
 
     SignalResult sendSignal(String callId, String body) {
         Signal signal = SignalJson.parseSignal(callId, parseJson(body));
-        SignalResult result = CallEngine.applySignal(calls.get(callId), signal, this);
+        SignalResult result = CallEngine.applySignal(getCall(callId), signal, this);
         if (result instanceof SignalResult.Forward(String successorId)) {
             return sendSignal(successorId, body);
         }
         if (result instanceof SignalResult.Applied(Transition transition)) {
             commitTransition(transition);
         }
-        if (result instanceof SignalResult.Skipped(CallState call)) {
-            calls.put(callId, call);
-            followerCalls.put(
-                    callId,
-                    CallReducer.skipSignal(followerCalls.get(callId), signal.getLegId(), signal.getSignalSequence()));
+        if (result instanceof SignalResult.Skipped(Transition transition)) {
+            CallState.Builder call = followerCalls.get(callId).toBuilder();
+            call.getLegsBuilder(Calls.getLegIds(call.build()).indexOf(signal.getLegId()))
+                    .setLastSignalSequence(signal.getSignalSequence());
+            followerCalls.put(callId, call.build());
+            commitTransition(transition);
         }
         return result;
     }
@@ -105,8 +110,8 @@ final class InMemorySwitch implements CallContext {
     void advanceTime(long millis) {
         nowMicros += millis * 1000;
         for (var liveCall : liveCalls.copyCalls()) {
-            CallState call = calls.get(liveCall.getCall().getCallId());
-            if (Calls.getNextDeadlineMicros(call) <= nowMicros) {
+            WireCall call = getCall(liveCall.getCall().getCallId());
+            if (call.getNextDeadlineMicros() <= nowMicros) {
                 commitTransition(CallEngine.expireTimers(call, this));
             }
         }
@@ -136,16 +141,42 @@ final class InMemorySwitch implements CallContext {
                 .toList();
     }
 
+    WireCall getCall(String callId) {
+        return WireCall.encodeState(calls.get(callId));
+    }
+
     void commitTransition(Transition transition) {
-        transition.events().forEach(event -> applyEvent(copyThroughCodec(event)));
-        for (CallState call : transition.calls()) {
-            calls.put(call.getCallId(), call);
-            assertThat(followerCalls.get(call.getCallId())).isEqualTo(call);
-            // The directives that the events caused must equal what a new owner would send.
-            Directives.collectAll(
-                    call,
-                    (_, expected) -> assertThat(clearCounters(directives.get(expected.getLegId())))
-                            .isEqualTo(clearCounters(expected)));
+        parseEvents(transition).forEach(this::applyEvent);
+        for (LegDirective encoded : transition.directives()) {
+            Directive directive = parseDirective(encoded);
+            Directive previous = directives.put(directive.getLegId(), directive);
+            assertThat(directive.getVersion()).isGreaterThan(previous == null ? 0 : previous.getVersion());
+        }
+        transition.changes().forEach(this::applyChange);
+    }
+
+    private void applyChange(ChangedCall change) {
+        WireCall call = change.call();
+        if (change.patch() != null) {
+            WireCall previous = getCall(call.getCallId());
+            var patched = new ResizableBytes(previous.toByteArray(), previous.getSizeBytes());
+            var entry = new WireWriter(0);
+            entry.writeContent(1, change.patch());
+            patched.applyPatch(entry.wrapMessage(0, 1), 1);
+            assertThat(patched.toByteArray()).isEqualTo(call.toByteArray());
+        }
+        if (!change.deadlineChanged()) {
+            assertThat(call.getNextDeadlineMicros())
+                    .isEqualTo(getCall(call.getCallId()).getNextDeadlineMicros());
+        }
+        calls.put(call.getCallId(), call.decodeState());
+        assertThat(followerCalls.get(call.getCallId()).toByteArray()).isEqualTo(call.toByteArray());
+        // The directives that the events caused must equal what a new owner would send.
+        var expectedDirectives = new ArrayList<LegDirective>();
+        Directives.collectAll(call, expectedDirectives);
+        for (LegDirective expected : expectedDirectives) {
+            assertThat(clearCounters(directives.get(expected.legId())))
+                    .isEqualTo(clearCounters(parseDirective(expected)));
         }
     }
 
@@ -156,13 +187,12 @@ final class InMemorySwitch implements CallContext {
             for (RelatedCall source : event.getSourcesList()) {
                 followerCalls.compute(
                         source.getCallId(),
-                        (_, state) -> CallReducer.supersedeByJoin(state, event.getCallId(), event.getTimeMicros()));
+                        (_, state) -> CallReducer.supersedeByJoin(
+                                        WireCall.encodeState(state), event.getCallId(), event.getTimeMicros())
+                                .decodeState());
             }
         }
-        Directives.collectChanges(call, event, (_, directive) -> {
-            Directive previous = directives.put(directive.getLegId(), directive);
-            assertThat(directive.getVersion()).isGreaterThan(previous == null ? 0 : previous.getVersion());
-        });
+
         liveCalls.applyEvent(event);
         events.add(JsonMapper.shared().readTree(EventJson.renderEvent(events.size() + 1, event)));
     }
@@ -171,10 +201,29 @@ final class InMemorySwitch implements CallContext {
         return directive.toBuilder().clearVersion().clearLastSignalSequence().build();
     }
 
-    private static Event copyThroughCodec(Event event) {
+    private static Directive parseDirective(LegDirective encoded) {
         try {
-            return Event.parseFrom(event.toByteString());
+            Directive directive = Directive.parseFrom(encoded.encoded());
+            assertThat(encoded).isEqualTo(LegDirective.encodeDirective(encoded.trunk(), directive));
+            return directive;
         } catch (InvalidProtocolBufferException exception) {
+            throw new AssertionError(exception);
+        }
+    }
+
+    /** Also checks that the generated encoder writes the same bytes. */
+    private static List<Event> parseEvents(Transition transition) {
+        var parsedEvents = new ArrayList<Event>();
+        try (var input = transition.eventBlock().newInput();
+                var output = ByteString.newOutput()) {
+            for (int index = 0; index < transition.eventCount(); index++) {
+                parsedEvents.add(Event.parseDelimitedFrom(input));
+                parsedEvents.getLast().writeDelimitedTo(output);
+            }
+            assertThat(transition.eventBlock().toByteArray())
+                    .isEqualTo(output.toByteString().toByteArray());
+            return parsedEvents;
+        } catch (IOException exception) {
             throw new AssertionError(exception);
         }
     }

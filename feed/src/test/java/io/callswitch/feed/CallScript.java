@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.CallState;
@@ -118,7 +119,10 @@ public final class CallScript {
             List<ByteString> entry = shardLogs.get(shard).get((int) index);
             boolean hasRemoteSource = parseEvent(entry.getFirst()).getSourcesList().stream()
                     .anyMatch(source -> CallIds.parseShard(source.getCallId()) != shard);
-            publication.addEntry(shard, index, index + 1, hasRemoteSource, entry);
+            var block = new EventBlockBuilder();
+            entry.forEach(block::addEvent);
+            publication.addEntry(
+                    shard, index, index + 1, hasRemoteSource, ByteString.copyFrom(block.takeBlock()), entry.size());
         }
         return PublishedEntry.decodeEntries(publication.takePublication());
     }

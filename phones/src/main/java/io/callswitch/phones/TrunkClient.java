@@ -1,10 +1,12 @@
 package io.callswitch.phones;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Network;
 import io.callswitch.runtime.ResendBudget;
 import io.callswitch.runtime.Scheduler;
@@ -110,7 +112,8 @@ public final class TrunkClient {
         links.onMessageReceived(nodeId);
         message.getSwitchNodesList().forEach(node -> links.addNode(node.getId(), node.getPeerAddress()));
         message.getSignalAcksList().forEach(this::handleSignalAck);
-        for (Directive directive : message.getDirectivesList()) {
+        for (ByteString encoded : message.getDirectivesList()) {
+            Directive directive = Messages.parseMessage(Directive.parser(), encoded);
             DirectiveAck ack = createAck(directive);
             links.getBatch(nodeId).addDirectiveAcks(ack);
             if (!ack.getLegUnknown()) {

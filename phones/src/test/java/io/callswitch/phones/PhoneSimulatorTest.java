@@ -120,7 +120,7 @@ class PhoneSimulatorTest {
     }
 
     private void sendDirective(Directive.Builder directive) {
-        sendMessage(TrunkMessage.newBuilder().addDirectives(directive));
+        sendMessage(TrunkMessage.newBuilder().addDirectives(directive.build().toByteString()));
     }
 
     private void confirmSignals(long signalSequence) {

@@ -29,8 +29,9 @@ public final class PublicationBuilder {
         describeEntry(entry.shard(), entry.previousIndex(), entry.index(), entry.hasRemoteSource(), entry.gap());
     }
 
-    public void addEntry(int shard, long previousIndex, long index, boolean hasRemoteSource, List<ByteString> events) {
-        events.forEach(block::addEvent);
+    public void addEntry(
+            int shard, long previousIndex, long index, boolean hasRemoteSource, ByteString eventBlock, int eventCount) {
+        block.addBlock(eventBlock, eventCount);
         describeEntry(shard, previousIndex, index, hasRemoteSource, null);
     }
 

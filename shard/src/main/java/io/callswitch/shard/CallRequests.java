@@ -3,7 +3,6 @@ package io.callswitch.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.callswitch.calls.Commands;
-import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -65,13 +64,13 @@ public final class CallRequests {
             return;
         }
         Request.Builder request = createCommandRequest(command, hashRequestId(application, command));
-        submitRequest(addressRequest(request, targetId), Reply::getResult, callback);
+        submitRequest(RequestRouter.addressRequest(request, targetId), Reply::getResult, callback);
     }
 
     /** Applies a signal in its leg's current call. It succeeds once the signal is saved, also for a repeat. */
     public void sendSignal(Signal signal, Consumer<Result<SignalAck>> callback) {
         submitRequest(
-                addressRequest(Request.newBuilder().setSignal(signal), signal.getCallId()),
+                RequestRouter.addressRequest(Request.newBuilder().setSignal(signal), signal.getCallId()),
                 _ -> SignalAck.newBuilder()
                         .setLegId(signal.getLegId())
                         .setSignalSequence(signal.getSignalSequence())
@@ -82,11 +81,17 @@ public final class CallRequests {
     /** Reads the call or conference {@code targetId}. The read is linearizable unless its result is offline. */
     public void readCall(String targetId, Consumer<Result<CallView>> callback) {
         submitRequest(
-                addressRequest(Request.newBuilder(), targetId), reply -> toView(reply.getCallRead(), false), result -> {
+                RequestRouter.addressRequest(Request.newBuilder(), targetId),
+                reply -> toView(reply.getCallRead(), false),
+                result -> {
                     boolean offline = result instanceof Result.Failure<CallView>(Problem problem)
                             && problem.code() == ErrorCode.CALL_OFFLINE;
                     callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
                 });
+    }
+
+    RequestRouter getRouter() {
+        return router;
     }
 
     void setLocalShards(LocalShards shards) {
@@ -100,11 +105,6 @@ public final class CallRequests {
                         reply.hasFailure()
                                 ? new Result.Failure<>(Failures.toProblem(reply.getFailure()))
                                 : Result.of(toValue.apply(reply))));
-    }
-
-    private static Request.Builder addressRequest(Request.Builder request, String targetId) {
-        boolean valid = CallIds.isCallId(targetId) || CallIds.isConferenceId(targetId);
-        return request.setTargetId(targetId).setShard(valid ? CallIds.parseShard(targetId) : CallIds.INVALID);
     }
 
     private static Request.Builder createCommandRequest(Command command, ByteBuffer digest) {

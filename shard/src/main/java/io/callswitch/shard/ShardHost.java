@@ -20,6 +20,7 @@ import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.LocalShards;
+import io.callswitch.shard.state.EntryEncoder;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -51,12 +52,14 @@ public final class ShardHost implements StateMachine.Factory {
                 cluster,
                 settings,
                 new OwnerCounters(environment.metrics()),
+                new EntryEncoder(),
                 new JoinChannel(
                         environment,
                         replication,
                         (senderId, message) ->
                                 runOnOwner(message.getShard(), owner -> owner.handleJoinMessage(senderId, message))),
-                new TrunkEndpoint(environment, replication, cluster, requests, settings, new TrunkDispatcher()),
+                new TrunkEndpoint(
+                        environment, replication, cluster, requests.getRouter(), settings, new TrunkDispatcher()),
                 new FeedChannel(
                         environment,
                         replication,
@@ -133,6 +136,17 @@ public final class ShardHost implements StateMachine.Factory {
                 .sum();
     }
 
+    private void dispatchAttempt(Attempt attempt) {
+        ShardOwner owner = owners.get(attempt.getRequest().getShard());
+        if (owner == null || !node.isServing() || owner.isRecovering()) {
+            attempt.sendRedirect();
+        } else if (attempt.getRequest().hasProbe()) {
+            attempt.sendReply(Reply.newBuilder().setServing(true));
+        } else {
+            owner.handleAttempt(attempt);
+        }
+    }
+
     private void runOnOwner(int shard, Consumer<ShardOwner> action) {
         ShardOwner owner = owners.get(shard);
         if (owner != null) {
@@ -187,14 +201,7 @@ public final class ShardHost implements StateMachine.Factory {
     private final class RequestDispatcher implements LocalShards {
         @Override
         public void handleAttempt(Attempt attempt) {
-            ShardOwner owner = owners.get(attempt.getRequest().getShard());
-            if (owner == null || !node.isServing() || owner.isRecovering()) {
-                attempt.sendRedirect();
-            } else if (attempt.getRequest().hasProbe()) {
-                attempt.sendReply(Reply.newBuilder().setServing(true));
-            } else {
-                owner.handleAttempt(attempt);
-            }
+            dispatchAttempt(attempt);
         }
 
         @Override
@@ -212,6 +219,11 @@ public final class ShardHost implements StateMachine.Factory {
                 owners.forEach((shard, owner) -> ownership.addShards(shard).addEpochs(owner.getEpoch()));
             }
             return ownership.build();
+        }
+
+        @Override
+        public void handleAttempt(Attempt attempt) {
+            dispatchAttempt(attempt);
         }
 
         @Override

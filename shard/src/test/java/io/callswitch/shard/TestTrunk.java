@@ -8,6 +8,7 @@ import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Network;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import java.util.ArrayList;
@@ -52,10 +53,13 @@ final class TestTrunk {
 
     private void handleMessage(String nodeId, TrunkMessage message) {
         signalAcks.addAll(message.getSignalAcksList());
-        directives.addAll(message.getDirectivesList());
+        List<Directive> received = message.getDirectivesList().stream()
+                .map(encoded -> Messages.parseMessage(Directive.parser(), encoded))
+                .toList();
+        directives.addAll(received);
         message.getOwnership().getShardsList().forEach(shard -> ownersByShard.put(shard, nodeId));
         message.getSwitchNodesList().forEach(node -> switchNodeIds.add(node.getId()));
-        for (Directive directive : acknowledging ? message.getDirectivesList() : List.<Directive>of()) {
+        for (Directive directive : acknowledging ? received : List.<Directive>of()) {
             var ack = DirectiveAck.newBuilder()
                     .setCallId(directive.getCallId())
                     .setLegId(directive.getLegId())

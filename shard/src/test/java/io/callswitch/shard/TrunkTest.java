@@ -81,7 +81,7 @@ class TrunkTest {
         cluster.runFor(7 * SECOND);
 
         assertThat(trunk.directives).extracting(Directive::getState).containsExactly(Directive.State.RELEASE);
-        assertThat(cluster.getOwnerState(shard).getReleasesByLegId()).isEmpty();
+        assertThat(cluster.getOwnerState(shard).getReleases().listDirectives()).isEmpty();
     }
 
     @Test

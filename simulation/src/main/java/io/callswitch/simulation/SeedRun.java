@@ -2,7 +2,7 @@ package io.callswitch.simulation;
 
 import static io.callswitch.simulation.cluster.SimulationSettings.SECOND_MICROS;
 
-import io.callswitch.calls.Calls;
+import io.callswitch.calls.WireCall;
 import io.callswitch.calls.json.EnumNames;
 import io.callswitch.phones.TrunkLeg;
 import io.callswitch.protocol.proto.CallState;
@@ -95,7 +95,7 @@ public final class SeedRun {
                 SimulatedMachine.WALL_ORIGIN_MICROS + cluster.getSimulation().getNowMicros();
         cluster.runUntil(
                 () -> cluster.getHistory().getLiveCalls().stream()
-                        .allMatch(call -> Calls.getNextDeadlineMicros(call) > wallMicros),
+                        .allMatch(call -> WireCall.encodeState(call).getNextDeadlineMicros() > wallMicros),
                 () -> "every due timer has fired");
         cluster.runUntilDelivered();
     }

@@ -116,6 +116,10 @@ public class WireMessage {
         return elements;
     }
 
+    public final List<WireMessage> listMessages(int field, int lastField) {
+        return listElements(field, (array, offset) -> new WireMessage(array, offset, lastField));
+    }
+
     public final List<String> listStrings(int field) {
         return listElements(field, (array, offset) -> {
             int start = Wire.skipHeader(array, offset);

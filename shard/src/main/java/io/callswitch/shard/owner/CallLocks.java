@@ -1,8 +1,7 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.protocol.CallIds;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Lock;
 import io.callswitch.shard.proto.TransactionId;
@@ -30,7 +29,7 @@ final class CallLocks {
     }
 
     @Nullable
-    Lock findLock(CallState call) {
+    Lock findLock(WireCall call) {
         LockedCall locked = findLockedCall(call);
         return locked == null ? null : locked.lock();
     }
@@ -51,7 +50,7 @@ final class CallLocks {
     }
 
     /** Returns false if {@code call} is unlocked. Otherwise {@code task} is queued or refused. */
-    boolean waitIfLocked(CallState call, Task task) {
+    boolean waitIfLocked(WireCall call, Task task) {
         LockedCall locked = findLockedCall(call);
         if (locked == null) {
             return false;
@@ -103,8 +102,8 @@ final class CallLocks {
         locked.waiters().clear();
     }
 
-    private @Nullable LockedCall findLockedCall(CallState call) {
-        return locksByCall.isEmpty() ? null : locksByCall.get(CallIds.parseCallNumber(call.getCallId()));
+    private @Nullable LockedCall findLockedCall(WireCall call) {
+        return locksByCall.isEmpty() ? null : locksByCall.get(call.getNumber());
     }
 
     private record LockedCall(Lock lock, long lockedAtMicros, ArrayDeque<Waiter> waiters) {}

@@ -1,9 +1,7 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallEngine;
-import io.callswitch.calls.Calls;
-import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.proto.CallState;
+import io.callswitch.calls.WireCall;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -35,17 +33,15 @@ final class CallTimers {
         this.locks = locks;
     }
 
-    void updateDeadline(CallState call) {
-        long wallMicros = Calls.getNextDeadlineMicros(call);
-        long callNumber = CallIds.parseCallNumber(call.getCallId());
+    void updateDeadline(long callNumber, long wallMicros) {
         Deadline previous = deadlinesByCall.get(callNumber);
-        if (wallMicros == (previous == null ? Calls.NO_DEADLINE : previous.wallMicros())) {
+        if (wallMicros == (previous == null ? WireCall.NO_DEADLINE : previous.wallMicros())) {
             return;
         }
         if (previous != null) {
             deadlines.remove(deadlinesByCall.remove(callNumber));
         }
-        if (wallMicros != Calls.NO_DEADLINE) {
+        if (wallMicros != WireCall.NO_DEADLINE) {
             var deadline = new Deadline(wallMicros, callNumber);
             deadlines.add(deadline);
             deadlinesByCall.put(callNumber, deadline);
@@ -67,8 +63,8 @@ final class CallTimers {
             if (!tasks.prepareProposal()) {
                 return;
             }
-            CallState call = Objects.requireNonNull(proposer.findCall(deadline.callNumber()));
-            if (locks.findLock(call) == null && proposer.proposeTransition(CallEngine.expireTimers(call, proposer))) {
+            WireCall call = Objects.requireNonNull(proposer.findCall(deadline.callNumber()));
+            if (locks.findLock(call) == null && proposer.proposeEvents(CallEngine.expireTimers(call, proposer))) {
                 node.incrementCounter(Name.TIMER_EXPIRIES);
             }
         }

@@ -3,12 +3,12 @@ package io.callswitch.shard.owner;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.Commands;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ProblemException;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.routing.Failures;
 
 /** Validates each new command against the proposed state, and turns it into one entry. */
@@ -54,7 +54,7 @@ final class CommandHandler {
     }
 
     void handleCommand(RequestTask task) {
-        CallState call = proposer.resolveCall(task.getRequest().getTargetId());
+        WireCall call = proposer.resolveCall(task.getRequest().getTargetId());
         if (call == null) {
             proposer.reportMissingCall(task.getAttempt());
             return;
@@ -75,7 +75,7 @@ final class CommandHandler {
                 startJoin(task, call, command);
             } else {
                 outcomes.proposeSuccess(
-                        task, call, ShardEntry.newBuilder(), CallEngine.executeCommand(call, command, proposer));
+                        task, call, Control.getDefaultInstance(), CallEngine.executeCommand(call, command, proposer));
             }
         } catch (ProblemException exception) {
             if (refusal != null) {
@@ -86,7 +86,7 @@ final class CommandHandler {
         }
     }
 
-    private void startJoin(RequestTask task, CallState addressed, Command command) {
+    private void startJoin(RequestTask task, WireCall addressed, Command command) {
         Calls.requireActive(addressed);
         String otherId = command.getOtherCallId();
         boolean wellFormed = CallIds.isCallId(otherId) || CallIds.isConferenceId(otherId);
@@ -98,14 +98,14 @@ final class CommandHandler {
             coordinator.startJoin(task);
             return;
         }
-        CallState other = proposer.resolveCall(otherId);
+        WireCall other = proposer.resolveCall(otherId);
         if (other == null) {
             outcomes.proposeRejection(task, addressed, JoinParticipant.describeMissingSource(proposer, otherId));
         } else if (!locks.waitIfLocked(other, task)) {
             outcomes.proposeSuccess(
                     task,
                     addressed,
-                    ShardEntry.newBuilder(),
+                    Control.getDefaultInstance(),
                     CallEngine.joinCalls(addressed, other, /* otherEventIndex= */ 0, command, proposer));
         }
     }

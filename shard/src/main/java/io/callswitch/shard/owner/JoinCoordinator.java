@@ -2,12 +2,14 @@ package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.ProblemException;
-import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Decision;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.JoinMessage;
@@ -15,7 +17,6 @@ import io.callswitch.shard.proto.Lock;
 import io.callswitch.shard.proto.Prepare;
 import io.callswitch.shard.proto.Prepared;
 import io.callswitch.shard.proto.Request;
-import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.state.CallRecord;
@@ -212,7 +213,7 @@ final class JoinCoordinator {
             if (vote == null || !runningJoins.containsKey(transaction)) {
                 return;
             }
-            CallState addressed = proposer.resolveCall(task.getRequest().getTargetId());
+            WireCall addressed = proposer.resolveCall(task.getRequest().getTargetId());
             Lock competitor = addressed == null ? null : locks.findLock(addressed);
             if (addressed == null || (competitor != null && !isOlderThan(competitor))) {
                 node.incrementCounter(Name.JOINS_RESTARTED);
@@ -234,17 +235,18 @@ final class JoinCoordinator {
             abortJoin(waiter -> waiter.onRefused(refusal));
         }
 
-        private void decideJoin(CallState addressed, JoinMessage reply) {
+        private void decideJoin(WireCall addressed, JoinMessage reply) {
             if (reply.hasPrepareFailure()) {
                 rejectJoin(addressed, reply.getPrepareFailure());
                 return;
             }
             Prepared prepared = reply.getPrepared();
+            var source = new WireCall(WireMessage.wrapContent(prepared.getSource(), WireCall.LAST_FIELD));
             Transition transition;
             try {
                 transition = CallEngine.joinCalls(
                         addressed,
-                        prepared.getSource(),
+                        source,
                         prepared.getLastEventIndex(),
                         task.getRequest().getCommand(),
                         proposer);
@@ -252,25 +254,24 @@ final class JoinCoordinator {
                 rejectJoin(addressed, Failures.toFailure(exception.getProblem()));
                 return;
             }
-            CallRecord applied = state.getCalls().findCall(CallIds.parseCallNumber(addressed.getCallId()));
-            ShardEntry.Builder entry = ShardEntry.newBuilder()
+            CallRecord applied = state.getCalls().findCall(addressed.getNumber());
+            Control.Builder control = Control.newBuilder()
                     .setDecision(Decision.newBuilder()
                             .setTransaction(transaction)
-                            .setSourceId(prepared.getSource().getCallId())
+                            .setSourceId(source.getCallId())
                             .setSuccessorId(transition.result().getCallId()))
                     .setInheritedOutcomes(
                             applied == null
                                     ? prepared.getOutcomes()
                                     : state.getInheritedOutcomes()
                                             .removeKnownOutcomes(applied, prepared.getOutcomes()));
-            var localCalls = new ArrayList<>(transition.calls());
-            localCalls.removeIf(call -> !state.isLocal(call.getCallId()));
+            var localChanges = new ArrayList<>(transition.changes());
+            localChanges.removeIf(change -> !state.isLocal(change.call().getCallId()));
             proposedTransactions.add(transaction);
-            outcomes.proposeSuccess(
-                    task, addressed, entry, new Transition(transition.events(), localCalls, transition.result()));
+            outcomes.proposeSuccess(task, addressed, control.build(), transition.withChanges(localChanges));
         }
 
-        private void rejectJoin(CallState addressed, Failure failure) {
+        private void rejectJoin(WireCall addressed, Failure failure) {
             sendAbort();
             if (Failures.isRefusal(failure)) {
                 task.onRefused(failure);

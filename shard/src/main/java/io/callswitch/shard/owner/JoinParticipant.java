@@ -1,18 +1,19 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallReducer;
-import io.callswitch.calls.Calls;
+import io.callswitch.calls.ChangedCall;
+import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Decision;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.JoinMessage;
 import io.callswitch.shard.proto.Lock;
 import io.callswitch.shard.proto.Prepare;
 import io.callswitch.shard.proto.Prepared;
-import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.proto.Unlock;
 import io.callswitch.shard.routing.Failures;
@@ -107,12 +108,13 @@ final class JoinParticipant {
         if (lock == null) {
             return;
         }
-        CallState source = Objects.requireNonNull(proposer.findCall(lock.getCallNumber()));
-        List<CallState> calls = successorId.isEmpty()
+        WireCall source = Objects.requireNonNull(proposer.findCall(lock.getCallNumber()));
+        List<ChangedCall> changes = successorId.isEmpty()
                 ? List.of()
-                : List.of(CallReducer.supersedeByJoin(source, successorId, proposer.getClockMicros()));
+                : List.of(ChangedCall.ofClosedCall(
+                        CallReducer.supersedeByJoin(source, successorId, proposer.getClockMicros())));
         var unlock = Unlock.newBuilder().setCallNumber(lock.getCallNumber());
-        proposer.proposeEntry(ShardEntry.newBuilder().setUnlock(unlock), List.of(), calls);
+        proposer.proposeControl(Control.newBuilder().setUnlock(unlock), Transition.EMPTY.withChanges(changes));
         locks.removeLock(lock);
     }
 
@@ -136,7 +138,7 @@ final class JoinParticipant {
             if (!queuedPrepares.contains(transaction)) {
                 return;
             }
-            CallState source = proposer.resolveCall(prepare.getSourceId());
+            WireCall source = proposer.resolveCall(prepare.getSourceId());
             boolean repeated = locks.findLock(transaction) != null;
             if (source != null && !repeated && locks.waitIfLocked(source, this)) {
                 return;
@@ -149,7 +151,8 @@ final class JoinParticipant {
                         sendFailure(failure);
                     }
                 });
-            } else if (repeated || !Calls.isActive(source) || acquireLock(source)) {
+            } else if (repeated || !source.isActive() || acquireLock(source)) {
+                // The view stays valid, because none of the entries that the callback waits for patches its array.
                 proposer.runAfterProposals(applied -> {
                     if (applied) {
                         sendPrepared(source);
@@ -169,7 +172,7 @@ final class JoinParticipant {
             sendFailure(refusal);
         }
 
-        private boolean acquireLock(CallState source) {
+        private boolean acquireLock(WireCall source) {
             Failure refusal = quotas.checkCommand();
             if (refusal != null) {
                 sendFailure(refusal);
@@ -177,18 +180,18 @@ final class JoinParticipant {
             }
             Lock lock = Lock.newBuilder()
                     .setTransaction(transaction)
-                    .setCallNumber(CallIds.parseCallNumber(source.getCallId()))
+                    .setCallNumber(source.getNumber())
                     .setStartedAtMicros(prepare.getStartedAtMicros())
                     .build();
             locks.addLock(lock);
-            proposer.proposeEntry(ShardEntry.newBuilder().setLock(lock));
+            proposer.proposeControl(Control.newBuilder().setLock(lock), Transition.EMPTY);
             return true;
         }
 
-        private void sendPrepared(CallState source) {
-            OutcomeLog outcomes = Calls.isActive(source)
+        private void sendPrepared(WireCall source) {
+            OutcomeLog outcomes = source.isActive()
                     ? state.getInheritedOutcomes()
-                            .exportOutcomes(state.getCalls().getCall(CallIds.parseCallNumber(source.getCallId())))
+                            .exportOutcomes(state.getCalls().getCall(source.getNumber()))
                     : OutcomeLog.EMPTY;
             if (outcomes.getSizeBytes() > node.settings().limits().inheritedBytes()) {
                 node.incrementCounter(Name.QUOTA_REFUSALS);
@@ -203,7 +206,7 @@ final class JoinParticipant {
                             senderId,
                             createMessage(transaction)
                                     .setPrepared(Prepared.newBuilder()
-                                            .setSource(source)
+                                            .setSource(source.toByteString())
                                             .setLastEventIndex(
                                                     state.getBacklog().getLastEventIndex())
                                             .setOutcomes(outcomes.encodeLog())));

@@ -5,6 +5,7 @@ import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.publication.FeedChannel;
+import io.callswitch.shard.state.EntryEncoder;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 
 /** What all shard owners of one node share. */
@@ -15,6 +16,7 @@ public record NodeContext(
         ClusterView cluster,
         ShardSettings settings,
         OwnerCounters counters,
+        EntryEncoder encoder,
         JoinChannel joins,
         TrunkEndpoint trunks,
         FeedChannel feed) {

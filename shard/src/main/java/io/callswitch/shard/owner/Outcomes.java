@@ -1,27 +1,26 @@
 package io.callswitch.shard.owner;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.CommandResult;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
-import io.callswitch.shard.proto.SavedOutcome;
-import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.CallTable;
 import io.callswitch.shard.state.CreationTable;
+import io.callswitch.shard.state.NewOutcome;
 import io.callswitch.shard.state.Outcome;
 import io.callswitch.shard.state.RequestIds;
 import io.callswitch.shard.state.ShardState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
 
 /** Checks request ids against the stored and proposed outcomes, and proposes each new outcome with its events. */
 final class Outcomes {
@@ -71,10 +70,10 @@ final class Outcomes {
      *
      * @param call the proposed state of the call that the addressed id resolves to
      */
-    boolean handleKnownCommand(RequestTask task, CallState call) {
+    boolean handleKnownCommand(RequestTask task, WireCall call) {
         Request request = task.getRequest();
         long key = request.getKey();
-        long callNumber = CallIds.parseCallNumber(call.getCallId());
+        long callNumber = call.getNumber();
         boolean addressesConference = CallIds.isConferenceId(request.getTargetId());
         CallTable.Conference conference = addressesConference
                 ? state.getCalls().findConference(CallIds.parseCallNumber(request.getTargetId()))
@@ -84,7 +83,7 @@ final class Outcomes {
         if (applied == null
                 || (applied.getNumber() == callNumber
                         ? proposedKeys.contains(hashScopedKey(callNumber, key))
-                        : proposer.hasProposal(entry -> entry.getOutcome().getKey() == key))) {
+                        : proposer.hasProposedOutcome(key))) {
             deferTask(task);
             return true;
         }
@@ -109,54 +108,33 @@ final class Outcomes {
     }
 
     void proposeCreation(RequestTask task, Transition transition) {
-        long callNumber = CallIds.parseCallNumber(transition.result().getCallId());
-        SavedOutcome.Builder outcome = createOutcome(task.getRequest(), callNumber)
-                .setCreationIdTimeMicros(RequestIds.parseTimeMicros(
-                        task.getRequest().getCommand().getRequestId()));
-        proposeOutcome(
-                task,
-                ShardEntry.newBuilder().setOutcome(outcome),
-                transition.events(),
-                transition.calls(),
-                createCreationReply(callNumber));
+        long callNumber = transition.changes().getFirst().call().getNumber();
+        NewOutcome outcome = createOutcome(NewOutcome.Kind.CREATION, task.getRequest(), callNumber, ByteString.EMPTY);
+        proposeOutcome(outcome, transition, Control.getDefaultInstance());
+        proposer.sendAfterProposals(task.getAttempt(), Reply.newBuilder().setResult(transition.result()));
     }
 
-    void proposeSuccess(RequestTask task, CallState call, ShardEntry.Builder entry, Transition transition) {
+    void proposeSuccess(RequestTask task, WireCall call, Control control, Transition transition) {
         Request request = task.getRequest();
-        entry.setOutcome(createOutcome(request, CallIds.parseCallNumber(call.getCallId()))
-                .setResult(Outcome.encodeResult(transition.result(), request.getTargetId())));
-        proposeOutcome(
-                task,
-                entry,
-                transition.events(),
-                transition.calls(),
-                Reply.newBuilder().setResult(transition.result()));
+        ByteString result = Outcome.encodeResult(transition.result(), request.getTargetId());
+        proposeOutcome(createOutcome(NewOutcome.Kind.SUCCESS, request, call.getNumber(), result), transition, control);
+        proposer.sendAfterProposals(task.getAttempt(), Reply.newBuilder().setResult(transition.result()));
     }
 
-    void proposeRejection(RequestTask task, CallState call, Failure rejection) {
-        SavedOutcome.Builder outcome = createOutcome(task.getRequest(), CallIds.parseCallNumber(call.getCallId()))
-                .setRejection(rejection.toByteString());
-        proposeOutcome(
-                task,
-                ShardEntry.newBuilder().setOutcome(outcome),
-                List.of(),
-                List.of(),
-                Reply.newBuilder().setFailure(rejection));
+    void proposeRejection(RequestTask task, WireCall call, Failure rejection) {
+        NewOutcome outcome =
+                createOutcome(NewOutcome.Kind.REJECTION, task.getRequest(), call.getNumber(), rejection.toByteString());
+        proposeOutcome(outcome, Transition.EMPTY, Control.getDefaultInstance());
+        proposer.sendAfterProposals(task.getAttempt(), Reply.newBuilder().setFailure(rejection));
     }
 
-    void onOutcomeApplied(SavedOutcome outcome) {
+    void onOutcomeApplied(NewOutcome outcome) {
         proposedKeys.remove(hashScopedKey(outcome));
     }
 
-    private void proposeOutcome(
-            RequestTask task,
-            ShardEntry.Builder entry,
-            List<Event> events,
-            List<CallState> calls,
-            Reply.Builder reply) {
-        proposedKeys.add(hashScopedKey(entry.getOutcome()));
-        proposer.proposeEntry(entry, events, calls);
-        proposer.sendAfterProposals(task.getAttempt(), reply);
+    private void proposeOutcome(NewOutcome outcome, Transition transition, Control control) {
+        proposedKeys.add(hashScopedKey(outcome));
+        proposer.proposeEntry(transition, outcome, control);
     }
 
     private void sendStoredReply(RequestTask task, int storedFingerprint, Reply.Builder reply) {
@@ -191,20 +169,23 @@ final class Outcomes {
                         .setLegId(CallIds.formatLegId(callId, 1)));
     }
 
-    private static SavedOutcome.Builder createOutcome(Request request, long callNumber) {
-        SavedOutcome.Builder outcome = SavedOutcome.newBuilder()
-                .setKey(request.getKey())
-                .setFingerprint(request.getFingerprint())
-                .setCallNumber(callNumber);
-        if (CallIds.isConferenceId(request.getTargetId())) {
-            outcome.setConferenceNumber(CallIds.parseCallNumber(request.getTargetId()));
-        }
-        return outcome;
+    private static NewOutcome createOutcome(NewOutcome.Kind kind, Request request, long callNumber, ByteString body) {
+        String targetId = request.getTargetId();
+        return new NewOutcome(
+                kind,
+                request.getKey(),
+                request.getFingerprint(),
+                callNumber,
+                CallIds.isConferenceId(targetId) ? CallIds.parseCallNumber(targetId) : 0,
+                kind == NewOutcome.Kind.CREATION
+                        ? RequestIds.parseTimeMicros(request.getCommand().getRequestId())
+                        : 0,
+                body);
     }
 
-    private static long hashScopedKey(SavedOutcome outcome) {
+    private static long hashScopedKey(NewOutcome outcome) {
         return hashScopedKey(
-                outcome.hasCreationIdTimeMicros() ? CREATION_SCOPE : outcome.getCallNumber(), outcome.getKey());
+                outcome.kind() == NewOutcome.Kind.CREATION ? CREATION_SCOPE : outcome.callNumber(), outcome.key());
     }
 
     private static long hashScopedKey(long scope, long key) {

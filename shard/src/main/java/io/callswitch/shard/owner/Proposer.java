@@ -2,28 +2,27 @@ package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Generations;
-import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Cleanup;
+import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Failures;
-import io.callswitch.shard.state.EntryEffect;
+import io.callswitch.shard.state.EntryEncoder;
+import io.callswitch.shard.state.LegLocations;
+import io.callswitch.shard.state.NewOutcome;
 import io.callswitch.shard.state.ProposedCalls;
-import io.callswitch.shard.state.ShardFormat;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.WireEntry;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +39,7 @@ final class Proposer implements CallContext {
     private final long epoch;
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
     private final ProposedCalls proposedCalls;
+    private final LongArrayList releasedLegKeys = new LongArrayList();
     private final long startMonotonicMicros;
     private final long startClockMicros;
     private long lastCallNumber;
@@ -53,7 +53,7 @@ final class Proposer implements CallContext {
         this.log = log;
         this.state = state;
         this.epoch = epoch;
-        this.proposedCalls = new ProposedCalls(state);
+        this.proposedCalls = new ProposedCalls(state.getCalls());
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.clockMicros = state.getClockMicros();
         this.startMonotonicMicros = node.getMonotonicMicros();
@@ -115,14 +115,14 @@ final class Proposer implements CallContext {
     }
 
     @Nullable
-    CallState findCall(long number) {
+    WireCall findCall(long number) {
         return proposedCalls.findCall(number);
     }
 
     /** Returns the call with the id {@code targetId} of this shard, or the newest call of that conference. */
     @Nullable
-    CallState resolveCall(String targetId) {
-        CallState call = findCall(proposedCalls.resolveCallNumber(targetId));
+    WireCall resolveCall(String targetId) {
+        WireCall call = findCall(proposedCalls.resolveCallNumber(targetId));
         return isKnown(call) ? call : null;
     }
 
@@ -133,7 +133,7 @@ final class Proposer implements CallContext {
     }
 
     /** An abandoned call has sequence 0, and counts as forgotten. */
-    private static boolean isKnown(@Nullable CallState call) {
+    private static boolean isKnown(@Nullable WireCall call) {
         return call != null && call.getSequence() > 0;
     }
 
@@ -173,51 +173,73 @@ final class Proposer implements CallContext {
     /** Returns whether an entry with no action would let the replicas free memory or disk. */
     boolean needsMaintenance() {
         return cleanup != null
+                || !releasedLegKeys.isEmpty()
                 || proposedPublishedIndex < state.getBacklog().getPublishedIndex()
                 || state.hasExpiredRecords(clockMicros);
     }
 
-    void proposeEntry(ShardEntry.Builder entry) {
-        proposeEntry(entry, List.of(), List.of());
+    /** Lets the next entry forget the release of a leg. */
+    void addReleasedLeg(String legId) {
+        releasedLegKeys.add(LegLocations.toLegKey(legId));
     }
 
     /** Proposes the events of {@code transition}, if there are any, and returns whether there were. */
-    boolean proposeTransition(Transition transition) {
-        if (transition.events().isEmpty()) {
-            return false;
+    boolean proposeEvents(Transition transition) {
+        if (transition.eventCount() > 0) {
+            proposeTransition(transition);
         }
-        proposeEntry(ShardEntry.newBuilder(), transition.events(), transition.calls());
-        return true;
+        return transition.eventCount() > 0;
     }
 
-    /** Proposes {@code builder} with {@code events}. {@code calls} are this shard's changed calls after the entry. */
-    void proposeEntry(ShardEntry.Builder builder, List<Event> events, List<CallState> calls) {
-        builder.setFormatVersion(ShardFormat.FORMAT_VERSION).setClockMicros(clockMicros);
-        for (int index = 0; index < events.size(); index++) {
-            builder.addEvents(events.get(index).toByteString());
+    void proposeTransition(Transition transition) {
+        proposeEntry(transition, null, Control.getDefaultInstance());
+    }
+
+    void proposeControl(Control.Builder control, Transition transition) {
+        proposeEntry(transition, null, control.build());
+    }
+
+    /** Every call that {@code transition} changes must be of this shard. */
+    void proposeEntry(Transition transition, @Nullable NewOutcome outcome, Control control) {
+        EntryEncoder encoder = node.encoder();
+        long publishedIndex = state.getBacklog().getPublishedIndex();
+        encoder.beginEntry(clockMicros, publishedIndex > proposedPublishedIndex ? publishedIndex : 0);
+        proposedPublishedIndex = publishedIndex;
+        if (outcome != null) {
+            encoder.addOutcome(outcome);
         }
-        if (proposedPublishedIndex < state.getBacklog().getPublishedIndex()) {
-            proposedPublishedIndex = state.getBacklog().getPublishedIndex();
-            builder.setPublishedIndex(proposedPublishedIndex);
+        encoder.addChanges(transition.changes(), control.hasAdoptedCallNumber());
+        encoder.addReleases(transition.directives(), clockMicros);
+        while (!releasedLegKeys.isEmpty()) {
+            encoder.addReleasedLeg(releasedLegKeys.popLong());
         }
         if (cleanup != null) {
-            builder.setCleanup(cleanup);
+            encoder.addCleanup(cleanup.build());
             cleanup = null;
         }
-        var effect = new EntryEffect(events, calls);
-        proposedCalls.addEntry(builder, effect);
-        ShardEntry entry = builder.build();
-        proposals.add(new Proposal(log.propose(entry.toByteString()), entry, effect, new ArrayList<>(1)));
+        WireEntry entry = encoder.finishEntry(control, transition);
+        proposedCalls.addChanges(transition.changes());
+        proposals.add(new Proposal(log.propose(entry.toByteString()), entry, transition, outcome));
         node.incrementCounter(Name.ENTRIES);
     }
 
-    /** Passes true once every entry proposed so far is applied, or false if the epoch ends first. */
-    void runAfterProposals(Consumer<Boolean> callback) {
+    /** Calls {@code callback} once every entry proposed so far is applied, or once the epoch ends. */
+    void runAfterProposals(Proposal.Callback callback) {
         if (proposals.isEmpty()) {
-            callback.accept(true);
+            callback.onFinished(true);
         } else {
-            proposals.getLast().callbacks().add(callback);
+            proposals.getLast().addCallback(callback);
         }
+    }
+
+    void confirmSignalAfterProposals(Attempt attempt) {
+        runAfterProposals(applied -> {
+            if (applied) {
+                attempt.confirmSignal();
+            } else {
+                attempt.sendReply(Reply.newBuilder().setInterrupted(true));
+            }
+        });
     }
 
     void sendAfterProposals(Attempt attempt, Reply.Builder reply) {
@@ -225,27 +247,25 @@ final class Proposer implements CallContext {
                 attempt.sendReply(applied ? reply : Reply.newBuilder().setInterrupted(true)));
     }
 
-    /** Returns whether an entry in flight satisfies {@code condition}. */
-    boolean hasProposal(Predicate<ShardEntry> condition) {
-        return proposals.stream().anyMatch(proposal -> condition.test(proposal.entry()));
+    /** Returns whether an entry in flight has an outcome with {@code key}, in any scope. */
+    boolean hasProposedOutcome(long key) {
+        return proposals.stream().anyMatch(proposal -> proposal.outcome != null && proposal.outcome.key() == key);
     }
 
     /** Removes the oldest entry in flight, which has committed at {@code index}. */
     Proposal removeProposal(long index) {
         Proposal proposal = proposals.poll();
-        if (proposal == null || proposal.index() != index) {
+        if (proposal == null || proposal.logIndex != index) {
             throw new IllegalStateException("The owner of shard " + state.getShard() + " in epoch " + epoch
                     + " did not propose entry " + index);
         }
-        proposedCalls.removeEntry(proposal.entry());
+        proposedCalls.removeChanges(proposal.transition.changes());
         return proposal;
     }
 
     void abandonProposals() {
         while (!proposals.isEmpty()) {
-            proposals.remove().callbacks().forEach(callback -> callback.accept(false));
+            proposals.remove().runCallbacks(false);
         }
     }
-
-    record Proposal(long index, ShardEntry entry, EntryEffect effect, List<Consumer<Boolean>> callbacks) {}
 }

@@ -1,9 +1,11 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.Commands;
+import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.Groups;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.replication.ReplicatedLog;
@@ -12,11 +14,10 @@ import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.proto.JoinMessage;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
-import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.publication.ShardPublisher;
 import io.callswitch.shard.routing.Attempt;
-import io.callswitch.shard.state.EntryEffect;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.WireEntry;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -70,9 +71,10 @@ public final class ShardOwner {
         legProbeAtMicros =
                 node.getMonotonicMicros() + node.scheduler().getRandom().nextLong(getLegProbeIntervalMicros());
 
-        List<CallState> activeCalls = state.getCalls().decodeActiveCalls();
-        activeCalls.forEach(timers::updateDeadline);
-        trunkLegs.reconcileLegs(activeCalls, _ -> true);
+        state.getCalls()
+                .getActiveCalls()
+                .forEach(call -> timers.updateDeadline(call.getNumber(), call.getDeadlineMicros()));
+        trunkLegs.takeOverLegs();
         participant.sendInquiries(0);
         publisher.requestProgress();
     }
@@ -154,7 +156,7 @@ public final class ShardOwner {
         if (nowMicros >= maintenanceAtMicros && tasks.prepareProposal()) {
             maintenanceAtMicros = nowMicros + node.settings().maintenanceMicros();
             if (proposer.needsMaintenance()) {
-                proposer.proposeEntry(ShardEntry.newBuilder());
+                proposer.proposeTransition(Transition.EMPTY);
             }
         }
     }
@@ -169,29 +171,32 @@ public final class ShardOwner {
 
     void applyEntry(long logIndex) {
         long index = Generations.toPublicationIndex(getEpoch(), logIndex);
-        Proposer.Proposal proposal = proposer.removeProposal(logIndex);
-        EntryEffect effect = proposal.effect();
-        ShardEntry entry = proposal.entry();
+        Proposal proposal = proposer.removeProposal(logIndex);
+        WireEntry entry = proposal.entry;
         long previousEventIndex = state.getBacklog().getLastEventIndex();
         state.applyEntry(index, entry);
-        if (entry.getEventsCount() > 0) {
+        if (entry.getEventCount() > 0) {
             publisher.publishEntry(previousEventIndex, index, entry);
         }
-        if (entry.hasOutcome()) {
-            outcomes.onOutcomeApplied(entry.getOutcome());
+        if (proposal.outcome != null) {
+            outcomes.onOutcomeApplied(proposal.outcome);
         }
-        if (entry.hasDecision()) {
-            coordinator.onDecisionApplied(entry.getDecision());
+        if (entry.getControl().hasDecision()) {
+            coordinator.onDecisionApplied(entry.getControl().getDecision());
         }
-        for (int callIndex = 0; callIndex < effect.calls().size(); callIndex++) {
-            timers.updateDeadline(effect.calls().get(callIndex));
+        List<ChangedCall> changes = proposal.transition.changes();
+        for (int changeIndex = 0; changeIndex < changes.size(); changeIndex++) {
+            ChangedCall change = changes.get(changeIndex);
+            if (change.deadlineChanged()) {
+                timers.updateDeadline(change.call().getNumber(), change.call().getNextDeadlineMicros());
+            }
         }
-        if (entry.hasStartedGeneration()) {
+        if (entry.getControl().hasStartedGeneration()) {
             proposer.onRecovered();
             trunkLegs.reconcileLegs(_ -> true);
         }
-        trunkLegs.sendChanges(effect);
-        proposal.callbacks().forEach(callback -> callback.accept(true));
+        trunkLegs.sendDirectives(proposal.transition.directives());
+        proposal.runCallbacks(true);
     }
 
     void resumeProposals() {
@@ -220,11 +225,14 @@ public final class ShardOwner {
 
     /** A locked call may be superseded already, so its read waits for the decision. */
     private void handleRead(RequestTask task) {
-        CallState call = proposer.resolveCall(task.getRequest().getTargetId());
+        WireCall call = proposer.resolveCall(task.getRequest().getTargetId());
         if (call == null) {
             proposer.reportMissingCall(task.getAttempt());
         } else if (!locks.waitIfLocked(call, task)) {
-            var read = CallRead.newBuilder().setCall(call).setEpoch(getEpoch()).setOwner(node.nodeId());
+            var read = CallRead.newBuilder()
+                    .setCall(call.decodeState())
+                    .setEpoch(getEpoch())
+                    .setOwner(node.nodeId());
             proposer.sendLinearizableReply(task.getAttempt(), Reply.newBuilder().setCallRead(read));
         }
     }

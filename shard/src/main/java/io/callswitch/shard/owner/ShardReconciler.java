@@ -2,8 +2,9 @@ package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.CallReducer;
-import io.callswitch.calls.Calls;
+import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.proto.CallState;
@@ -12,8 +13,8 @@ import io.callswitch.protocol.proto.ReconciliationPhase;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardInventory;
 import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Lock;
-import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.proto.Unlock;
 import io.callswitch.shard.publication.ShardPublisher;
@@ -154,14 +155,15 @@ final class ShardReconciler {
                 long number = lock.getCallNumber();
                 repairs.add(
                         closedInFeed.contains(number)
-                                ? () -> abandonCall(number, ShardEntry.newBuilder())
+                                ? () -> abandonCall(number, Transition.EMPTY)
                                 : () -> abortJoin(lock));
             }
         }
         if (current.recovering) {
-            closedInFeed.forEach(number -> repairs.add(() -> abandonCall(number, ShardEntry.newBuilder())));
-            repairs.add(() -> proposer.proposeEntry(
-                    ShardEntry.newBuilder().setStartedGeneration(Generations.getGeneration(proposer.getEpoch()))));
+            closedInFeed.forEach(number -> repairs.add(() -> abandonCall(number, Transition.EMPTY)));
+            repairs.add(() -> proposer.proposeControl(
+                    Control.newBuilder().setStartedGeneration(Generations.getGeneration(proposer.getEpoch())),
+                    Transition.EMPTY));
         }
         return repairs;
     }
@@ -169,32 +171,30 @@ final class ShardReconciler {
     /** Hangs up a call from the state that consumers have seen, so its sequence continues and no leg hangs up twice. */
     private void endCall(CallState published) {
         node.incrementCounter(Name.CALLS_LOST);
-        removeLock(published);
-        Transition transition = CallEngine.endAfterDataLoss(published, proposer);
-        proposer.proposeEntry(
-                ShardEntry.newBuilder().setAdoptedCallNumber(CallIds.parseCallNumber(published.getCallId())),
-                transition.events(),
-                transition.calls());
+        WireCall call = WireCall.encodeState(published);
+        removeLock(call);
+        proposer.proposeControl(
+                Control.newBuilder().setAdoptedCallNumber(call.getNumber()),
+                CallEngine.endAfterDataLoss(call, proposer));
     }
 
     /** Closes a call with no hangup, because lost events may have ended or moved its legs. */
     private void withdrawCall(CallState published) {
         node.incrementCounter(Name.CALLS_LOST);
         Event event = CallEngine.createResynchronization(published, /* live= */ false, proposer);
-        abandonCall(
-                CallIds.parseCallNumber(published.getCallId()),
-                ShardEntry.newBuilder().addEvents(event.toByteString()));
+        abandonCall(CallIds.parseCallNumber(published.getCallId()), Transition.ofEvent(event));
     }
 
-    /** Proposes {@code entry}, and with it forgets the call if it is active. */
-    private void abandonCall(long number, ShardEntry.Builder entry) {
-        CallState call = proposer.findCall(number);
-        if (call != null && Calls.isActive(call)) {
+    /** Proposes {@code transition}, and with it forgets the call if it is active. */
+    private void abandonCall(long number, Transition transition) {
+        WireCall call = proposer.findCall(number);
+        if (call != null && call.isActive()) {
             removeLock(call);
-            proposer.proposeEntry(
-                    entry.setAbandonedCallNumber(number), List.of(), List.of(CallReducer.abandonCall(call)));
+            proposer.proposeControl(
+                    Control.newBuilder().setAbandonedCallNumber(number),
+                    transition.withChanges(List.of(ChangedCall.ofClosedCall(CallReducer.abandonCall(call)))));
         } else {
-            proposer.proposeEntry(entry);
+            proposer.proposeTransition(transition);
         }
     }
 
@@ -202,20 +202,21 @@ final class ShardReconciler {
         if (locks.findLock(lock.getTransaction()) == null) {
             return;
         }
-        proposer.proposeEntry(
-                ShardEntry.newBuilder().setUnlock(Unlock.newBuilder().setCallNumber(lock.getCallNumber())));
+        proposer.proposeControl(
+                Control.newBuilder().setUnlock(Unlock.newBuilder().setCallNumber(lock.getCallNumber())),
+                Transition.EMPTY);
         locks.removeLock(lock);
         trunkLegs.reconcileAfterLostJoin(getCall(lock.getCallNumber()));
     }
 
-    private void removeLock(CallState call) {
+    private void removeLock(WireCall call) {
         Lock lock = locks.findLock(call);
         if (lock != null) {
             locks.removeLock(lock);
         }
     }
 
-    private CallState getCall(long number) {
+    private WireCall getCall(long number) {
         return Objects.requireNonNull(proposer.findCall(number));
     }
 }

@@ -6,8 +6,8 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.state.CallRecord;
-import io.callswitch.shard.state.ShardFormat;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.WireEntry;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ public final class ShardReplica implements StateMachine {
         return call == null
                 ? null
                 : CallRead.newBuilder()
-                        .setCall(call.decodeState())
+                        .setCall(call.wrapState().decodeState())
                         .setEpoch(log.getTerm())
                         .build();
     }
@@ -48,7 +48,7 @@ public final class ShardReplica implements StateMachine {
         if (owner != null) {
             owner.applyEntry(index);
         } else {
-            state.applyEntry(Generations.toPublicationIndex(term, index), ShardFormat.parseEntry(payload));
+            state.applyEntry(Generations.toPublicationIndex(term, index), WireEntry.wrapPayload(payload));
         }
         if (state.getGeneration() != generation) {
             // The log lacks the lost entries, so a recovered feed must not be rebuilt from it as if it were complete.

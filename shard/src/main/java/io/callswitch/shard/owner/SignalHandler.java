@@ -3,14 +3,14 @@ package io.callswitch.shard.owner;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.SignalResult;
 import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
+import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.routing.Failures;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,7 +42,7 @@ final class SignalHandler {
     }
 
     void handleSignal(RequestTask task) {
-        CallState call = proposer.resolveCall(task.getRequest().getTargetId());
+        WireCall call = proposer.resolveCall(task.getRequest().getTargetId());
         String nextCallId = null;
         if (call != null) {
             nextCallId = applySignal(task, call);
@@ -87,7 +87,7 @@ final class SignalHandler {
                 task.getAttempt().sendReply(Reply.newBuilder().setForwardCallId(callId));
                 return;
             }
-            CallState call = proposer.resolveCall(callId);
+            WireCall call = proposer.resolveCall(callId);
             if (call == null) {
                 proposer.reportMissingCall(task.getAttempt());
                 return;
@@ -97,18 +97,20 @@ final class SignalHandler {
     }
 
     /** Handles the signal in {@code call} and returns null, or returns the id of the call that its leg moved to. */
-    private @Nullable String applySignal(RequestTask task, CallState call) {
+    private @Nullable String applySignal(RequestTask task, WireCall call) {
         if (locks.waitIfLocked(call, task)) {
             return null;
         }
         Signal signal = task.getRequest().getSignal();
-        switch (CallEngine.applySignal(call, signal, proposer)) {
+        SignalResult result = isOfAnotherTrunk(task.getRequest(), call)
+                ? new SignalResult.UnknownLeg()
+                : CallEngine.applySignal(call, signal, proposer);
+        switch (result) {
             case SignalResult.Forward(String callId) -> {
                 return callId;
             }
-            case SignalResult.Applied(Transition transition) ->
-                proposeSignal(task, transition.events(), transition.calls());
-            case SignalResult.Skipped(CallState next) -> proposeSignal(task, List.of(), List.of(next));
+            case SignalResult.Applied(Transition transition) -> proposeSignal(task, transition);
+            case SignalResult.Skipped(Transition transition) -> proposeSignal(task, transition);
             case SignalResult.Duplicate() -> {
                 node.incrementCounter(Name.REPEATED_SIGNALS);
                 confirmSignal(task);
@@ -131,7 +133,7 @@ final class SignalHandler {
         return null;
     }
 
-    private void proposeSignal(RequestTask task, List<Event> events, List<CallState> calls) {
+    private void proposeSignal(RequestTask task, Transition transition) {
         Signal signal = task.getRequest().getSignal();
         // A hangup passes the quota, and so do the signals that must precede it.
         Failure refusal = isHangup(task) ? null : quotas.checkSignal();
@@ -139,13 +141,13 @@ final class SignalHandler {
             holdSignal(task, refusal);
             return;
         }
-        proposer.proposeEntry(ShardEntry.newBuilder(), events, calls);
+        proposer.proposeTransition(transition);
         confirmSignal(task);
         resumeSignals(signal.getLegId(), signal.getSignalSequence() + 1);
     }
 
     private void confirmSignal(RequestTask task) {
-        proposer.sendAfterProposals(task.getAttempt(), Reply.newBuilder().setSignalSaved(true));
+        proposer.confirmSignalAfterProposals(task.getAttempt());
     }
 
     private void holdSignal(RequestTask task, Failure refusal) {
@@ -185,6 +187,13 @@ final class SignalHandler {
 
     private boolean hasHeldHangup(String legId) {
         return heldSignalsByLeg.getOrDefault(legId, List.of()).stream().anyMatch(signal -> isHangup(signal.task()));
+    }
+
+    private static boolean isOfAnotherTrunk(Request request, WireCall call) {
+        WireLeg leg = request.getTrunk().isEmpty()
+                ? null
+                : call.findLeg(request.getSignal().getLegId());
+        return leg != null && !leg.getTrunk().equals(request.getTrunk());
     }
 
     private static boolean isHangup(RequestTask task) {

@@ -1,19 +1,17 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallEngine;
-import io.callswitch.calls.Calls;
 import io.callswitch.calls.Directives;
+import io.callswitch.calls.LegDirective;
 import io.callswitch.calls.Transition;
-import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.Directive;
+import io.callswitch.calls.WireCall;
+import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.proto.DirectiveAck;
-import io.callswitch.protocol.proto.Event;
-import io.callswitch.protocol.proto.Leg;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.state.CallRecord;
-import io.callswitch.shard.state.EntryEffect;
 import io.callswitch.shard.state.ShardState;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
@@ -21,16 +19,22 @@ import java.util.function.Predicate;
 
 /** Keeps the trunks in step with a shard's applied legs: sends directives until acknowledged, and ends lost legs. */
 public final class TrunkLegs {
+    /** The number of ticks over which a new owner repeats the older directives. */
+    private static final int TAKEOVER_TICK_COUNT = 20;
+
     private final NodeContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
     private final ShardState state;
-    private final Directives.Sink sink = this::sendDirective;
 
     /** The newest unacknowledged directive of each leg, least recently sent first. */
     private final LinkedHashMap<String, SentDirective> directivesByLeg = new LinkedHashMap<>();
 
+    /** The calls whose older directives this owner has not repeated yet. */
+    private final LongArrayList inheritedCallNumbers = new LongArrayList();
+
+    private int inheritedCallsPerTick;
     private boolean joinsLost;
 
     TrunkLegs(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks) {
@@ -43,41 +47,48 @@ public final class TrunkLegs {
 
     /** Sends the directive of every live leg, and every unacknowledged release, to the trunks that match. */
     public void reconcileLegs(Predicate<String> trunkFilter) {
-        reconcileLegs(state.getCalls().decodeActiveCalls(), trunkFilter);
+        var directives = new ArrayList<LegDirective>();
+        state.getCalls().getActiveCalls().forEach(call -> Directives.collectAll(call.wrapState(), directives));
+        directives.addAll(state.getReleases().listDirectives());
+        directives.removeIf(directive -> !trunkFilter.test(directive.trunk()));
+        sendDirectives(directives);
     }
 
-    void reconcileLegs(List<CallState> activeCalls, Predicate<String> trunkFilter) {
-        Directives.Sink filteredSink = (trunk, directive) -> {
-            if (trunkFilter.test(trunk)) {
-                sendDirective(trunk, directive);
+    /**
+     * Sends the directives that the previous owner may not have sent. It has sent the older ones at least once, so they
+     * follow over the next ticks, and a handoff costs little however many calls the shard has.
+     */
+    void takeOverLegs() {
+        long recentClockMicros = state.getClockMicros() - node.settings().resendMicros();
+        for (CallRecord call : state.getCalls().getActiveCalls()) {
+            if (call.getDirectiveClockMicros() >= recentClockMicros) {
+                sendAllDirectives(call.wrapState());
+            } else {
+                inheritedCallNumbers.add(call.getNumber());
             }
-        };
-        activeCalls.forEach(call -> Directives.collectAll(call, filteredSink));
-        state.getReleasesByLegId()
-                .values()
-                .forEach(release -> filteredSink.addDirective(release.getTrunk(), release.getDirective()));
+        }
+        inheritedCallsPerTick = Math.ceilDiv(inheritedCallNumbers.size(), TAKEOVER_TICK_COUNT);
+        sendDirectives(state.getReleases().listDirectives());
     }
 
     public void handleAck(String trunk, DirectiveAck ack) {
         SentDirective sent = directivesByLeg.get(ack.getLegId());
         if (sent == null
-                || !sent.trunk().equals(trunk)
-                || ack.getVersion() < sent.directive().getVersion()) {
+                || !sent.directive().trunk().equals(trunk)
+                || ack.getVersion() < sent.directive().version()) {
             return;
         }
-        if (sent.isRelease()) {
-            proposer.getCleanup().addReleasedLegIds(ack.getLegId());
+        if (sent.directive().release()) {
+            proposer.addReleasedLeg(ack.getLegId());
         } else if (isTrunkAhead(sent.directive(), ack)) {
             proposeEnd(
-                    CallIds.parseCallNumber(sent.directive().getCallId()),
+                    sent.directive().callNumber(),
                     call -> CallEngine.endAfterDataLoss(call, proposer),
                     Name.CALLS_LOST);
             return;
         } else if (ack.getLegUnknown()) {
             // The directive stays unacknowledged, so its resend repeats this if the leg cannot be ended now.
-            endLegs(
-                    CallIds.parseCallNumber(sent.directive().getCallId()),
-                    leg -> leg.getLegId().equals(ack.getLegId()));
+            endLegs(sent.directive().callNumber(), leg -> leg.hasId(ack.getLegId()));
             return;
         }
         directivesByLeg.remove(ack.getLegId());
@@ -85,10 +96,10 @@ public final class TrunkLegs {
 
     /** Proposes the end of each leg of {@code trunk}, and returns whether none is left in the applied state. */
     public boolean endLegsOfTrunk(String trunk) {
-        Predicate<Leg> isLost = leg -> leg.getTrunk().equals(trunk);
+        Predicate<WireLeg> isLost = leg -> leg.getTrunk().equals(trunk);
         boolean complete = true;
         for (CallRecord call : state.getCalls().getActiveCalls()) {
-            if (call.decodeState().getLegsList().stream().anyMatch(isLost)) {
+            if (call.wrapState().getLegs().stream().anyMatch(isLost)) {
                 complete = false;
                 endLegs(call.getNumber(), isLost);
             }
@@ -97,72 +108,78 @@ public final class TrunkLegs {
     }
 
     /** Asks the trunks about the legs of a call that a lost join may have moved. */
-    void reconcileAfterLostJoin(CallState call) {
+    void reconcileAfterLostJoin(WireCall call) {
         joinsLost = true;
-        Directives.collectAll(call, sink);
+        sendAllDirectives(call);
     }
 
-    void sendChanges(EntryEffect effect) {
-        for (int index = 0; index < effect.events().size(); index++) {
-            Event event = effect.events().get(index);
-            Directives.collectChanges(effect.getCall(event), event, sink);
+    void sendDirectives(List<LegDirective> directives) {
+        for (int index = 0; index < directives.size(); index++) {
+            sendDirective(directives.get(index));
         }
     }
 
+    /** Runs once a tick. */
     void resendDirectives(long nowMicros) {
+        for (int count = 0; count < inheritedCallsPerTick && !inheritedCallNumbers.isEmpty(); count++) {
+            long number = inheritedCallNumbers.popLong();
+            if (state.getCalls().isActive(number)) {
+                sendAllDirectives(state.getCalls().getCall(number).wrapState());
+            }
+        }
         while (!directivesByLeg.isEmpty()
                 && directivesByLeg.sequencedValues().getFirst().resendAtMicros() <= nowMicros) {
             SentDirective sent = directivesByLeg.sequencedValues().removeFirst();
-            Directive directive = sent.directive();
-            boolean current = sent.isRelease()
-                    ? state.getReleasesByLegId().containsKey(directive.getLegId())
-                    : state.getCalls().isActive(CallIds.parseCallNumber(directive.getCallId()));
+            LegDirective directive = sent.directive();
+            boolean current = directive.release()
+                    ? state.getReleases().containsLeg(directive.legId())
+                    : state.getCalls().isActive(directive.callNumber());
             if (current) {
                 node.incrementCounter(Name.DIRECTIVE_RESENDS);
-                sendDirective(sent.trunk(), directive);
+                sendDirective(directive);
             }
         }
     }
 
     /** Returns whether the trunk has seen entries of a leg's call that a recovery has lost. */
-    private boolean isTrunkAhead(Directive newest, DirectiveAck ack) {
-        CallState call = state.getGeneration() == 0 && !joinsLost ? null : proposer.resolveCall(newest.getCallId());
-        Leg leg = call == null ? null : Calls.findLeg(call, ack.getLegId());
+    private boolean isTrunkAhead(LegDirective newest, DirectiveAck ack) {
+        WireCall call = state.getGeneration() == 0 && !joinsLost ? null : proposer.findCall(newest.callNumber());
+        WireLeg leg = call == null ? null : call.findLeg(ack.getLegId());
         return leg != null
-                && (ack.getAppliedVersion() > newest.getVersion()
+                && (ack.getAppliedVersion() > newest.version()
                         || ack.getConfirmedSignalSequence() > leg.getLastSignalSequence());
     }
 
-    private void sendDirective(String trunk, Directive directive) {
+    private void sendAllDirectives(WireCall call) {
+        var directives = new ArrayList<LegDirective>();
+        Directives.collectAll(call, directives);
+        sendDirectives(directives);
+    }
+
+    private void sendDirective(LegDirective directive) {
         if (proposer.isRecovering()) {
             return;
         }
         directivesByLeg.putLast(
-                directive.getLegId(),
+                directive.legId(),
                 new SentDirective(
-                        trunk,
-                        directive,
-                        node.getMonotonicMicros() + node.settings().resendMicros()));
-        node.trunks().sendDirective(trunk, directive);
+                        directive, node.getMonotonicMicros() + node.settings().resendMicros()));
+        node.trunks().sendDirective(directive.trunk(), directive.encoded());
     }
 
-    private void endLegs(long callNumber, Predicate<Leg> isLost) {
+    private void endLegs(long callNumber, Predicate<WireLeg> isLost) {
         proposeEnd(callNumber, call -> CallEngine.endLostLegs(call, isLost, proposer), Name.LOST_LEG_ENTRIES);
     }
 
-    private void proposeEnd(long callNumber, Function<CallState, Transition> createTransition, Name counter) {
-        CallState call = proposer.findCall(callNumber);
+    private void proposeEnd(long callNumber, Function<WireCall, Transition> createTransition, Name counter) {
+        WireCall call = proposer.findCall(callNumber);
         if (call != null
                 && locks.findLock(call) == null
                 && tasks.prepareProposal()
-                && proposer.proposeTransition(createTransition.apply(call))) {
+                && proposer.proposeEvents(createTransition.apply(call))) {
             node.incrementCounter(counter);
         }
     }
 
-    private record SentDirective(String trunk, Directive directive, long resendAtMicros) {
-        boolean isRelease() {
-            return directive.getState() == Directive.State.RELEASE;
-        }
-    }
+    private record SentDirective(LegDirective directive, long resendAtMicros) {}
 }

@@ -11,11 +11,10 @@ import io.callswitch.protocol.proto.Truncation;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
-import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredCall;
 import io.callswitch.shard.state.Backlog;
-import io.callswitch.shard.state.ShardFormat;
+import io.callswitch.shard.state.WireEntry;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +70,7 @@ public final class ShardPublisher {
     }
 
     /** Publishes the applied entry at {@code index}. The entry with events before it is at {@code previousIndex}. */
-    public void publishEntry(long previousIndex, long index, ShardEntry entry) {
+    public void publishEntry(long previousIndex, long index, WireEntry entry) {
         if (committedIndex >= previousIndex) {
             progressAtMicros = scheduler.getMonotonicMicros();
         }
@@ -130,12 +129,18 @@ public final class ShardPublisher {
         stopped = true;
     }
 
-    private boolean sendEntry(long index, ShardEntry entry) {
+    private boolean sendEntry(long index, WireEntry entry) {
         PublicationBuilder publication = channel.getPublication();
         if (publication == null) {
             return false;
         }
-        publication.addEntry(log.getGroupId(), sentIndex, index, entry.hasDecision(), entry.getEventsList());
+        publication.addEntry(
+                log.getGroupId(),
+                sentIndex,
+                index,
+                entry.getControl().hasDecision(),
+                entry.getEventBlock(),
+                entry.getEventCount());
         sentIndex = index;
         return true;
     }
@@ -184,7 +189,8 @@ public final class ShardPublisher {
             var gap =
                     Truncation.newBuilder().setShard(log.getGroupId()).setLastCallNumber(snapshot.getLastCallNumber());
             List<ByteString> events = new ArrayList<>();
-            for (StoredCall stored : snapshot.getCallsList()) {
+            for (ByteString encoded : snapshot.getCallsList()) {
+                StoredCall stored = Messages.parseMessage(StoredCall.parser(), encoded);
                 if (stored.getClosedAtMicros() == 0) {
                     CallState call = Messages.parseMessage(CallState.parser(), stored.getState());
                     gap.addContinuingCallNumbers(stored.getNumber());
@@ -206,10 +212,9 @@ public final class ShardPublisher {
         for (int offset = 0; offset < entries.size(); offset++) {
             LogEntry logEntry = entries.get(offset);
             long index = Generations.toPublicationIndex(logEntry.getTerm(), firstIndex + offset);
-            ShardEntry entry = logEntry.hasPayload() && index > sentIndex
-                    ? ShardFormat.parseEntry(logEntry.getPayload())
-                    : ShardEntry.getDefaultInstance();
-            if (entry.getEventsCount() > 0 && !sendEntry(index, entry)) {
+            WireEntry entry =
+                    logEntry.hasPayload() && index > sentIndex ? WireEntry.wrapPayload(logEntry.getPayload()) : null;
+            if (entry != null && entry.getEventCount() > 0 && !sendEntry(index, entry)) {
                 return;
             }
             scannedLogIndex = firstIndex + offset;

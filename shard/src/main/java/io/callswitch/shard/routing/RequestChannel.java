@@ -62,7 +62,7 @@ public final class RequestChannel {
     /** Sends one attempt. A local one runs at once, to join this cycle's log batch; its reply still comes later. */
     void sendRequest(String nodeId, Request request) {
         if (nodeId.equals(environment.nodeId())) {
-            runAttempt(new Attempt(this, nodeId, request));
+            runAttempt(new RoutedAttempt(this, nodeId, request));
         } else {
             outbox.getBuilder(nodeId, request.getSerializedSize()).addRequests(request);
         }
@@ -93,7 +93,7 @@ public final class RequestChannel {
         getPeer(senderId).instanceId = batch.getSenderInstance();
         if (batch.getReceiverInstance() != instanceId) {
             for (Request request : batch.getRequestsList()) {
-                Attempt attempt = new Attempt(this, senderId, request);
+                Attempt attempt = new RoutedAttempt(this, senderId, request);
                 if (batch.getReceiverInstance() == 0) {
                     attempt.sendRedirect();
                 } else {
@@ -103,7 +103,7 @@ public final class RequestChannel {
             }
             return;
         }
-        batch.getRequestsList().forEach(request -> runAttempt(new Attempt(this, senderId, request)));
+        batch.getRequestsList().forEach(request -> runAttempt(new RoutedAttempt(this, senderId, request)));
         batch.getRepliesList().forEach(reply -> replyHandler.accept(senderId, reply));
     }
 

@@ -84,6 +84,12 @@ public final class RequestRouter {
         metrics.registerGauge("call_request_pending_bytes", "The memory of unanswered requests.", () -> pendingBytes);
     }
 
+    /** Sets the target and its shard, which is invalid if {@code targetId} is malformed. */
+    public static Request.Builder addressRequest(Request.Builder request, String targetId) {
+        boolean valid = CallIds.isCallId(targetId) || CallIds.isConferenceId(targetId);
+        return request.setTargetId(targetId).setShard(valid ? CallIds.parseShard(targetId) : CallIds.INVALID);
+    }
+
     /** Passes the final reply to {@code callback}: a failure, or the body that belongs to the request's action. */
     public void submitRequest(Request.Builder builder, Consumer<Reply> callback) {
         Request request = builder.setNumber(firstRequestNumber + requestCount++).build();

@@ -42,24 +42,25 @@ public final class Backlog {
         }
     }
 
-    void addEntry(long index, ShardEntry entry) {
+    void addEntry(long index, WireEntry entry) {
+        long entryPublishedIndex = entry.getLong(ShardEntry.PUBLISHED_INDEX_FIELD_NUMBER);
         // After a recovery, the feed may have taken entries that this log has lost.
-        lastEventIndex = Math.max(lastEventIndex, entry.getPublishedIndex());
+        lastEventIndex = Math.max(lastEventIndex, entryPublishedIndex);
 
-        if (entry.getEventsCount() > 0) {
+        if (entry.getEventCount() > 0) {
             lastEventIndex = index;
             if (blocks.isEmpty() || blocks.getLast().sizeBytes >= BLOCK_BYTES) {
                 blocks.add(new Block());
             }
             Block block = blocks.getLast();
             block.lastIndex = index;
-            for (int eventIndex = 0; eventIndex < entry.getEventsCount(); eventIndex++) {
-                int eventBytes = entry.getEvents(eventIndex).size();
-                block.sizeBytes += eventBytes;
-                sizeBytes += eventBytes;
-            }
+            int eventBytes = entry.getFieldBytes(ShardEntry.EVENT_BLOCK_FIELD_NUMBER);
+            block.sizeBytes += eventBytes;
+            sizeBytes += eventBytes;
         }
-        advancePublishedIndex(entry.getPublishedIndex());
+        if (entryPublishedIndex > 0) {
+            advancePublishedIndex(entryPublishedIndex);
+        }
     }
 
     private static final class Block {

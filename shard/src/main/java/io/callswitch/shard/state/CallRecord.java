@@ -1,48 +1,60 @@
 package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.callswitch.protocol.proto.CallState;
-import io.callswitch.runtime.Messages;
+import io.callswitch.calls.WireCall;
+import io.callswitch.protocol.wire.ResizableBytes;
+import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.StoredCall;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.util.Arrays;
 
 /**
  * One call with its request ids. The state stays encoded and is patched in place, so an event leaves no long-lived
  * object.
  */
-public final class CallRecord {
-    private static final int SPARE_BYTES = 64;
+public final class CallRecord extends ResizableBytes {
+    static final int LAST_STORED_FIELD = StoredCall.DEADLINE_MICROS_FIELD_NUMBER;
+    static final int LAST_CHANGE_FIELD = CallChange.HAS_DIRECTIVES_FIELD_NUMBER;
+
+    private static final int MAX_STORED_HEADER_BYTES = 64;
 
     private final long number;
     private final long firstParent;
     private final long secondParent;
-    private byte[] stateBytes = ByteArrays.EMPTY_ARRAY;
-    private int stateSize;
     private long closedAtMicros;
+    private long deadlineMicros = WireCall.NO_DEADLINE;
+    private long directiveClockMicros;
     private OutcomeLog outcomes = OutcomeLog.EMPTY;
     private OutcomeLog importedOutcomes;
 
     /** Creates an active call whose state is empty until its first change. */
     CallRecord(long number, long firstParent, long secondParent, OutcomeLog importedOutcomes) {
+        this(ByteArrays.EMPTY_ARRAY, number, firstParent, secondParent, importedOutcomes);
+    }
+
+    private CallRecord(byte[] state, long number, long firstParent, long secondParent, OutcomeLog importedOutcomes) {
+        super(state, state.length);
         this.number = number;
         this.firstParent = firstParent;
         this.secondParent = secondParent;
         this.importedOutcomes = importedOutcomes;
     }
 
-    static CallRecord restoreRecord(StoredCall stored) {
+    /** Reads a {@link StoredCall}. That omits the time of the last directive, which {@code clockMicros} bounds. */
+    static CallRecord restoreRecord(WireMessage stored, long clockMicros) {
         var call = new CallRecord(
-                stored.getNumber(),
-                stored.getFirstParent(),
-                stored.getSecondParent(),
-                OutcomeLog.decodeLog(stored.getImportedOutcomes()));
-        call.stateBytes = stored.getState().toByteArray();
-        call.stateSize = call.stateBytes.length;
-        call.closedAtMicros = stored.getClosedAtMicros();
-        call.outcomes = OutcomeLog.decodeLog(stored.getOutcomes());
+                stored.getLong(StoredCall.NUMBER_FIELD_NUMBER),
+                stored.getLong(StoredCall.FIRST_PARENT_FIELD_NUMBER),
+                stored.getLong(StoredCall.SECOND_PARENT_FIELD_NUMBER),
+                OutcomeLog.decodeLog(stored.getContent(StoredCall.IMPORTED_OUTCOMES_FIELD_NUMBER)));
+        call.copyContent(stored, StoredCall.STATE_FIELD_NUMBER);
+        call.closedAtMicros = stored.getLong(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER);
+        call.outcomes = OutcomeLog.decodeLog(stored.getContent(StoredCall.OUTCOMES_FIELD_NUMBER));
+        call.directiveClockMicros = clockMicros;
+        if (stored.hasField(StoredCall.DEADLINE_MICROS_FIELD_NUMBER)) {
+            call.deadlineMicros = stored.getLong(StoredCall.DEADLINE_MICROS_FIELD_NUMBER);
+        }
         return call;
     }
 
@@ -50,8 +62,19 @@ public final class CallRecord {
         return number;
     }
 
-    public CallState decodeState() {
-        return Messages.parseMessage(CallState.parser(), wrapState());
+    /** The result is valid until the next entry is applied. */
+    public WireCall wrapState() {
+        return new WireCall(wrapMessage(0, WireCall.LAST_FIELD), number);
+    }
+
+    /** Returns the state's {@link WireCall#getNextDeadlineMicros}, so that a new owner need not read the state. */
+    public long getDeadlineMicros() {
+        return deadlineMicros;
+    }
+
+    /** Returns a value of the replicated clock after which the call has had no directive. */
+    public long getDirectiveClockMicros() {
+        return directiveClockMicros;
     }
 
     /** Returns the outcomes of the commands that addressed this call. */
@@ -74,11 +97,6 @@ public final class CallRecord {
         return secondParent;
     }
 
-    /** Returns the replicated clock when the call ended or was superseded, or 0. */
-    long getClosedAtMicros() {
-        return closedAtMicros;
-    }
-
     boolean isActive() {
         return closedAtMicros == 0;
     }
@@ -95,15 +113,23 @@ public final class CallRecord {
         importedOutcomes = importedOutcomes.appendOutcome(outcome);
     }
 
-    ByteString createPatch(byte[] nextState) {
-        return StatePatch.createPatch(stateBytes, stateSize, nextState);
-    }
-
-    void patchState(CallChange change) {
-        StatePatch.applyPatch(change.getPatch(), this::resizeRange);
-        if (stateSize != change.getStateSize()) {
-            throw new IllegalStateException("The patched state of call number " + number + " has " + stateSize
-                    + " bytes, expected " + change.getStateSize());
+    /** Applies an encoded {@link CallChange}. */
+    void applyChange(WireMessage change, long clockMicros) {
+        if (change.hasField(CallChange.STATE_FIELD_NUMBER)) {
+            copyContent(change, CallChange.STATE_FIELD_NUMBER);
+        } else {
+            applyPatch(change, CallChange.PATCH_FIELD_NUMBER);
+            long expectedBytes = change.getLong(CallChange.STATE_SIZE_FIELD_NUMBER);
+            if (getSizeBytes() != expectedBytes) {
+                throw new IllegalStateException("The patched state of call number " + number + " has " + getSizeBytes()
+                        + " bytes, expected " + expectedBytes);
+            }
+        }
+        if (change.hasField(CallChange.DEADLINE_MICROS_FIELD_NUMBER)) {
+            deadlineMicros = change.getLong(CallChange.DEADLINE_MICROS_FIELD_NUMBER);
+        }
+        if (change.hasField(CallChange.HAS_DIRECTIVES_FIELD_NUMBER)) {
+            directiveClockMicros = clockMicros;
         }
     }
 
@@ -111,48 +137,36 @@ public final class CallRecord {
         closedAtMicros = clockMicros;
     }
 
-    /** Returns an active call with the same outcomes and an empty state. */
-    CallRecord copyWithoutState() {
-        var copy = new CallRecord(number, firstParent, secondParent, importedOutcomes.copyLog());
-        copy.outcomes = outcomes.copyLog();
+    /** Returns an active call with the same outcomes, whose state the next change replaces. */
+    CallRecord reopenCall() {
+        CallRecord copy = copyRecord();
+        copy.closedAtMicros = 0;
         return copy;
     }
 
     CallRecord copyRecord() {
-        CallRecord copy = copyWithoutState();
-        copy.stateBytes = Arrays.copyOf(stateBytes, stateSize);
-        copy.stateSize = stateSize;
+        var copy = new CallRecord(toByteArray(), number, firstParent, secondParent, importedOutcomes.copyLog());
+        copy.outcomes = outcomes.copyLog();
         copy.closedAtMicros = closedAtMicros;
+        copy.deadlineMicros = deadlineMicros;
         return copy;
     }
 
-    /** The result shares the state, so this record must not change afterwards. */
-    StoredCall toStoredCall() {
-        return StoredCall.newBuilder()
-                .setNumber(number)
-                .setState(wrapState())
-                .setClosedAtMicros(closedAtMicros)
-                .setOutcomes(outcomes.encodeLog())
-                .setImportedOutcomes(importedOutcomes.encodeLog())
-                .setFirstParent(firstParent)
-                .setSecondParent(secondParent)
-                .build();
-    }
-
-    private ByteString wrapState() {
-        return UnsafeByteOperations.unsafeWrap(stateBytes, 0, stateSize);
-    }
-
-    private byte[] resizeRange(int offset, int oldLength, int newLength) {
-        if (newLength != oldLength) {
-            int newSize = stateSize - oldLength + newLength;
-            if (newSize > stateBytes.length) {
-                stateBytes = Arrays.copyOf(stateBytes, newSize + SPARE_BYTES);
-            }
-            int tailOffset = offset + oldLength;
-            System.arraycopy(stateBytes, tailOffset, stateBytes, offset + newLength, stateSize - tailOffset);
-            stateSize = newSize;
+    /** Returns an encoded {@link StoredCall}. */
+    ByteString encodeRecord(boolean withOutcomes) {
+        var stored = new WireWriter(MAX_STORED_HEADER_BYTES + getSizeBytes() + (withOutcomes ? getOutcomeBytes() : 0));
+        stored.writeVarint(StoredCall.NUMBER_FIELD_NUMBER, number);
+        stored.writeContent(StoredCall.STATE_FIELD_NUMBER, this);
+        stored.writeFixed64(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER, closedAtMicros);
+        if (withOutcomes) {
+            outcomes.writeLog(stored, StoredCall.OUTCOMES_FIELD_NUMBER);
+            importedOutcomes.writeLog(stored, StoredCall.IMPORTED_OUTCOMES_FIELD_NUMBER);
         }
-        return stateBytes;
+        stored.writeVarint(StoredCall.FIRST_PARENT_FIELD_NUMBER, firstParent);
+        stored.writeVarint(StoredCall.SECOND_PARENT_FIELD_NUMBER, secondParent);
+        if (deadlineMicros != WireCall.NO_DEADLINE) {
+            stored.writeFixed64(StoredCall.DEADLINE_MICROS_FIELD_NUMBER, deadlineMicros);
+        }
+        return stored.toByteString();
     }
 }

@@ -1,10 +1,10 @@
 package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.shard.proto.ShardSnapshot;
-import io.callswitch.shard.proto.StoredCall;
 import io.callswitch.shard.proto.StoredConference;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -49,10 +49,6 @@ public final class CallTable {
         return activeCalls.values();
     }
 
-    public List<CallState> decodeActiveCalls() {
-        return activeCalls.values().stream().map(CallRecord::decodeState).toList();
-    }
-
     public long getLastCallNumber() {
         return lastCallNumber;
     }
@@ -92,10 +88,10 @@ public final class CallTable {
                         conferenceNumber, callNumber, previous == null ? OutcomeLog.EMPTY : previous.outcomes()));
     }
 
-    /** Makes a call active with an empty state, whether it is active, closed or not stored. */
+    /** Makes a call active until the next change replaces its state, whether it is active, closed or not stored. */
     void adoptCall(long number) {
         CallRecord stored = findCall(number);
-        putActiveCall(stored == null ? new CallRecord(number, 0, 0, OutcomeLog.EMPTY) : stored.copyWithoutState());
+        putActiveCall(stored == null ? new CallRecord(number, 0, 0, OutcomeLog.EMPTY) : stored.reopenCall());
     }
 
     void skipCallNumbers(long lastSkippedNumber) {
@@ -138,12 +134,12 @@ public final class CallTable {
     }
 
     /** The same as {@link ClosedCalls#expireCalls}. It also removes the conferences that ended with those calls. */
-    long expireCalls(long cutoffMicros, Consumer<CallState> consumer) {
+    long expireCalls(long cutoffMicros, Consumer<WireCall> consumer) {
         return closedCalls.expireCalls(cutoffMicros, call -> consumer.accept(releaseCall(call)));
     }
 
-    private CallState releaseCall(CallRecord call) {
-        CallState state = call.decodeState();
+    private WireCall releaseCall(CallRecord call) {
+        WireCall state = call.wrapState();
         outcomeBytes -= call.getOutcomeBytes();
         Conference conference = conferences.get(CallIds.parseCallNumber(state.getConferenceId()));
         if (conference != null && conference.callNumber() == call.getNumber()) {
@@ -168,7 +164,7 @@ public final class CallTable {
         long capturedCallNumber = lastCallNumber;
         return snapshot -> {
             snapshot.setLastCallNumber(capturedCallNumber).setClosedCalls(closedRecords);
-            calls.forEach(call -> snapshot.addCalls(call.toStoredCall()));
+            calls.forEach(call -> snapshot.addCalls(call.encodeRecord(/* withOutcomes= */ true)));
             snapshot.addAllConferences(capturedConferences);
         };
     }
@@ -176,8 +172,9 @@ public final class CallTable {
     void restoreSnapshot(ShardSnapshot snapshot) {
         lastCallNumber = snapshot.getLastCallNumber();
         closedCalls.restoreRecords(snapshot.getClosedCalls());
-        for (StoredCall stored : snapshot.getCallsList()) {
-            CallRecord call = CallRecord.restoreRecord(stored);
+        for (ByteString stored : snapshot.getCallsList()) {
+            CallRecord call = CallRecord.restoreRecord(
+                    WireMessage.wrapContent(stored, CallRecord.LAST_STORED_FIELD), snapshot.getClockMicros());
             if (call.isActive()) {
                 outcomeBytes += call.getOutcomeBytes();
                 putActiveCall(call);

@@ -2,7 +2,7 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.callswitch.runtime.Messages;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.shard.proto.StoredCall;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -42,7 +42,7 @@ final class ClosedCalls {
             return null;
         }
         CallRecord unpacked = unpackedCalls.get(number);
-        return unpacked != null ? unpacked : CallRecord.restoreRecord(readRecord(position));
+        return unpacked != null ? unpacked : CallRecord.restoreRecord(readRecord(position), 0);
     }
 
     void forEachCall(Consumer<CallRecord> consumer) {
@@ -51,12 +51,11 @@ final class ClosedCalls {
 
     /** Adds a call that has just closed. {@code call} must not change afterwards. */
     void addCall(CallRecord call) {
-        StoredCall stored = call.toStoredCall();
-        if (call.getOutcomeBytes() > OutcomeLog.MAX_SCANNED_BYTES) {
+        boolean packed = call.getOutcomeBytes() <= OutcomeLog.MAX_SCANNED_BYTES;
+        if (!packed) {
             replaceCall(call);
-            stored = stored.toBuilder().clearOutcomes().clearImportedOutcomes().build();
         }
-        appendRecord(call.getNumber(), stored.toByteString());
+        appendRecord(call.getNumber(), call.encodeRecord(packed));
     }
 
     /** Overrides the record of a call. {@code call} must not change afterwards. */
@@ -76,13 +75,15 @@ final class ClosedCalls {
     long expireCalls(long cutoffMicros, Consumer<CallRecord> consumer) {
         while (!chunks.isEmpty()) {
             long position = toPosition(0, firstOffset);
-            StoredCall oldest = readRecord(position);
-            if (oldest.getClosedAtMicros() > cutoffMicros) {
-                return oldest.getClosedAtMicros();
+            WireMessage oldest = readRecord(position);
+            long closedAtMicros = oldest.getLong(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER);
+            if (closedAtMicros > cutoffMicros) {
+                return closedAtMicros;
             }
-            if (positions.remove(oldest.getNumber(), position)) {
-                CallRecord unpacked = unpackedCalls.remove(oldest.getNumber());
-                consumer.accept(unpacked != null ? unpacked : CallRecord.restoreRecord(oldest));
+            long number = oldest.getLong(StoredCall.NUMBER_FIELD_NUMBER);
+            if (positions.remove(number, position)) {
+                CallRecord unpacked = unpackedCalls.remove(number);
+                consumer.accept(unpacked != null ? unpacked : CallRecord.restoreRecord(oldest, 0));
             }
             firstOffset += Integer.BYTES + chunks.getFirst().getInt(firstOffset);
             if (firstOffset == chunks.getFirst().position()) {
@@ -112,7 +113,10 @@ final class ClosedCalls {
             int start = offset + Integer.BYTES;
             offset = start + lengths.getInt(offset);
             ByteString encoded = records.substring(start, offset);
-            appendRecord(Messages.parseMessage(StoredCall.parser(), encoded).getNumber(), encoded);
+            appendRecord(
+                    WireMessage.wrapContent(encoded, CallRecord.LAST_STORED_FIELD)
+                            .getLong(StoredCall.NUMBER_FIELD_NUMBER),
+                    encoded);
         }
     }
 
@@ -126,11 +130,11 @@ final class ClosedCalls {
         encoded.copyTo(chunk.putInt(encoded.size()));
     }
 
-    private StoredCall readRecord(long position) {
+    private WireMessage readRecord(long position) {
         ByteBuffer chunk = chunks.get((int) ((position >>> Integer.SIZE) - firstChunkNumber));
         int offset = (int) position;
-        return Messages.parseMessage(
-                StoredCall.parser(), wrapRange(chunk, offset + Integer.BYTES, chunk.getInt(offset)));
+        int start = chunk.arrayOffset() + offset + Integer.BYTES;
+        return new WireMessage(chunk.array(), start, start + chunk.getInt(offset), CallRecord.LAST_STORED_FIELD);
     }
 
     private static ByteString wrapRange(ByteBuffer chunk, int offset, int length) {

@@ -1,8 +1,9 @@
 package io.callswitch.shard.state;
 
+import io.callswitch.calls.WireCall;
+import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.Leg;
 import io.callswitch.shard.proto.LegLocation;
 import io.callswitch.shard.proto.ShardSnapshot;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -53,10 +54,10 @@ public final class LegLocations {
     }
 
     /** Records the inherited legs of a new call of this shard, including those that its first entry hung up. */
-    void addArrivals(CallState call) {
+    void addArrivals(WireCall call) {
         long callKey = toCallKey(call.getCallId());
-        call.getEndedInheritedLegIdsList().forEach(legId -> callKeysByLegKey.put(toLegKey(legId), callKey));
-        for (Leg leg : call.getLegsList()) {
+        call.getEndedInheritedLegIds().forEach(legId -> callKeysByLegKey.put(toLegKey(legId), callKey));
+        for (WireLeg leg : call.getLegs()) {
             if (toCallKey(leg.getLegId()) != callKey) {
                 callKeysByLegKey.put(toLegKey(leg.getLegId()), callKey);
             }
@@ -64,9 +65,9 @@ public final class LegLocations {
     }
 
     /** Records where the legs of a superseded call went. */
-    void addDepartures(CallState source) {
+    void addDepartures(WireCall source) {
         long sourceKey = toCallKey(source.getCallId());
-        for (CallState.Successor successor : source.getSuccessorsList()) {
+        for (CallState.Successor successor : source.getSuccessors()) {
             long successorKey = toCallKey(successor.getCallId());
             for (String legId : successor.getLegIdsList()) {
                 long legKey = toLegKey(legId);
@@ -79,8 +80,8 @@ public final class LegLocations {
     }
 
     /** Forgets the legs that hung up in an expiring call. */
-    void removeEndedLegs(CallState call) {
-        call.getEndedInheritedLegIdsList().forEach(legId -> callKeysByLegKey.remove(toLegKey(legId)));
+    void removeEndedLegs(WireCall call) {
+        call.getEndedInheritedLegIds().forEach(legId -> callKeysByLegKey.remove(toLegKey(legId)));
     }
 
     void removeLeg(LegLocation leg) {
@@ -100,7 +101,7 @@ public final class LegLocations {
         return ((long) CallIds.parseShard(id) << NUMBER_BITS) | CallIds.parseCallNumber(id);
     }
 
-    private static long toLegKey(String legId) {
+    public static long toLegKey(String legId) {
         long hash = 0;
         for (int index = 0; index < legId.length(); index++) {
             hash = HashCommon.murmurHash3(hash + legId.charAt(index));

@@ -1,6 +1,7 @@
 package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.Failure;
@@ -13,12 +14,12 @@ import io.callswitch.shard.proto.Reply;
  * @param body an encoded {@link Failure} if {@code rejected}, otherwise an encoded {@link CommandResult}
  */
 public record Outcome(long key, int fingerprint, long timeSeconds, boolean rejected, ByteString body) {
-    /** Encodes {@code result} without the call id, if that equals {@code scopeId}. */
+    /** Encodes {@code result} without the call id, which is its first field, if that equals {@code scopeId}. */
     public static ByteString encodeResult(CommandResult result, String scopeId) {
-        return (result.getCallId().equals(scopeId)
-                        ? result.toBuilder().clearCallId().build()
-                        : result)
-                .toByteString();
+        ByteString encoded = result.toByteString();
+        return result.getCallId().equals(scopeId)
+                ? encoded.substring(CodedOutputStream.computeStringSize(CommandResult.CALL_ID_FIELD_NUMBER, scopeId))
+                : encoded;
     }
 
     static long toSeconds(long micros) {

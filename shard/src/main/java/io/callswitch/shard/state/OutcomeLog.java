@@ -2,6 +2,7 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.protocol.wire.WireWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -51,6 +52,12 @@ public final class OutcomeLog {
 
     public ByteString encodeLog() {
         return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+    }
+
+    void writeLog(WireWriter output, int field) {
+        if (size > 0) {
+            output.writeContent(field, encodeLog());
+        }
     }
 
     public int getSizeBytes() {

@@ -1,21 +1,11 @@
 package io.callswitch.shard.state;
 
-import com.google.protobuf.ByteString;
-import io.callswitch.runtime.Messages;
-import io.callswitch.shard.proto.ShardEntry;
-
 /** Checks the format version of a shard's stored data. */
 public final class ShardFormat {
     /** The version of entries and snapshots. */
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     private ShardFormat() {}
-
-    public static ShardEntry parseEntry(ByteString payload) {
-        ShardEntry entry = Messages.parseMessage(ShardEntry.parser(), payload);
-        requireFormatVersion(entry.getFormatVersion());
-        return entry;
-    }
 
     static void requireFormatVersion(int version) {
         if (version != FORMAT_VERSION) {

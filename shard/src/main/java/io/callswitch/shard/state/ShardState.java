@@ -1,16 +1,19 @@
 package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.CallChange;
+import io.callswitch.shard.proto.Cleanup;
+import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Decision;
 import io.callswitch.shard.proto.GenerationStart;
 import io.callswitch.shard.proto.Lock;
-import io.callswitch.shard.proto.PendingRelease;
 import io.callswitch.shard.proto.SavedOutcome;
 import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.proto.ShardSnapshot;
@@ -23,7 +26,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -39,7 +41,7 @@ public final class ShardState {
     private final CreationTable creations;
     private final Long2ObjectMap<Lock> locks = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
-    private final SequencedMap<String, PendingRelease> releases = new LinkedHashMap<>();
+    private final PendingReleases releases = new PendingReleases();
     private final Set<Long> adoptedCallNumbers = new TreeSet<>();
     private final List<GenerationStart> generationStarts = new ArrayList<>();
     private Backlog backlog = new Backlog(0);
@@ -68,7 +70,7 @@ public final class ShardState {
         state.creations.restoreSnapshot(snapshot);
         snapshot.getLocksList().forEach(lock -> state.locks.put(lock.getCallNumber(), lock));
         snapshot.getDecisionsList().forEach(decision -> state.decisions.put(decision.getTransaction(), decision));
-        snapshot.getReleasesList().forEach(state::addRelease);
+        snapshot.getReleasesList().forEach(state.releases::restoreRelease);
         state.oldestRecordMicros = Long.MIN_VALUE;
         state.advanceClock(snapshot.getClockMicros());
         return state;
@@ -84,7 +86,7 @@ public final class ShardState {
                 .addAllAdoptedCallNumbers(adoptedCallNumbers)
                 .addAllLocks(locks.values())
                 .addAllDecisions(decisions.values())
-                .addAllReleases(releases.values())
+                .addAllReleases(releases.encodeReleases())
                 .build();
         var parts = List.of(calls.captureSnapshot(), legLocations.captureSnapshot(), creations.captureSnapshot());
         return () -> {
@@ -155,8 +157,8 @@ public final class ShardState {
         return Collections.unmodifiableCollection(decisions.values());
     }
 
-    public Map<String, PendingRelease> getReleasesByLegId() {
-        return Collections.unmodifiableMap(releases);
+    public PendingReleases getReleases() {
+        return releases;
     }
 
     /** Returns whether an entry with the clock {@code newClockMicros} may free memory. */
@@ -165,56 +167,60 @@ public final class ShardState {
                 || creations.getNextExpiryMicros() <= newClockMicros;
     }
 
-    public void applyEntry(long index, ShardEntry entry) {
-        advanceClock(entry.getClockMicros());
-        applyJoinChange(entry);
-        applyRepair(entry);
+    public void applyEntry(long index, WireEntry entry) {
+        advanceClock(entry.getLong(ShardEntry.CLOCK_MICROS_FIELD_NUMBER));
+        if (entry.hasField(ShardEntry.CONTROL_FIELD_NUMBER)) {
+            applyJoinChange(entry.getControl());
+            applyRepair(entry.getControl());
+        }
         // The outcome comes first, so that a call that this entry supersedes passes it on.
-        if (entry.hasOutcome()) {
-            addOutcome(entry.getOutcome());
+        if (entry.hasField(ShardEntry.OUTCOME_FIELD_NUMBER)) {
+            addOutcome(entry.getMessage(ShardEntry.OUTCOME_FIELD_NUMBER, SavedOutcome.REJECTION_FIELD_NUMBER));
         }
-        for (int changeIndex = 0; changeIndex < entry.getChangesCount(); changeIndex++) {
-            applyCallChange(entry.getChanges(changeIndex), entry);
+        applyCallChanges(entry);
+        if (entry.hasField(ShardEntry.RELEASES_FIELD_NUMBER)) {
+            releases.addReleases(entry);
+            oldestRecordMicros = Math.min(oldestRecordMicros, clockMicros);
         }
-        for (int releaseIndex = 0; releaseIndex < entry.getReleasesCount(); releaseIndex++) {
-            addRelease(entry.getReleases(releaseIndex));
+        if (entry.hasField(ShardEntry.RELEASED_LEG_KEYS_FIELD_NUMBER)) {
+            releases.removeAcknowledgedReleases(entry);
         }
-        if (entry.hasCleanup()) {
-            entry.getCleanup().getFinishedTransactionsList().forEach(decisions::remove);
-            entry.getCleanup().getReleasedLegIdsList().forEach(releases::remove);
-            entry.getCleanup().getExpiredLegsList().forEach(legLocations::removeLeg);
+        if (entry.hasField(ShardEntry.CLEANUP_FIELD_NUMBER)) {
+            Cleanup cleanup = entry.parseField(ShardEntry.CLEANUP_FIELD_NUMBER, Cleanup.parser());
+            cleanup.getFinishedTransactionsList().forEach(decisions::remove);
+            cleanup.getExpiredLegsList().forEach(legLocations::removeLeg);
         }
         backlog.addEntry(index, entry);
     }
 
-    private void applyJoinChange(ShardEntry entry) {
-        if (entry.hasLock()) {
-            Lock previous = locks.put(entry.getLock().getCallNumber(), entry.getLock());
+    private void applyJoinChange(Control control) {
+        if (control.hasLock()) {
+            Lock previous = locks.put(control.getLock().getCallNumber(), control.getLock());
             if (previous != null) {
                 throw new IllegalStateException(
-                        "Shard " + shard + " applied the lock " + entry.getLock() + " over " + previous);
+                        "Shard " + shard + " applied the lock " + control.getLock() + " over " + previous);
             }
-        } else if (entry.hasUnlock()) {
-            locks.remove(entry.getUnlock().getCallNumber());
-        } else if (entry.hasDecision()) {
-            decisions.put(entry.getDecision().getTransaction(), entry.getDecision());
+        } else if (control.hasUnlock()) {
+            locks.remove(control.getUnlock().getCallNumber());
+        } else if (control.hasDecision()) {
+            decisions.put(control.getDecision().getTransaction(), control.getDecision());
         }
     }
 
-    private void applyRepair(ShardEntry entry) {
-        if (entry.hasAdoptedCallNumber()) {
-            calls.adoptCall(entry.getAdoptedCallNumber());
-            locks.remove(entry.getAdoptedCallNumber());
-            adoptedCallNumbers.add(entry.getAdoptedCallNumber());
-        } else if (entry.hasAbandonedCallNumber()) {
-            locks.remove(entry.getAbandonedCallNumber());
-        } else if (entry.getStartedGeneration() > getGeneration()) {
+    private void applyRepair(Control control) {
+        if (control.hasAdoptedCallNumber()) {
+            calls.adoptCall(control.getAdoptedCallNumber());
+            locks.remove(control.getAdoptedCallNumber());
+            adoptedCallNumbers.add(control.getAdoptedCallNumber());
+        } else if (control.hasAbandonedCallNumber()) {
+            locks.remove(control.getAbandonedCallNumber());
+        } else if (control.getStartedGeneration() > getGeneration()) {
             long previousNumber = calls.getLastCallNumber();
             // The low bits continue, because they are all that the creation table stores of a call number.
-            calls.skipCallNumbers(
-                    Generations.getCallNumberBase(entry.getStartedGeneration()) + (previousNumber & Integer.MAX_VALUE));
+            calls.skipCallNumbers(Generations.getCallNumberBase(control.getStartedGeneration())
+                    + (previousNumber & Integer.MAX_VALUE));
             startGeneration(GenerationStart.newBuilder()
-                    .setGeneration(entry.getStartedGeneration())
+                    .setGeneration(control.getStartedGeneration())
                     .setPreviousCallNumber(previousNumber)
                     .setClockMicros(clockMicros)
                     .setLastSkippedCallNumber(calls.getLastCallNumber())
@@ -227,44 +233,69 @@ public final class ShardState {
         generation = start.getGeneration();
     }
 
-    private void addOutcome(SavedOutcome saved) {
-        if (saved.hasCreationIdTimeMicros()) {
+    private void addOutcome(WireMessage saved) {
+        long key = saved.getLong(SavedOutcome.KEY_FIELD_NUMBER);
+        int fingerprint = (int) saved.getLong(SavedOutcome.FINGERPRINT_FIELD_NUMBER);
+        long callNumber = saved.getLong(SavedOutcome.CALL_NUMBER_FIELD_NUMBER);
+        if (saved.hasField(SavedOutcome.CREATION_ID_TIME_MICROS_FIELD_NUMBER)) {
             creations.addCreation(
-                    saved.getKey(),
-                    saved.getCreationIdTimeMicros(),
-                    new CreationTable.Creation(saved.getFingerprint(), saved.getCallNumber()));
+                    key,
+                    saved.getLong(SavedOutcome.CREATION_ID_TIME_MICROS_FIELD_NUMBER),
+                    new CreationTable.Creation(fingerprint, callNumber));
             return;
         }
-        ByteString body = saved.hasRejection() ? saved.getRejection() : saved.getResult();
-        var outcome = new Outcome(
-                saved.getKey(), saved.getFingerprint(), Outcome.toSeconds(clockMicros), saved.hasRejection(), body);
-        calls.addOutcome(saved.getCallNumber(), saved.getConferenceNumber(), outcome);
+        boolean rejected = saved.hasField(SavedOutcome.REJECTION_FIELD_NUMBER);
+        ByteString body =
+                saved.getContent(rejected ? SavedOutcome.REJECTION_FIELD_NUMBER : SavedOutcome.RESULT_FIELD_NUMBER);
+        calls.addOutcome(
+                callNumber,
+                saved.getLong(SavedOutcome.CONFERENCE_NUMBER_FIELD_NUMBER),
+                new Outcome(key, fingerprint, Outcome.toSeconds(clockMicros), rejected, body));
     }
 
-    private void applyCallChange(CallChange change, ShardEntry entry) {
-        CallRecord call = change.getCreated() ? addCall(change, entry) : patchCall(change);
-        if (change.getStatus() != CallState.Status.ACTIVE) {
+    private void applyCallChanges(WireEntry entry) {
+        List<WireMessage> changes = entry.listMessages(ShardEntry.CHANGES_FIELD_NUMBER, CallRecord.LAST_CHANGE_FIELD);
+        for (int index = 0; index < changes.size(); index++) {
+            WireMessage change = changes.get(index);
+            CallRecord call = change.hasField(CallChange.CREATED_FIELD_NUMBER)
+                    ? addCall(change, findSource(changes, 0), findSource(changes, 1), entry.getControl())
+                    : changeCall(change);
+            if (change.hasField(CallChange.STATE_FIELD_NUMBER)) {
+                closeIfInactive(call);
+            }
+        }
+    }
+
+    /** Returns the number of the call at {@code index} if its entry does not create it, and otherwise 0. */
+    private static long findSource(List<WireMessage> changes, int index) {
+        return index < changes.size() && !changes.get(index).hasField(CallChange.CREATED_FIELD_NUMBER)
+                ? changes.get(index).getLong(CallChange.NUMBER_FIELD_NUMBER)
+                : 0;
+    }
+
+    private void closeIfInactive(CallRecord call) {
+        WireCall state = call.wrapState();
+        if (!state.isActive()) {
             calls.closeCall(call, clockMicros);
             oldestRecordMicros = Math.min(oldestRecordMicros, clockMicros);
         }
-        if (change.getStatus() == CallState.Status.SUPERSEDED) {
-            legLocations.addDepartures(call.decodeState());
+        if (state.getStatus() == CallState.Status.SUPERSEDED) {
+            legLocations.addDepartures(state);
             inheritedOutcomes.addAncestor(call);
         }
     }
 
-    private CallRecord addCall(CallChange change, ShardEntry entry) {
-        int parentCount = change.getParentsCount();
+    private CallRecord addCall(WireMessage change, long firstParent, long secondParent, Control control) {
         var call = new CallRecord(
-                change.getNumber(),
-                parentCount > 0 ? change.getParents(0) : 0,
-                parentCount > 1 ? change.getParents(1) : 0,
-                OutcomeLog.decodeLog(entry.getInheritedOutcomes()));
-        call.patchState(change);
+                change.getLong(CallChange.NUMBER_FIELD_NUMBER),
+                firstParent,
+                secondParent,
+                OutcomeLog.decodeLog(control.getInheritedOutcomes()));
+        call.applyChange(change, clockMicros);
         calls.addCall(call);
         // Only a join or split passes on legs or a conference id.
-        if (parentCount > 0) {
-            CallState state = call.decodeState();
+        if (firstParent != 0) {
+            WireCall state = call.wrapState();
             legLocations.addArrivals(state);
             if (!state.getConferenceId().isEmpty()) {
                 calls.moveConference(CallIds.parseCallNumber(state.getConferenceId()), call.getNumber());
@@ -273,20 +304,15 @@ public final class ShardState {
         return call;
     }
 
-    private CallRecord patchCall(CallChange change) {
-        long number = change.getNumber();
+    private CallRecord changeCall(WireMessage change) {
+        long number = change.getLong(CallChange.NUMBER_FIELD_NUMBER);
         CallRecord call = calls.getCall(number);
         if (!call.isActive() || locks.containsKey(number)) {
             throw new IllegalStateException("Call " + CallIds.formatCallId(shard, number) + " changed "
                     + (call.isActive() ? "under the lock " + locks.get(number) : "after it closed"));
         }
-        call.patchState(change);
+        call.applyChange(change, clockMicros);
         return call;
-    }
-
-    private void addRelease(PendingRelease release) {
-        releases.put(release.getDirective().getLegId(), release);
-        oldestRecordMicros = Math.min(oldestRecordMicros, release.getCreatedAtMicros());
     }
 
     private void advanceClock(long newClockMicros) {
@@ -299,17 +325,8 @@ public final class ShardState {
         }
         long oldestCallMicros = calls.expireCalls(cutoffMicros, call -> {
             legLocations.removeEndedLegs(call);
-            adoptedCallNumbers.remove(CallIds.parseCallNumber(call.getCallId()));
+            adoptedCallNumbers.remove(call.getNumber());
         });
-        while (getOldestReleaseMicros() <= cutoffMicros) {
-            releases.pollFirstEntry();
-        }
-        oldestRecordMicros = Math.min(oldestCallMicros, getOldestReleaseMicros());
-    }
-
-    private long getOldestReleaseMicros() {
-        return releases.isEmpty()
-                ? Long.MAX_VALUE
-                : releases.sequencedValues().getFirst().getCreatedAtMicros();
+        oldestRecordMicros = Math.min(oldestCallMicros, releases.expireReleases(cutoffMicros));
     }
 }

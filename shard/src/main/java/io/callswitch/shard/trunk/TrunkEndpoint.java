@@ -1,17 +1,14 @@
 package io.callswitch.shard.trunk;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
-import io.callswitch.protocol.Problem;
-import io.callswitch.protocol.Result;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
-import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.ShardOwnership;
 import io.callswitch.protocol.proto.Signal;
-import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.replication.Replication;
@@ -19,9 +16,12 @@ import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
-import io.callswitch.shard.CallRequests;
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.proto.Request;
+import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Outbox;
+import io.callswitch.shard.routing.RequestRouter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,8 @@ public final class TrunkEndpoint {
     private final Network network;
     private final Replication replication;
     private final ClusterView cluster;
-    private final CallRequests requests;
+    private final Scheduler scheduler;
+    private final RequestRouter router;
     private final ShardSettings settings;
     private final Owners owners;
     private final Outbox<TrunkMessage.Builder> outbox;
@@ -58,14 +59,15 @@ public final class TrunkEndpoint {
             Environment environment,
             Replication replication,
             ClusterView cluster,
-            CallRequests requests,
+            RequestRouter router,
             ShardSettings settings,
             Owners owners) {
         this.nodeId = environment.nodeId();
         this.replication = replication;
         this.network = environment.network();
         this.cluster = cluster;
-        this.requests = requests;
+        this.scheduler = environment.scheduler();
+        this.router = router;
         this.settings = settings;
         this.owners = owners;
         this.outbox = new Outbox<>(
@@ -98,8 +100,8 @@ public final class TrunkEndpoint {
                         () -> relayedDirectiveCount);
     }
 
-    /** Sends a directive, or drops it if its trunk cannot take it now. */
-    public void sendDirective(String trunkName, Directive directive) {
+    /** Sends an encoded directive, or drops it if its trunk cannot take it now. */
+    public void sendDirective(String trunkName, ByteString directive) {
         Trunk trunk = getTrunk(trunkName);
         if (trunk.relayNodeId != null && !trunk.isLinked()) {
             relayedDirectiveCount++;
@@ -109,9 +111,9 @@ public final class TrunkEndpoint {
         }
     }
 
-    private void sendOverLink(Trunk trunk, Directive directive) {
+    private void sendOverLink(Trunk trunk, ByteString directive) {
         if (network.isWritable(trunk.peerId)) {
-            outbox.getBuilder(trunk.peerId, directive.getSerializedSize()).addDirectives(directive);
+            outbox.getBuilder(trunk.peerId, directive.size()).addDirectives(directive);
         }
     }
 
@@ -176,7 +178,11 @@ public final class TrunkEndpoint {
         trunk.silentMicros = 0;
         trunk.linkSilentMicros = 0;
         for (Signal signal : message.getSignalsList()) {
-            requests.sendSignal(signal, result -> acknowledgeSignal(trunk, signal, result));
+            Request request = RequestRouter.addressRequest(Request.newBuilder(), signal.getCallId())
+                    .setSignal(signal)
+                    .setTrunk(trunk.name)
+                    .build();
+            owners.handleAttempt(new TrunkSignal(request, trunk.peerId, outbox, router, scheduler));
         }
         for (DirectiveAck ack : message.getDirectiveAcksList()) {
             String ownerId = CallIds.isCallId(ack.getCallId())
@@ -218,26 +224,6 @@ public final class TrunkEndpoint {
         outbox.getBuilder(trunk.peerId, 0).setOwnership(owners.getOwnership());
     }
 
-    private void acknowledgeSignal(Trunk trunk, Signal signal, Result<SignalAck> result) {
-        SignalAck ack = switch (result) {
-            case Result.Success<SignalAck>(SignalAck saved) -> saved;
-            case Result.Failure<SignalAck>(Problem problem) ->
-                switch (problem.code().getOutcome()) {
-                    case REJECTED, EXPIRED ->
-                        SignalAck.newBuilder()
-                                .setLegId(signal.getLegId())
-                                .setLegUnknown(true)
-                                .setCallId(signal.getCallId())
-                                .build();
-                    // The trunk resends what is unconfirmed.
-                    case REFUSED, UNKNOWN -> null;
-                };
-        };
-        if (ack != null) {
-            outbox.getBuilder(trunk.peerId, ack.getSerializedSize()).addSignalAcks(ack);
-        }
-    }
-
     private Trunk getTrunk(String name) {
         return trunks.computeIfAbsent(name, Trunk::new);
     }
@@ -245,6 +231,9 @@ public final class TrunkEndpoint {
     /** The node's shard owners. */
     public interface Owners {
         ShardOwnership getOwnership();
+
+        /** Runs {@code attempt} if this node serves its shard, and redirects it otherwise. */
+        void handleAttempt(Attempt attempt);
 
         void handleAck(String trunk, DirectiveAck ack);
 

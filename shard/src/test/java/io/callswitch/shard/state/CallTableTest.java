@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.ShardSnapshot;
@@ -103,13 +104,9 @@ class CallTableTest {
     }
 
     private static void setState(CallRecord call) {
-        byte[] state = CallState.newBuilder()
-                .setCallId(CallIds.formatCallId(0, call.getNumber()))
-                .build()
-                .toByteArray();
-        call.patchState(CallChange.newBuilder()
-                .setPatch(call.createPatch(state))
-                .setStateSize(state.length)
-                .build());
+        CallChange change = CallChange.newBuilder()
+                .setState(CallState.newBuilder().setCallId(CallIds.formatCallId(0, call.getNumber())))
+                .build();
+        call.applyChange(WireMessage.wrapContent(change.toByteString(), CallRecord.LAST_CHANGE_FIELD), 0);
     }
 }

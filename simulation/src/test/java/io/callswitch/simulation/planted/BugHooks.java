@@ -4,6 +4,7 @@ import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.shard.proto.JoinMessage;
 import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.state.WireEntry;
 import io.callswitch.simulation.SeedRun;
 import io.callswitch.storage.WalStorage;
 import io.callswitch.testkit.SimulatedDisk;
@@ -51,10 +52,13 @@ public final class BugHooks {
         return isActive(PlantedBug.RELEASE_JOIN_EARLY) ? 0 : lastSequence;
     }
 
-    /** Only followers parse entries, so the owner still knows every request id until it fails. */
-    public static ShardEntry dropOutcome(ShardEntry entry) {
+    /** Only followers read payloads, so the owner still knows every request id until it fails. */
+    public static WireEntry dropOutcome(WireEntry entry) {
         return isActive(PlantedBug.FORGET_REQUEST_IDS_ON_FAILOVER)
-                ? entry.toBuilder().clearOutcome().build()
+                ? WireEntry.wrapPayload(entry.parseMessage(ShardEntry.parser()).toBuilder()
+                        .clearOutcome()
+                        .build()
+                        .toByteString())
                 : entry;
     }
 

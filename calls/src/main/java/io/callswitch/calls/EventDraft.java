@@ -1,0 +1,149 @@
+package io.callswitch.calls;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.ConferenceRole;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.protocol.wire.WireWriter;
+import java.util.List;
+
+/** The fields of an {@link Event} that depend on its action. The others come from its call and its owner. */
+final class EventDraft {
+    private static final int USUAL_HEADER_BYTES = 144;
+
+    private final EventType type;
+    private String legId = "";
+    private String requestId = "";
+    private String userData = "";
+    private String queue = "";
+    private String sourceCallId = "";
+    private long signalSequence;
+    private long occurredAtMicros;
+    private List<RelatedCall> sources = List.of();
+    private List<RelatedCall> targets = List.of();
+    private int reasonNumber;
+    private int roleNumber;
+    private int payloadField;
+    private ByteString payload = ByteString.EMPTY;
+
+    private EventDraft(EventType type) {
+        this.type = type;
+    }
+
+    static EventDraft createEvent(EventType type) {
+        return new EventDraft(type);
+    }
+
+    static EventDraft createLegEvent(EventType type, String legId) {
+        return createEvent(type).setLegId(legId);
+    }
+
+    EventDraft setLegId(String newLegId) {
+        legId = newLegId;
+        return this;
+    }
+
+    EventDraft setCommand(String newRequestId, String newUserData) {
+        requestId = newRequestId;
+        userData = newUserData;
+        return this;
+    }
+
+    EventDraft setSignal(long sequence, long timeMicros, String newUserData) {
+        signalSequence = sequence;
+        occurredAtMicros = timeMicros;
+        userData = newUserData;
+        return this;
+    }
+
+    /** Names another queue than the call's. */
+    EventDraft setQueue(String newQueue) {
+        queue = newQueue;
+        return this;
+    }
+
+    EventDraft setSourceCallId(String callId) {
+        sourceCallId = callId;
+        return this;
+    }
+
+    EventDraft setRelatedCalls(List<RelatedCall> newSources, List<RelatedCall> newTargets) {
+        sources = newSources;
+        targets = newTargets;
+        return this;
+    }
+
+    EventDraft setReason(Event.Reason reason) {
+        reasonNumber = reason.getNumber();
+        return this;
+    }
+
+    EventDraft setPayload(int field, ByteString content) {
+        payloadField = field;
+        payload = content;
+        return this;
+    }
+
+    EventDraft setPayload(int field, MessageLite message) {
+        return setPayload(field, message.toByteString());
+    }
+
+    EventDraft setText(String text) {
+        return setPayload(Event.TEXT_FIELD_NUMBER, ByteString.copyFromUtf8(text));
+    }
+
+    EventDraft setRole(ConferenceRole role) {
+        payloadField = Event.ROLE_FIELD_NUMBER;
+        roleNumber = role.getNumber();
+        return this;
+    }
+
+    int estimateSizeBytes() {
+        return USUAL_HEADER_BYTES + userData.length() + payload.size();
+    }
+
+    /** Appends the event, after its length, to the event block {@code output}. */
+    WireEvent appendEvent(WireWriter output, WireCall call, long sequence, List<String> agentIds, CallContext context) {
+        output.reserveBytes(estimateSizeBytes());
+        int start = output.beginContent();
+        output.copyField(Event.CALL_ID_FIELD_NUMBER, call, CallState.CALL_ID_FIELD_NUMBER);
+        output.writeVarint(Event.SEQUENCE_FIELD_NUMBER, sequence);
+        output.writeVarint(Event.EPOCH_FIELD_NUMBER, context.getEpoch());
+        output.writeString(Event.OWNER_FIELD_NUMBER, context.getOwner());
+        output.writeVarint(Event.TYPE_FIELD_NUMBER, type.getNumber());
+        output.writeFixed64(Event.TIME_MICROS_FIELD_NUMBER, context.getNowMicros());
+        output.copyField(Event.INTERACTION_ID_FIELD_NUMBER, call, CallState.INTERACTION_ID_FIELD_NUMBER);
+        output.writeString(Event.LEG_ID_FIELD_NUMBER, legId);
+        for (int index = 0; index < agentIds.size(); index++) {
+            output.writeString(Event.AGENT_IDS_FIELD_NUMBER, agentIds.get(index));
+        }
+        if (queue.isEmpty()) {
+            output.copyField(Event.QUEUE_FIELD_NUMBER, call, CallState.QUEUE_FIELD_NUMBER);
+        } else {
+            output.writeString(Event.QUEUE_FIELD_NUMBER, queue);
+        }
+        writeActionFields(output);
+        return new WireEvent(output.wrapMessage(output.endContent(start), WireEvent.LAST_FIELD), type, legId);
+    }
+
+    private void writeActionFields(WireWriter output) {
+        output.writeString(Event.REQUEST_ID_FIELD_NUMBER, requestId);
+        output.writeVarint(Event.SIGNAL_SEQUENCE_FIELD_NUMBER, signalSequence);
+        if (!sources.isEmpty()) {
+            sources.forEach(source -> output.writeMessage(Event.SOURCES_FIELD_NUMBER, source));
+            targets.forEach(target -> output.writeMessage(Event.TARGETS_FIELD_NUMBER, target));
+        }
+        output.writeFixed64(Event.OCCURRED_AT_MICROS_FIELD_NUMBER, occurredAtMicros);
+        output.writeString(Event.USER_DATA_FIELD_NUMBER, userData);
+        output.writeVarint(Event.REASON_FIELD_NUMBER, reasonNumber);
+        if (payloadField == Event.ROLE_FIELD_NUMBER) {
+            output.writeExplicitVarint(payloadField, roleNumber);
+        } else if (payloadField != 0) {
+            output.writeContent(payloadField, payload);
+        }
+        output.writeString(Event.SOURCE_CALL_ID_FIELD_NUMBER, sourceCallId);
+    }
+}

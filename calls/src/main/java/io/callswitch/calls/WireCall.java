@@ -1,0 +1,168 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.protocol.proto.Recording;
+import io.callswitch.protocol.wire.WireMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An encoded {@link CallState}. */
+public final class WireCall extends WireMessage {
+    public static final int LAST_FIELD = CallState.SUCCESSORS_FIELD_NUMBER;
+
+    /** The result of {@link #getNextDeadlineMicros} for a call with no timer. */
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private final long number;
+    private @Nullable List<WireLeg> legs;
+
+    /** {@code number} is the number in the call's id. */
+    public WireCall(WireMessage state, long number) {
+        super(state);
+        this.number = number;
+    }
+
+    public WireCall(WireMessage state) {
+        this(state, CallIds.parseCallNumber(state.getString(CallState.CALL_ID_FIELD_NUMBER)));
+    }
+
+    public static WireCall encodeState(CallState state) {
+        return new WireCall(new WireMessage(state.toByteArray(), 0, state.getSerializedSize(), LAST_FIELD));
+    }
+
+    public CallState decodeState() {
+        return parseMessage(CallState.parser());
+    }
+
+    public long getNumber() {
+        return number;
+    }
+
+    public String getCallId() {
+        return getString(CallState.CALL_ID_FIELD_NUMBER);
+    }
+
+    public long getSequence() {
+        return getLong(CallState.SEQUENCE_FIELD_NUMBER);
+    }
+
+    public CallState.Status getStatus() {
+        return CallState.Status.forNumber((int) getLong(CallState.STATUS_FIELD_NUMBER));
+    }
+
+    public boolean isActive() {
+        return !hasField(CallState.STATUS_FIELD_NUMBER);
+    }
+
+    public String getConferenceId() {
+        return getString(CallState.CONFERENCE_ID_FIELD_NUMBER);
+    }
+
+    public List<String> getEndedInheritedLegIds() {
+        return listStrings(CallState.ENDED_INHERITED_LEG_IDS_FIELD_NUMBER);
+    }
+
+    public List<CallState.Successor> getSuccessors() {
+        return listElements(
+                CallState.SUCCESSORS_FIELD_NUMBER,
+                (bytes, offset) -> new WireMessage(bytes, offset, CallState.Successor.LEG_IDS_FIELD_NUMBER)
+                        .parseMessage(CallState.Successor.parser()));
+    }
+
+    public List<WireLeg> getLegs() {
+        if (legs == null) {
+            legs = listElements(CallState.LEGS_FIELD_NUMBER, WireLeg::new);
+        }
+        return legs;
+    }
+
+    /** Returns the leg, unless it has hung up or is not in this call. */
+    public @Nullable WireLeg findLeg(String legId) {
+        List<WireLeg> candidates = getLegs();
+        for (int index = 0; index < candidates.size(); index++) {
+            if (candidates.get(index).hasId(legId)) {
+                return candidates.get(index);
+            }
+        }
+        return null;
+    }
+
+    /** Returns the time from which {@link CallEngine#expireTimers} has an effect, or {@link #NO_DEADLINE}. */
+    public long getNextDeadlineMicros() {
+        long deadlineMicros = getEndDeadlineMicros();
+        for (WireLeg leg : getLegs()) {
+            deadlineMicros = Calls.selectEarlierDeadline(deadlineMicros, leg.getRingDeadlineMicros());
+            deadlineMicros =
+                    Calls.selectEarlierDeadline(deadlineMicros, leg.getGather().getDeadlineMicros());
+        }
+        return deadlineMicros == 0 ? NO_DEADLINE : deadlineMicros;
+    }
+
+    List<String> getLegIds() {
+        return getLegs().stream().map(WireLeg::getLegId).toList();
+    }
+
+    List<String> getAgentIds() {
+        return Calls.collectAgentIds(getLegs(), WireLeg::getAgentId);
+    }
+
+    String getInteractionId() {
+        return getString(CallState.INTERACTION_ID_FIELD_NUMBER);
+    }
+
+    int getCreatedLegCount() {
+        return (int) getLong(CallState.CREATED_LEG_COUNT_FIELD_NUMBER);
+    }
+
+    long getDirectiveVersion() {
+        return getLong(CallState.DIRECTIVE_VERSION_BASE_FIELD_NUMBER) + getSequence();
+    }
+
+    String getFrom() {
+        return getString(CallState.FROM_FIELD_NUMBER);
+    }
+
+    String getQueue() {
+        return getString(CallState.QUEUE_FIELD_NUMBER);
+    }
+
+    boolean hasQueueStay() {
+        return hasField(CallState.QUEUE_STAY_FIELD_NUMBER);
+    }
+
+    QueueStay getQueueStay() {
+        return parseField(CallState.QUEUE_STAY_FIELD_NUMBER, QueueStay.parser());
+    }
+
+    boolean hasRecording() {
+        return hasField(CallState.RECORDING_FIELD_NUMBER);
+    }
+
+    Recording getRecording() {
+        return parseField(CallState.RECORDING_FIELD_NUMBER, Recording.parser());
+    }
+
+    List<WirePlayback> getPlaybacks() {
+        return listElements(CallState.PLAYBACKS_FIELD_NUMBER, WirePlayback::new);
+    }
+
+    @Nullable
+    WirePlayback findPlayback(String playbackId) {
+        for (WirePlayback playback : getPlaybacks()) {
+            if (playback.hasId(playbackId)) {
+                return playback;
+            }
+        }
+        return null;
+    }
+
+    long getEndDeadlineMicros() {
+        return getLong(CallState.END_DEADLINE_MICROS_FIELD_NUMBER);
+    }
+
+    CallState.ReleasePolicy getReleasePolicy() {
+        return CallState.ReleasePolicy.forNumber((int) getLong(CallState.RELEASE_POLICY_FIELD_NUMBER));
+    }
+}
