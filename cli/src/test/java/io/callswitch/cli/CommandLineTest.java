@@ -173,6 +173,18 @@ class CommandLineTest {
                 .contains("needs a cluster that uses TLS");
     }
 
+    @Test
+    void exitsWithStatus2AndNamesTheKeyOfAnInvalidFile() throws IOException {
+        var file = Files.writeString(
+                workingDirectory.resolve("invalid.json"),
+                Files.readString(clusterFile).replace("\"switch\"", "\"Switch\""));
+
+        var result = CommandResult.runCommand(file, "status");
+
+        assertThat(result.status()).isEqualTo(2);
+        assertThat(result.errors()).contains("invalid.json: nodes.0.roles", "[Switch]");
+    }
+
     private static JsonNode getNodeStatus(String nodeId) {
         return runJsonCommand("status")
                 .get("nodes")

@@ -1,5 +1,6 @@
 package io.callswitch.launcher;
 
+import static io.callswitch.server.config.InvalidKeyException.checkKey;
 import static io.callswitch.server.config.InvalidKeyException.checkPresent;
 
 import io.callswitch.server.config.ConfigFiles;
@@ -50,6 +51,10 @@ public record ClusterFile(
         public Node {
             checkPresent(id, "id");
             checkPresent(roles, "roles");
+            checkKey(
+                    List.of("switch", "sequencer", "gateway").containsAll(roles),
+                    "roles",
+                    "expected any of switch, sequencer and gateway, but found " + roles);
             checkPresent(url, "url");
             checkPresent(peerAddress, "peer_address");
         }
