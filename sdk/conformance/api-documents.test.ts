@@ -146,6 +146,15 @@ test("calls, journals and snapshots are as documented", async () => {
   assert.equal(snapshot.calls.length, 1);
 });
 
+test("a compressed WebSocket has the events of a plain one", async () => {
+  async function readEvents(compression: string): Promise<unknown[]> {
+    const stream = await channels.openWebSocket("streamEvents", { parameters: { after_offset: 0, compression } });
+    await stream.waitForMessage({ offset: 50 });
+    return stream.serverMessages.filter(({ offset }) => Number(offset) <= 50);
+  }
+  assert.deepEqual(await readEvents("zstd"), await readEvents("none"));
+});
+
 test("rejections have the documented status, code and outcome", async () => {
   const [{ call_id, leg_id }, other] = [await createManualCall(), await createManualCall()];
   async function assertRejected(callId: string, command: api.Command, expectedStatus: number, code: api.ErrorCode) {
@@ -268,7 +277,8 @@ test("each operation requires the documented scopes", async () => {
     )) {
       const scopes = security.flatMap((requirement) => requirement.token ?? []);
       const needsToken = security.every((requirement) => requirement.token);
-      if (needsToken && scopes.length > 0 && !scopes.includes(scope))
+      if (!needsToken) await http.sendRequest(operationId, { token });
+      else if (scopes.length > 0 && !scopes.includes(scope))
         await http.sendRequest(operationId, { token, expectedStatus: 403 });
     }
     await http.sendRequest("revokeToken", { parameters: { token_id } });

@@ -5,6 +5,7 @@ import { type CallEvent, CallswitchClient, type ControlMessage, type Ticket } fr
 import { launchChromium, listenOnFreePort, repeatUntilStopped, startCluster, waitUntil } from "@callswitch/testing";
 import { EventSource as NodeEventSource } from "eventsource";
 import WebSocket from "ws";
+import { parseWebSocketMessages } from "./support/checked-channels.js";
 
 const pageServer = createServer((_, response) =>
   response.setHeader("content-type", "text/html").end("<!doctype html>"),
@@ -57,9 +58,11 @@ function connectWebSocket(context: TestContext, path: string): OffsetReader {
     const url = new URL(gatewayUrl + path);
     if (offsets.length > 0) url.searchParams.set("after_offset", String(offsets.at(-1)));
     socket = new WebSocket(url, { headers: { authorization } })
-      .on("message", (data: Buffer) => {
-        const message = JSON.parse(data.toString()) as CallEvent | ControlMessage;
-        if ("offset" in message) offsets.push(message.offset);
+      .on("message", (data: Buffer, isBinary) => {
+        assert.equal(isBinary, url.searchParams.has("compression"));
+        for (const message of parseWebSocketMessages<CallEvent | ControlMessage>(data, isBinary)) {
+          if ("offset" in message) offsets.push(message.offset);
+        }
       })
       .on("error", () => socket.terminate())
       .on("close", () => setTimeout(openSocket, 100));
@@ -86,6 +89,13 @@ test("Chromium, eventsource and ws resume across a gateway's crash and restart w
     for (const path of ["/v1/events?after_offset=0", `/v1/subscriptions/${name}/events`]) {
       readers.set(`${name} on ${path}`, await connectClient(context, path));
     }
+  }
+  // The eventsource package uses the fetch of Node.js 20, which has no Zstandard decoder.
+  for (const name of ["chromium", "ws"]) {
+    readers.set(
+      `${name} with zstd`,
+      await CLIENT_FACTORIES[name]!(context, "/v1/events?after_offset=0&compression=zstd"),
+    );
   }
   // The cluster has one call, so its sequence is also the offset.
   let lastOffset = 1;

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { waitUntil } from "@callswitch/testing";
 import { EventSource } from "eventsource";
+import { decompress } from "fzstd";
 import WebSocket from "ws";
 import type { CheckedHttp, RequestInput } from "./checked-http.js";
 import { type ApiDocument, type Schema, SchemaValidator } from "./schema-validator.js";
@@ -18,6 +19,16 @@ export interface AsyncApiDocument extends ApiDocument {
 }
 
 type Message = Record<string, unknown>;
+
+/** A text message is one JSON value, and a binary message is a Zstandard frame of server-sent events. */
+export function parseWebSocketMessages<T = Message>(data: Buffer, isBinary: boolean): T[] {
+  const texts = isBinary
+    ? Buffer.from(decompress(data))
+        .toString()
+        .match(/(?<=^data: )[^\n]*/gm)!
+    : [data.toString()];
+  return texts.map((text) => JSON.parse(text) as T);
+}
 
 /** The messages of one connection. */
 export class Recording {
@@ -58,7 +69,9 @@ export class CheckedChannels {
     const { url, headers } = this.http.buildRequest(operationId, input);
     const socket = new WebSocket(url, { headers: Object.fromEntries(headers) });
     const recording = this.#addRecording(operationId, socket);
-    socket.on("message", (data: Buffer) => recording.serverMessages.push(JSON.parse(data.toString()) as Message));
+    socket.on("message", (data: Buffer, isBinary) =>
+      recording.serverMessages.push(...parseWebSocketMessages(data, isBinary)),
+    );
     await once(socket, "open");
     this.http.recordResponse(operationId, 101);
     return recording;

@@ -7,6 +7,7 @@ import { CallswitchClient, type ConsumerOptions } from "@callswitch/sdk";
 const EVENTS_PER_CALL = 10;
 const CONCURRENT_CALL_COUNT = 1000;
 const USER_DATA_BYTES = 150;
+const CONSUMER_VARIANTS: ConsumerOptions[] = [{}, { concurrency: 64 }, { compression: "zstd" }];
 
 const { values } = parseArgs({
   options: { events: { type: "string", default: "500000" }, runs: { type: "string", default: "3" } },
@@ -95,9 +96,9 @@ const client = new CallswitchClient({ urls: cluster.gatewayUrls, token: cluster.
 try {
   await reportRate("WebSocket commands", () => produceEvents(client));
   for (let run = 1; run <= Number(values.runs); run++) {
-    for (const concurrency of [1, 64]) {
-      await reportRate(`TypeScript consumer with concurrency ${concurrency}`, () =>
-        consumeAllEvents(client, `run-${run}-${concurrency}`, { concurrency }),
+    for (const [index, options] of CONSUMER_VARIANTS.entries()) {
+      await reportRate(`TypeScript consumer with ${JSON.stringify(options)}`, () =>
+        consumeAllEvents(client, `run-${run}-${index}`, options),
       );
     }
   }

@@ -195,7 +195,7 @@ export class CallswitchClient {
     const source = {
       gateways: this.#gateways,
       headers: this.#requests.headers,
-      getPath: () => Promise.resolve(path),
+      getPath: () => Promise.resolve(appendQuery(path, { compression: options.compression })),
       sendAcknowledgment,
       onStopped: () => this.#consumers.delete(consumer),
     };

@@ -183,9 +183,13 @@ class CausalOrderChecker {
   };
 }
 
-for (const concurrency of [1, 8]) {
-  test(`concurrency ${concurrency} handles each event once, in causal order, while gateways crash and freeze`, async (context) => {
-    const name = `failover-${concurrency}`;
+for (const [concurrency, compression] of [
+  [1, "none"],
+  [8, "none"],
+  [1, "zstd"],
+] as const) {
+  test(`concurrency ${concurrency} with compression ${compression} handles each event once, in causal order, while gateways crash and freeze`, async (context) => {
+    const name = `failover-${concurrency}-${compression}`;
     const { acked_offset: start } = await client.createSubscription(name);
     let lastOffset = Math.max(...(await Promise.all(Array.from({ length: 20 }, runTransfer))));
     const stopTraffic = repeatUntilStopped(async () => (lastOffset = await runTransfer()), 100);
@@ -194,6 +198,7 @@ for (const concurrency of [1, 8]) {
     let connectedUrl = "";
     const consumer = client.consumeSubscription(name, checker.handleEvent, {
       concurrency,
+      compression,
       ackIntervalMs: 20,
       idleTimeoutMs: 3000,
       onConnected: ({ url }) => (connectedUrl = url),

@@ -39,6 +39,34 @@ test("resumes after a disconnect at any byte of an event, and passes unknown typ
   );
 });
 
+/** Returns a Zstandard frame with one raw block of under 256 bytes. */
+function createZstdFrame(text: string): Buffer {
+  const content = Buffer.from(text);
+  const header = Buffer.from([0x28, 0xb5, 0x2f, 0xfd, 0x20, content.length, 0, 0, 0]);
+  header.writeUIntLE((content.length << 3) | 1, 6, 3);
+  return Buffer.concat([header, content]);
+}
+
+test("handles each Zstandard frame at its last byte, without waiting for another frame", async (context) => {
+  const messages = [{ type: "ready", consumer_epoch: 0, after_offset: 0 }, createEvent(1), createEvent(2)];
+  const { client, requests } = await startMockNode(context, async (response) => {
+    response.writeHead(200, { "content-type": "text/event-stream", "content-encoding": "zstd" });
+    for (const byte of Buffer.concat(messages.map((message) => createZstdFrame(formatMessages(message))))) {
+      response.write(await setTimeout(1, Buffer.of(byte)));
+    }
+  });
+  const events: unknown[] = [];
+
+  client.consumeEvents((event) => events.push(event), { compression: "zstd" });
+  await waitUntil("both events are handled", () => events.length === 2);
+
+  assert.deepEqual(events, messages.slice(1));
+  assert.deepEqual(
+    requests.map(({ url }) => url.searchParams.get("compression")),
+    ["zstd"],
+  );
+});
+
 test("resumes from a heartbeat after a closing message, and stops on cursor_expired", async (context) => {
   const { client, requests } = await startMockNode(context, (response, request): void => {
     if (requests.length > 1) return sendProblem(response, 410, "cursor_expired", "expired");

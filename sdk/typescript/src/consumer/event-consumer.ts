@@ -15,6 +15,8 @@ export interface ConsumerOptions {
   ackIntervalMs?: number;
   /** The silence after which the consumer changes gateways. A gateway sends a heartbeat each second. The default is 5,000. */
   idleTimeoutMs?: number;
+  /** `zstd` saves bandwidth, but is off by default because it costs CPU (journal/typescript-sdk.md). Use it on a slow link. */
+  compression?: "none" | "zstd";
   onConnected?: (connection: Connection) => void;
   /** Called for each failed connection or acknowledgment that the consumer will retry. The default logs a warning. */
   onRetry?: (error: CallswitchError) => void;

@@ -4,7 +4,7 @@ import { IS_NODE } from "../transport/http.js";
 import type { EventHandler } from "./dispatcher.js";
 import { type ConsumerOptions, EventConsumer } from "./event-consumer.js";
 
-export interface TicketConsumerOptions extends ConsumerOptions {
+export interface TicketConsumerOptions extends Omit<ConsumerOptions, "compression"> {
   /** The URLs of gateways whose `http.cors_origins` lists the page's origin. */
   urls: readonly string[];
   /** Gets the `path` of a new ticket from the application's server, for each connection. A failure is retried. */

@@ -1,3 +1,4 @@
+import { Decompress } from "fzstd";
 import { CallswitchError, convertProblem } from "../errors.js";
 import type { Problem } from "../generated/schemas.js";
 
@@ -45,7 +46,8 @@ function sendNodeRequest(url: string, { body, ...options }: HttpRequest): Promis
   const http = process.getBuiltinModule(url.startsWith("https:") ? "node:https" : "node:http");
   return new Promise((resolve, reject) => {
     const request = http.request(url, options, (response) => {
-      const chunks = response.setEncoding("utf8")[Symbol.asyncIterator]();
+      const isCompressed = response.headers["content-encoding"] === "zstd";
+      const chunks = isCompressed ? decompressText(response) : response.setEncoding("utf8")[Symbol.asyncIterator]();
       resolve({
         status: response.statusCode!,
         contentType: response.headers["content-type"] ?? "",
@@ -55,6 +57,16 @@ function sendNodeRequest(url: string, { body, ...options }: HttpRequest): Promis
     });
     request.on("error", reject).end(body);
   });
+}
+
+async function* decompressText(compressedChunks: AsyncIterable<Uint8Array>): AsyncGenerator<string> {
+  const textDecoder = new (process.getBuiltinModule("node:string_decoder").StringDecoder)();
+  const texts: string[] = [];
+  const decompressor = new Decompress((bytes) => texts.push(textDecoder.write(bytes)));
+  for await (const chunk of compressedChunks) {
+    decompressor.push(chunk);
+    yield* texts.splice(0);
+  }
 }
 
 async function sendBrowserRequest(url: string, request: HttpRequest): Promise<HttpResponse> {

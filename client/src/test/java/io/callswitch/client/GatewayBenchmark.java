@@ -22,11 +22,18 @@ final class GatewayBenchmark {
                 .build()) {
             for (int run = 1; run <= Integer.parseInt(arguments[2]); run++) {
                 for (StreamTransport transport : StreamTransport.values()) {
-                    long startNanos = System.nanoTime();
-                    consumeAllEvents(client, "java-" + transport + "-" + run, transport, eventCount);
-                    System.out.printf(
-                            "Java consumer with %s: %.0f events/s%n",
-                            transport, eventCount * 1e9 / (System.nanoTime() - startNanos));
+                    for (boolean compression : new boolean[] {false, true}) {
+                        long startNanos = System.nanoTime();
+                        consumeAllEvents(
+                                client,
+                                "java-" + transport + "-" + compression + "-" + run,
+                                transport,
+                                compression,
+                                eventCount);
+                        System.out.printf(
+                                "Java consumer with %s and compression %s: %.0f events/s%n",
+                                transport, compression, eventCount * 1e9 / (System.nanoTime() - startNanos));
+                    }
                 }
             }
         }
@@ -34,7 +41,7 @@ final class GatewayBenchmark {
 
     /** Fully parses and acknowledges every event, and checks each call's sequence. */
     private static void consumeAllEvents(
-            CallswitchClient client, String name, StreamTransport transport, long eventCount) {
+            CallswitchClient client, String name, StreamTransport transport, boolean compression, long eventCount) {
         client.getSubscriptions()
                 .createSubscription(name, Filter.ALL, Subscription.Start.EARLIEST)
                 .join();
@@ -49,8 +56,10 @@ final class GatewayBenchmark {
                 finished.complete(true);
             }
         };
-        try (EventConsumer consumer =
-                client.consumeSubscription(name).transport(transport).start(handler)) {
+        try (EventConsumer consumer = client.consumeSubscription(name)
+                .transport(transport)
+                .compression(compression)
+                .start(handler)) {
             CompletableFuture.anyOf(finished, consumer.getCompletion()).join();
         }
     }
