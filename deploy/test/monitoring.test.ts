@@ -88,11 +88,19 @@ test("every alert has a passing rule test", () => {
 
 test("every dashboard query returns a number from a Prometheus that scrapes the cluster", async (context) => {
   const configFile = join(cluster.directory, "prometheus.yml");
+  writeFileSync(join(cluster.directory, "metrics.token"), `${cluster.token}\n`);
   const targets = cluster.nodes.map(({ url }) => new URL(url).host);
   writeFileSync(
     configFile,
     JSON.stringify({
-      scrape_configs: [{ job_name: "callswitch", scrape_interval: "1s", static_configs: [{ targets }] }],
+      scrape_configs: [
+        {
+          job_name: "callswitch",
+          scrape_interval: "1s",
+          authorization: { credentials_file: "metrics.token" },
+          static_configs: [{ targets }],
+        },
+      ],
     }),
   );
   const address = `127.0.0.1:${(await reservePorts()).basePort + 1}`;

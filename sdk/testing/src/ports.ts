@@ -1,7 +1,7 @@
 import { once } from "node:events";
 import { type AddressInfo, createServer, type Server } from "node:net";
 
-const FIRST_BASE_PORT = Number(process.env.CALLSWITCH_TEST_BASE_PORT ?? 21_000);
+const FIRST_BASE_PORT = Number(process.env.CALLSWITCH_TEST_BASE_PORT ?? 12_000);
 const PORT_COUNT = 100;
 
 /** Reserves a range of loopback ports by listening on its unused first port, as the Java tests' `PortRange` does. */

@@ -8,7 +8,9 @@ import java.net.ServerSocket;
 
 /** Loopback ports for one real-process test. Holding the unused base port keeps concurrent tests in other ranges. */
 public final class PortRange implements AutoCloseable {
-    private static final int FIRST_BASE_PORT = 21_000;
+    /** Below the ephemeral ports, which start at 16,384 on some systems. */
+    private static final int FIRST_BASE_PORT = 12_000;
+
     private static final int PORT_COUNT = 100;
 
     private final ServerSocket reservation;
