@@ -31,6 +31,11 @@ public record ClusterDirectory(Path root) {
         return getNodeDirectory(nodeId).resolve("node.yaml");
     }
 
+    /** Returns the node's own JVM options, a java argument file that {@code ./callswitch node} also reads. */
+    Path getJvmOptionsFile(String nodeId) {
+        return getNodeDirectory(nodeId).resolve("jvm.options");
+    }
+
     public Path getDataDirectory(String nodeId) {
         return getNodeDirectory(nodeId).resolve(DATA_DIRECTORY);
     }

@@ -189,6 +189,9 @@ public final class ClusterInitializer {
 
         Path file = directory.getConfigFile(node.id());
         PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
+        PrivateFiles.writeFile(
+                directory.getJvmOptionsFile(node.id()),
+                JvmCommands.formatOptionsFile(cluster.getNode(node.id()).roles()));
         TlsFiles tls = NodeConfig.read(List.of(file)).tls();
         if (tls != null) {
             var _ = tls.createClientContext();

@@ -16,23 +16,30 @@ import java.util.stream.Collectors;
 /** The command lines of a cluster's processes, on this process's JDK and class path. */
 public final class JvmCommands {
     private static final String OPTIONS_RESOURCE = "node-jvm.options";
+    private static final int SWITCH_HEAP_MIB = 112;
+    private static final int FEED_REPLICA_HEAP_MIB = 384;
 
     private JvmCommands() {}
 
+    /** Returns the initial content of {@link ClusterDirectory#getJvmOptionsFile}. */
+    static String formatOptionsFile(List<String> roles) {
+        return """
+            # This node's JVM options. Growing the heap delays requests, so -Xms should cover the peak. See docs/sizing.md.
+            -Xms%dm
+            """.formatted(roles.equals(List.of("switch")) ? SWITCH_HEAP_MIB : FEED_REPLICA_HEAP_MIB);
+    }
+
     /** {@code jvmOptions} come last, so they override the defaults. */
-    public static List<String> createNodeCommand(List<String> roles, List<Path> configFiles, List<String> jvmOptions) {
-        List<String> heapOptions = roles.contains("gateway") ? List.of("-Xms192m") : List.of();
-        return createCommand(NodeMain.class, heapOptions, jvmOptions, configFiles);
+    static List<String> createNodeCommand(List<Path> configFiles, List<String> jvmOptions) {
+        return createCommand(NodeMain.class, jvmOptions, configFiles);
     }
 
     static List<String> createPhonesCommand(List<Path> configFiles) {
-        return createCommand(PhonesMain.class, List.of("-Xms32m"), List.of(), configFiles);
+        return createCommand(PhonesMain.class, List.of(), configFiles);
     }
 
-    private static List<String> createCommand(
-            Class<?> mainClass, List<String> heapOptions, List<String> jvmOptions, List<Path> configFiles) {
+    private static List<String> createCommand(Class<?> mainClass, List<String> jvmOptions, List<Path> configFiles) {
         List<String> options = new ArrayList<>(readCommonOptions());
-        options.addAll(heapOptions);
         options.addAll(jvmOptions);
         return createJavaCommand(
                 options,

@@ -243,6 +243,10 @@ public final class LocalCluster implements AutoCloseable {
 
     private List<String> createNodeCommand(ClusterFile.Node node) {
         List<String> jvmOptions = new ArrayList<>(options.jvmOptions());
+        Path optionsFile = directory.getJvmOptionsFile(node.id());
+        if (Files.exists(optionsFile)) {
+            jvmOptions.addFirst("@" + optionsFile);
+        }
         int coreCount = Runtime.getRuntime().availableProcessors();
         int coresPerNode =
                 Math.clamp(CORE_OVERSUBSCRIPTION * coreCount / cluster.nodes().size(), 1, coreCount);
@@ -251,7 +255,7 @@ public final class LocalCluster implements AutoCloseable {
             // With less than a core each, the nodes' optimizing compilers would take half of the machine for minutes.
             jvmOptions.addFirst("-XX:TieredStopAtLevel=1");
         }
-        return JvmCommands.createNodeCommand(node.roles(), getConfigFiles(node.id()), jvmOptions);
+        return JvmCommands.createNodeCommand(getConfigFiles(node.id()), jvmOptions);
     }
 
     private List<Path> getConfigFiles(String nodeId) {

@@ -73,8 +73,8 @@ class NodeProcessTest {
 
     private Process startProcess(String logName) throws IOException {
         List<Path> configFiles = List.of(new ClusterDirectory(root).getConfigFile(node.id()));
-        var builder = new ProcessBuilder(
-                JvmCommands.createNodeCommand(node.roles(), configFiles, List.of("-XX:TieredStopAtLevel=1")));
+        var builder =
+                new ProcessBuilder(JvmCommands.createNodeCommand(configFiles, List.of("-XX:TieredStopAtLevel=1")));
         builder.environment().put(ProcessLifecycle.EXIT_WITH_PARENT_VARIABLE, "1");
         processes.add(builder.redirectErrorStream(true)
                 .redirectOutput(root.resolve(logName).toFile())

@@ -22,6 +22,7 @@ final class HeapSizer {
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private long previousAllocatedBytes = threads.getTotalThreadAllocatedBytes();
     private long previousNanos = System.nanoTime();
+    private long softMaxBytes;
 
     private HeapSizer() {}
 
@@ -56,6 +57,10 @@ final class HeapSizer {
         previousNanos = nowNanos;
         var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         long heapBytes = Math.clamp(computeHeapBytes(heap.getUsed(), bytesPerSecond), heap.getInit(), heap.getMax());
-        options.setVMOption("SoftMaxHeapSize", Long.toString(heapBytes));
+        // Memory that is released and then touched again costs page faults, so small decreases are ignored.
+        if (heapBytes > softMaxBytes || heapBytes < softMaxBytes * 2 / 3) {
+            softMaxBytes = heapBytes;
+            options.setVMOption("SoftMaxHeapSize", Long.toString(heapBytes));
+        }
     }
 }
