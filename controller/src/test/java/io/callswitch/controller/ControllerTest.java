@@ -8,9 +8,12 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.peer.LogMessage;
+import io.callswitch.replication.peer.LogMessageCodec;
 import io.callswitch.replication.proto.PeerBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -105,9 +108,9 @@ class ControllerTest {
                 .addInterceptor(envelope -> !(envelope.receiverId().equals("switch-4")
                         && cluster.controllers.get(1).getNodes().size() == 3
                         && envelope.message() instanceof PeerBatch batch
-                        && batch.getMessagesList().stream()
-                                .anyMatch(
-                                        message -> message.getGroupId() == Groups.CONTROLLER && message.hasAppend())));
+                        && Objects.requireNonNull(LogMessageCodec.decodeMessages(batch.getLogMessages())).stream()
+                                .anyMatch(message -> message.groupId() == Groups.CONTROLLER
+                                        && message instanceof LogMessage.Append)));
 
         assertSuccess(callback -> cluster.getAdmin(4).removeNode("switch-4", callback));
 

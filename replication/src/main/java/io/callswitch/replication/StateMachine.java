@@ -5,7 +5,10 @@ import java.util.function.Supplier;
 
 /** The state that one replica derives from its group's log. No method is called from inside {@link ReplicatedLog#propose}. */
 public interface StateMachine {
-    /** Applies a committed payload. Indexes ascend, and skip the entries that replication itself adds. */
+    /**
+     * Applies a committed payload, which may be a slice of a larger array. Indexes ascend, and skip the entries that
+     * replication itself adds.
+     */
     void applyEntry(long index, long term, ByteString payload);
 
     /**

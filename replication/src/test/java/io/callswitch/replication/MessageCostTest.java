@@ -78,6 +78,7 @@ class MessageCostTest {
     }
 
     private static int getGroupMessageCount(Envelope envelope) {
-        return ((PeerBatch) envelope.message()).getMessagesCount();
+        return ((PeerBatch) envelope.message()).getMessagesCount()
+                + Scenario.getLogMessages(envelope).size();
     }
 }

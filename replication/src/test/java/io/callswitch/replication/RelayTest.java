@@ -38,9 +38,7 @@ class RelayTest {
         assertLearnersApplied(lastIndex);
         assertThat(sent.stream()
                         .filter(envelope -> envelope.senderId().equals("a"))
-                        .flatMap(envelope -> ((PeerBatch) envelope.message()).getMessagesList().stream())
-                        .mapToInt(message -> message.getAppend().getEntriesCount()
-                                + message.getRelayRequest().getEntriesCount())
+                        .mapToInt(RelayTest::countEntries)
                         .sum())
                 .isEqualTo(4 * 100);
     }
@@ -67,6 +65,14 @@ class RelayTest {
 
         assertLearnersApplied(proposeEntries(1));
         assertThat(scenario.getCount("appends_relayed")).isEqualTo(relayedCount);
+    }
+
+    private static int countEntries(Envelope envelope) {
+        var batch = (PeerBatch) envelope.message();
+        return batch.getLogMessages().getContentsCount()
+                + batch.getMessagesList().stream()
+                        .mapToInt(message -> message.getRelayRequest().getContentsCount())
+                        .sum();
     }
 
     /** Proposes one entry every 10 ms, and returns the last index. */

@@ -2,6 +2,8 @@ package io.callswitch.replication;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.replication.ReplicatedLog.MemberStatus;
+import io.callswitch.replication.peer.LogMessage;
+import io.callswitch.replication.peer.LogMessageCodec;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.PeerBatch;
 import io.callswitch.storage.GroupStore;
@@ -14,6 +16,8 @@ import io.callswitch.testkit.Simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
@@ -147,16 +151,37 @@ final class Scenario {
 
     /** Drops the matching group messages, and delivers the rest of their batches. */
     MessageInterceptor dropMessages(BiPredicate<Envelope, GroupMessage> filter) {
-        MessageInterceptor interceptor = envelope -> {
-            var batch = (PeerBatch) envelope.message();
-            var kept = batch.getMessagesList().stream()
-                    .filter(message -> !filter.test(envelope, message))
+        return editBatches((envelope, batch) -> batch.toBuilder()
+                .clearMessages()
+                .addAllMessages(batch.getMessagesList().stream()
+                        .filter(message -> !filter.test(envelope, message))
+                        .toList()));
+    }
+
+    /** The same as {@link #dropMessages} for the appends, or for their replies. */
+    <M extends LogMessage> MessageInterceptor dropLogMessages(Class<M> type, BiPredicate<Envelope, M> filter) {
+        return editBatches((envelope, batch) -> {
+            var kept = getLogMessages(envelope).stream()
+                    .filter(message -> !(type.isInstance(message) && filter.test(envelope, type.cast(message))))
                     .toList();
-            if (kept.size() == batch.getMessagesCount()) {
+            return batch.hasLogMessages()
+                    ? batch.toBuilder().setLogMessages(LogMessageCodec.encodeMessages(kept))
+                    : batch.toBuilder();
+        });
+    }
+
+    static List<LogMessage> getLogMessages(Envelope envelope) {
+        return Objects.requireNonNull(
+                LogMessageCodec.decodeMessages(((PeerBatch) envelope.message()).getLogMessages()));
+    }
+
+    private MessageInterceptor editBatches(BiFunction<Envelope, PeerBatch, PeerBatch.Builder> editor) {
+        MessageInterceptor interceptor = envelope -> {
+            PeerBatch rest =
+                    editor.apply(envelope, (PeerBatch) envelope.message()).build();
+            if (rest.equals(envelope.message())) {
                 return true;
             }
-            PeerBatch rest =
-                    batch.toBuilder().clearMessages().addAllMessages(kept).build();
             network.injectMessage(
                     new Envelope(envelope.senderId(), envelope.receiverId(), envelope.channelId(), rest), 500);
             return false;

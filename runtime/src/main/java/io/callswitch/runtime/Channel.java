@@ -27,6 +27,11 @@ public record Channel<M extends MessageLite>(Id id, Parser<M> parser) {
             return this == REQUESTS;
         }
 
+        /** Returns whether the {@code bytes} fields of a received message share its memory instead of being copied. */
+        public boolean isAliased() {
+            return this == REPLICATION || this == PUBLICATION;
+        }
+
         public int getNumber() {
             return number;
         }

@@ -1,10 +1,14 @@
 package io.callswitch.replication.group;
 
+import io.callswitch.replication.peer.LogMessage;
+import io.callswitch.replication.peer.LogMessageCodec;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.LogMessages;
 import io.callswitch.replication.proto.RelayRequest;
 import io.callswitch.replication.proto.RelayedAppend;
+import java.util.List;
 
 /**
  * The two hops after a {@link RelayRouter}. They use no state of the group, so a relayed append is equivalent to one that
@@ -22,7 +26,9 @@ final class AppendRelay {
                 var relayed = RelayedAppend.newBuilder()
                         .setLeaderId(leader.getNodeId())
                         .setLeaderStorageId(leader.getStorageId())
-                        .setAppend(target.getAppend().toBuilder().addAllEntries(request.getEntriesList()));
+                        .setAppend(LogMessages.newBuilder()
+                                .setHeaders(target.getAppendHeader())
+                                .addAllContents(request.getContentsList()));
                 node.incrementCounter(Counter.APPENDS_RELAYED);
                 node.outbox.sendMessage(
                         learner, message.toBuilder().setRelayedAppend(relayed).build());
@@ -34,9 +40,9 @@ final class AppendRelay {
     static void deliverAppend(NodeContext node, GroupMessage message, PeerExchange.Listener listener) {
         RelayedAppend relayed = message.getRelayedAppend();
         Peer leader = node.peers.findPeer(relayed.getLeaderId());
-        if (leader != null && leader.getStorageId() == relayed.getLeaderStorageId()) {
-            listener.onGroupMessage(
-                    leader, message.toBuilder().setAppend(relayed.getAppend()).build());
+        List<LogMessage> appends = LogMessageCodec.decodeMessages(relayed.getAppend());
+        if (appends != null && leader != null && leader.getStorageId() == relayed.getLeaderStorageId()) {
+            appends.forEach(append -> listener.onLogMessage(leader, append));
         }
     }
 }

@@ -1,8 +1,8 @@
 package io.callswitch.replication.group;
 
+import io.callswitch.replication.peer.LogMessage.Append;
+import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.Append;
-import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.LeaderQuery;
 import io.callswitch.storage.proto.LogEntry;
@@ -91,29 +91,29 @@ final class Follower {
 
     void handleAppend(Peer sender, Append append) {
         Session current = followLeader(sender);
-        current.readRound = Math.max(current.readRound, append.getReadRound());
+        current.readRound = Math.max(current.readRound, append.readRound());
         if (current.catchUpIndex == Long.MAX_VALUE) {
-            current.catchUpIndex = append.getCommitIndex();
+            current.catchUpIndex = append.commitIndex();
         }
         if (replica.snapshotReceiver.isInstalling()) {
             return;
         }
-        if (append.getEntriesCount() > 0
+        if (append.entries().size() > 0
                 && (node.storage.isBacklogged() || !replica.getStateMachine().canAcceptEntries())) {
             node.incrementCounter(Counter.APPENDS_DROPPED);
             return;
         }
-        if (!log.containsEntry(append.getPreviousIndex(), append.getPreviousTerm())) {
+        if (!log.containsEntry(append.previousIndex(), append.previousTerm())) {
             rejectAppend(current, append);
             return;
         }
         long lastIndex = appendEntries(append);
-        log.commitThrough(Math.min(append.getCommitIndex(), lastIndex));
+        log.commitThrough(Math.min(append.commitIndex(), lastIndex));
         if (log.getCommitIndex() - replica.getAppliedIndex() >= getApplyThreshold(lastIndex)) {
             replica.work.requestFlush();
         }
         replica.work.requestTicks();
-        if (!append.getCommitOnly()) {
+        if (!append.commitOnly()) {
             acknowledgeIndex(lastIndex);
         }
     }
@@ -155,23 +155,25 @@ final class Follower {
 
     private Session followLeader(Peer sender) {
         Session current = session;
+        if (replica.isElected() || (current != null && !current.leader.equals(sender))) {
+            String leaderId = current == null ? node.nodeId : current.leader.getNodeId();
+            throw new IllegalStateException("Both %s and %s lead group %d in term %d"
+                    .formatted(leaderId, sender.getNodeId(), replica.getGroupId(), log.getTerm()));
+        }
         if (current == null) {
             current = new Session(sender);
             session = current;
             replica.election.cancelCampaign();
             replica.work.requestTicks();
-        } else if (!current.leader.equals(sender)) {
-            throw new IllegalStateException("Both %s and %s lead group %d in term %d"
-                    .formatted(current.leader.getNodeId(), sender.getNodeId(), replica.getGroupId(), log.getTerm()));
         }
         return current;
     }
 
     /** Returns the index of the message's last entry. */
     private long appendEntries(Append append) {
-        long index = append.getPreviousIndex();
-        for (int i = 0; i < append.getEntriesCount(); i++) {
-            LogEntry entry = append.getEntries(i);
+        long index = append.previousIndex();
+        for (int i = 0; i < append.entries().size(); i++) {
+            LogEntry entry = append.entries().get(i);
             index++;
             if (log.containsEntry(index, entry.getTerm())) {
                 continue;
@@ -186,23 +188,28 @@ final class Follower {
     }
 
     private void rejectAppend(Session current, Append append) {
-        long retryIndex = append.getPreviousIndex() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
-        sendReply(
-                current,
-                AppendReply.newBuilder().setRejected(true).setIndex(retryIndex).setGeneration(append.getGeneration()));
+        long retryIndex = append.previousIndex() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
+        sendReply(current, retryIndex, /* rejected= */ true, append.generation());
     }
 
     private void sendAcknowledgment(Session current) {
-        sendReply(current, AppendReply.newBuilder().setIndex(current.syncedIndex));
+        sendReply(current, current.syncedIndex, /* rejected= */ false, /* generation= */ 0);
     }
 
-    private void sendReply(Session current, AppendReply.Builder reply) {
+    private void sendReply(Session current, long index, boolean rejected, int generation) {
         boolean ready = isCaughtUp()
                 && replica.getStateMachine().canAcceptEntries()
                 && (replica.isVoter() || replica.getStateMachine().isReadyForPromotion());
-        reply.setReadRound(current.readRound)
-                .setCommitIndex(log.getCommitIndex())
-                .setLagging(!ready);
-        replica.sendMessage(current.leader, GroupMessage.newBuilder().setAppendReply(reply));
+        node.outbox.sendMessage(
+                current.leader,
+                new AppendReply(
+                        replica.getGroupId(),
+                        log.getTerm(),
+                        index,
+                        log.getCommitIndex(),
+                        generation,
+                        current.readRound,
+                        rejected,
+                        !ready));
     }
 }

@@ -1,12 +1,13 @@
 package io.callswitch.replication.group;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.storage.proto.LogEntry;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -134,25 +135,33 @@ final class Leader {
     }
 
     void handleMessage(Peer sender, GroupMessage message) {
-        if (message.hasAppend() || message.hasSnapshotChunk()) {
-            throw new IllegalStateException("%s leads group %d in term %d, but got entries of that term from %s"
-                    .formatted(node.nodeId, replica.getGroupId(), log.getTerm(), sender.getNodeId()));
-        }
         replica.work.requestFlush();
         Replicator replicator = findReplicator(sender.getStorageId());
         if (replicator == null) {
             membership.handleNonMemberMessage(sender, message);
-        } else if (message.hasAppendReply()) {
-            // An elected leader holds every entry that a follower knows to be committed. A follower that has only a
-            // snapshot of them may need their applied effects before it can acknowledge an entry of this term.
-            log.commitThrough(Math.min(message.getAppendReply().getCommitIndex(), firstIndex - 1));
-            replicator.handleReply(message.getAppendReply());
-            advanceCommitIndex();
         } else if (message.hasSnapshotReply()) {
             replicator.handleSnapshotReply(message.getSnapshotReply());
         } else if (message.hasLeaderQuery()) {
             replicator.requestProbe();
         }
+    }
+
+    void handleReply(Peer sender, AppendReply reply) {
+        Replicator replicator = findReplicator(sender.getStorageId());
+        if (replicator == null) {
+            return;
+        }
+        // An elected leader holds every entry that a follower knows to be committed. A follower that has only a
+        // snapshot of them may need their applied effects before it can acknowledge an entry of this term.
+        boolean committed = log.commitThrough(Math.min(reply.commitIndex(), firstIndex - 1));
+        replicator.handleReply(reply);
+        if (reply.index() > log.getCommitIndex()) {
+            advanceCommitIndex();
+        }
+        if (committed || replicator.hasUnsentMessages() || !reads.isEmpty() || transfer.isRunning()) {
+            replica.work.requestFlush();
+        }
+        replica.work.requestTicks();
     }
 
     void onEntryApplied(long index, LogEntry entry) {
@@ -285,11 +294,12 @@ final class Leader {
 
     /** Returns the highest value that a majority of the voters has reached. */
     private long getQuorumValue(long localValue, ToLongFunction<Replicator> followerValue) {
+        // Arrays.sort would call a native SIMD sort for these three values.
+        quorumValues[0] = localValue;
         for (int i = 0; i < voters.size(); i++) {
-            quorumValues[i] = followerValue.applyAsLong(voters.get(i));
+            quorumValues[i + 1] = followerValue.applyAsLong(voters.get(i));
         }
-        quorumValues[voters.size()] = localValue;
-        Arrays.sort(quorumValues);
+        LongArrays.quickSort(quorumValues);
         return quorumValues[voters.size() / 2];
     }
 

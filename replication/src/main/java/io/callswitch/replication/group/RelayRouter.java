@@ -1,8 +1,10 @@
 package io.callswitch.replication.group;
 
+import io.callswitch.replication.peer.LogMessage.Append;
+import io.callswitch.replication.peer.LogMessageCodec;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.Append;
 import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.LogMessages;
 import io.callswitch.replication.proto.RelayRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -62,12 +64,13 @@ final class RelayRouter {
     }
 
     /** Queues {@code append} until {@link #sendRequests}, in one request with the others that have the same entries. */
-    void queueAppend(Peer relay, Replicator learner, Append.Builder append) {
-        getOrAddRequest(relay, append)
+    void queueAppend(Peer relay, Replicator learner, Append append) {
+        LogMessages encoded = LogMessageCodec.encodeMessages(List.of(append));
+        getOrAddRequest(relay, append.previousIndex(), encoded)
                 .addTargets(RelayRequest.Target.newBuilder()
                         .setNodeId(learner.getPeer().getNodeId())
                         .setStorageId(learner.getStorageId())
-                        .setAppend(append.clearEntries()));
+                        .setAppendHeader(encoded.getHeaders()));
     }
 
     void sendRequests() {
@@ -79,16 +82,16 @@ final class RelayRouter {
         requests.clear();
     }
 
-    private RelayRequest.Builder getOrAddRequest(Peer relay, Append.Builder append) {
+    private RelayRequest.Builder getOrAddRequest(Peer relay, long previousIndex, LogMessages encoded) {
         for (QueuedRequest queued : requests) {
             if (queued.relay().equals(relay)
-                    && queued.previousIndex() == append.getPreviousIndex()
-                    && queued.request().getEntriesCount() == append.getEntriesCount()) {
+                    && queued.previousIndex() == previousIndex
+                    && queued.request().getContentsCount() == encoded.getContentsCount()) {
                 return queued.request();
             }
         }
-        var request = RelayRequest.newBuilder().addAllEntries(append.getEntriesList());
-        requests.add(new QueuedRequest(relay, append.getPreviousIndex(), request));
+        var request = RelayRequest.newBuilder().addAllContents(encoded.getContentsList());
+        requests.add(new QueuedRequest(relay, previousIndex, request));
         return request;
     }
 }

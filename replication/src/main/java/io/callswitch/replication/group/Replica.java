@@ -3,8 +3,10 @@ package io.callswitch.replication.group;
 import com.google.protobuf.ByteString;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.peer.LogMessage;
+import io.callswitch.replication.peer.LogMessage.Append;
+import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.storage.proto.LogEntry;
@@ -97,22 +99,39 @@ final class Replica implements ReplicatedLog {
             election.handleReply(sender, message.getVoteReply());
         } else if (term == log.getTerm() || message.hasLeaderQuery()) {
             handleCurrentMessage(sender, message);
-        } else if (message.hasAppend() || message.hasSnapshotChunk() || message.hasRemoval()) {
-            // The term of the reply deposes the sender.
-            sendMessage(
-                    sender,
-                    GroupMessage.newBuilder()
-                            .setAppendReply(AppendReply.newBuilder().setRejected(true)));
+        } else if (message.hasSnapshotChunk() || message.hasRemoval()) {
+            deposeLeader(sender);
         }
     }
 
+    void handleLogMessage(Peer sender, LogMessage message) {
+        if (message.term() > log.getTerm()) {
+            enterTerm(message.term());
+        }
+        boolean current = message.term() == log.getTerm();
+        if (message instanceof AppendReply reply) {
+            if (current && leader != null) {
+                leader.handleReply(sender, reply);
+            }
+        } else if (current) {
+            follower.handleAppend(sender, (Append) message);
+        } else {
+            deposeLeader(sender);
+        }
+    }
+
+    /** Tells the leader of an earlier term the current one. */
+    private void deposeLeader(Peer sender) {
+        node.outbox.sendMessage(
+                sender, new AppendReply(groupId, log.getTerm(), 0, 0, 0, 0, /* rejected= */ true, /* lagging= */ true));
+    }
+
     private void handleCurrentMessage(Peer sender, GroupMessage message) {
-        if (leader != null) {
+        if (leader != null && !message.hasSnapshotChunk()) {
             leader.handleMessage(sender, message);
             return;
         }
         switch (message.getBodyCase()) {
-            case APPEND -> follower.handleAppend(sender, message.getAppend());
             case SNAPSHOT_CHUNK -> snapshotReceiver.handleChunk(sender, message.getSnapshotChunk());
             case TIMEOUT_NOW -> election.handleTimeoutNow();
             case REMOVAL ->
@@ -198,6 +217,10 @@ final class Replica implements ReplicatedLog {
         if (leader != null) {
             leader.flush();
         }
+        releaseCachedEntries();
+    }
+
+    private void releaseCachedEntries() {
         long replicatedIndex = leader == null ? Long.MAX_VALUE : leader.getReplicatedIndex();
         log.getStore().releaseEntriesThrough(Math.min(getAppliedIndex(), replicatedIndex));
     }
@@ -210,6 +233,7 @@ final class Replica implements ReplicatedLog {
         if (!node.storage.isBacklogged()) {
             log.saveCommitIndex();
         }
+        releaseCachedEntries();
         boolean compacting = compactor.onTick();
         return (leader != null ? leader.onTick() : follower.onTick()) || compacting;
     }

@@ -4,6 +4,7 @@ import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.peer.LogMessage;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.replication.proto.GroupMember;
@@ -106,6 +107,20 @@ public final class ReplicaHost implements PeerExchange.Listener {
         }
     }
 
+    @Override
+    public void onLogMessage(Peer sender, LogMessage message) {
+        Replica replica = replicasById.get(message.groupId());
+        if (!recovery.isCurrent(message.groupId(), message.term())) {
+            return;
+        }
+        if (replica == null && message instanceof LogMessage.Append) {
+            replica = openForLeader(message.groupId(), message.term());
+        }
+        if (replica != null && !replica.isRemoved()) {
+            replica.handleLogMessage(sender, message);
+        }
+    }
+
     private void dispatchToReplica(Peer sender, GroupMessage message) {
         int groupId = message.getGroupId();
         Replica replica = replicasById.get(groupId);
@@ -125,16 +140,22 @@ public final class ReplicaHost implements PeerExchange.Listener {
                             .setTerm(message.getTerm())
                             .setRemovalReply(RemovalReply.getDefaultInstance())
                             .build());
-        } else if (message.hasAppend() || message.hasSnapshotChunk()) {
-            RaftLog log = loadLog(groupId);
-            if (!recovery.isCurrent(groupId, log.getTerm())) {
-                log.clear(new LogPosition(0, 0));
-                log = loadLog(groupId);
-            }
-            if (message.getTerm() >= log.getRemovalPosition().term()) {
-                openReplica(groupId, log).handleMessage(sender, message);
+        } else if (message.hasSnapshotChunk()) {
+            Replica opened = openForLeader(groupId, message.getTerm());
+            if (opened != null) {
+                opened.handleMessage(sender, message);
             }
         }
+    }
+
+    /** Opens a replica for a leader of {@code term}, unless this node was removed in a later term. */
+    private @Nullable Replica openForLeader(int groupId, long term) {
+        RaftLog log = loadLog(groupId);
+        if (!recovery.isCurrent(groupId, log.getTerm())) {
+            log.clear(new LogPosition(0, 0));
+            log = loadLog(groupId);
+        }
+        return term >= log.getRemovalPosition().term() ? openReplica(groupId, log) : null;
     }
 
     @Override

@@ -1,12 +1,13 @@
 package io.callswitch.replication.group;
 
+import io.callswitch.replication.peer.LogMessage.Append;
+import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.Append;
-import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMember;
-import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.SnapshotReply;
 import io.callswitch.storage.proto.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,6 @@ final class Replicator {
     private final long storageId;
     private final RelayRouter relayRouter;
     private final LearnerRoute route;
-    private final InFlightWindow window;
     private final LongFunction<@Nullable LogEntry> cache;
 
     /** The end of the log at creation. Acknowledgments below it may date from an earlier membership of the node. */
@@ -37,6 +37,11 @@ final class Replicator {
     private int generation = 1;
     private long sentIndex;
     private long matchIndex;
+
+    /** The size of the sent entries after {@link #windowStartIndex}, taking those of a partial reply as equal in size. */
+    private long windowBytes;
+
+    private long windowStartIndex;
     private long sentCommitIndex;
     private long confirmedCommitIndex;
     private long readRound;
@@ -57,12 +62,12 @@ final class Replicator {
         this.peer = node.peers.getOrAddPeer(member.getNodeId());
         this.storageId = member.getStorageId();
         this.route = new LearnerRoute(node, relayRouter);
-        this.window = new InFlightWindow(node.settings.flow().maxInFlightBytes());
         this.cache = log.getStore()::getCachedEntry;
         this.creationIndex = log.getLastIndex();
         this.voter = member.getVoter();
         this.sessionNumber = peer.getSessionNumber();
         this.sentIndex = getSendLimit();
+        this.windowStartIndex = sentIndex;
     }
 
     Peer getPeer() {
@@ -98,6 +103,10 @@ final class Replicator {
                 && matchIndex >= Math.max(index, creationIndex);
     }
 
+    boolean hasUnsentMessages() {
+        return probeRequested || sentIndex < getSendLimit() || sessionNumber != peer.getSessionNumber();
+    }
+
     void requestProbe() {
         probeRequested = true;
         replica.work.requestFlush();
@@ -131,28 +140,31 @@ final class Replicator {
         }
         sendPendingEntries();
         if (probeRequested) {
-            sendAppend(createAppend());
+            sendAppend(List.of(), /* commitOnly= */ false);
         } else if (replica.needsImmediateCommits() && sentCommitIndex < Math.min(log.getCommitIndex(), sentIndex)) {
-            sendAppend(createAppend().setCommitOnly(true));
+            sendAppend(List.of(), /* commitOnly= */ true);
         }
     }
 
     void handleReply(AppendReply reply) {
-        confirmedReadRound = Math.max(confirmedReadRound, reply.getReadRound());
-        long index = reply.getIndex();
-        if (reply.getRejected()) {
-            if (reply.getGeneration() == generation) {
+        confirmedReadRound = Math.max(confirmedReadRound, reply.readRound());
+        long index = reply.index();
+        if (reply.rejected()) {
+            if (reply.generation() == generation) {
                 node.incrementCounter(Counter.APPEND_REWINDS);
                 matchIndex = Math.min(matchIndex, index);
                 rewindTo(index);
             }
             return;
         }
-        lagging = reply.getLagging();
-        confirmedCommitIndex = reply.getCommitIndex();
+        lagging = reply.lagging();
+        confirmedCommitIndex = reply.commitIndex();
         matchIndex = Math.max(matchIndex, index);
         sentIndex = Math.max(sentIndex, index);
-        window.releaseThrough(index);
+        if (index > windowStartIndex) {
+            windowBytes = windowBytes * (sentIndex - index) / (sentIndex - windowStartIndex);
+            windowStartIndex = index;
+        }
         if (snapshotSender != null && snapshotSender.isCoveredBy(index)) {
             stopSnapshot();
             probeRequested = true;
@@ -199,13 +211,14 @@ final class Replicator {
         generation++;
         sentIndex = index;
         probeRequested = true;
-        window.releaseThrough(Long.MAX_VALUE);
+        windowBytes = 0;
+        windowStartIndex = index;
     }
 
     private void sendPendingEntries() {
-        while (sentIndex < getSendLimit() && !window.isFull() && !reading) {
+        while (sentIndex < getSendLimit() && windowBytes < node.settings.flow().maxInFlightBytes() && !reading) {
             boolean congested = !node.outbox.isWritable(peer);
-            if (congested && !window.isEmpty()) {
+            if (congested && windowBytes > 0) {
                 replica.work.requestRetry();
                 return;
             }
@@ -240,43 +253,46 @@ final class Replicator {
 
     /** Sends one append with the next entries that {@code source} has, and returns whether it had any. */
     private boolean sendEntries(LongFunction<@Nullable LogEntry> source, boolean congested) {
-        Append.Builder append = createAppend();
+        List<LogEntry> entries = new ArrayList<>(1);
         long limit = getSendLimit();
         int maxBytes = congested ? CONGESTED_APPEND_BYTES : node.settings.flow().maxAppendBytes();
         int bytes = 0;
-        while (sentIndex < limit && bytes < maxBytes) {
-            LogEntry entry = source.apply(sentIndex + 1);
+        while (sentIndex + entries.size() < limit && bytes < maxBytes) {
+            LogEntry entry = source.apply(sentIndex + entries.size() + 1);
             if (entry == null) {
                 break;
             }
-            append.addEntries(entry);
+            entries.add(entry);
             bytes += entry.getSerializedSize();
-            sentIndex++;
         }
         if (bytes > 0) {
-            window.addAppend(sentIndex, bytes);
-            relayRouter.addLearnerBytes(voter ? 0 : bytes);
-            sendAppend(append);
+            windowBytes += bytes;
+            if (!voter) {
+                relayRouter.addLearnerBytes(bytes);
+            }
+            sendAppend(entries, /* commitOnly= */ false);
         }
         return bytes > 0;
     }
 
-    private Append.Builder createAppend() {
-        return Append.newBuilder()
-                .setPreviousIndex(sentIndex)
-                .setPreviousTerm(log.getStore().getTerm(sentIndex))
-                .setCommitIndex(log.getCommitIndex())
-                .setGeneration(generation)
-                .setReadRound(readRound);
-    }
-
-    private void sendAppend(Append.Builder append) {
+    private void sendAppend(List<LogEntry> entries, boolean commitOnly) {
+        var append = new Append(
+                replica.getGroupId(),
+                log.getTerm(),
+                sentIndex,
+                log.getStore().getTerm(sentIndex),
+                log.getCommitIndex(),
+                generation,
+                readRound,
+                commitOnly,
+                entries);
+        sentIndex += entries.size();
         sentCommitIndex = Math.min(log.getCommitIndex(), sentIndex);
         probeRequested = false;
-        sentSinceTick |= !append.getCommitOnly();
+        sentSinceTick |= !commitOnly;
         Peer relay = voter || lagging ? null : route.selectRelay();
         if (relay == null) {
-            replica.sendMessage(peer, GroupMessage.newBuilder().setAppend(append));
+            node.outbox.sendMessage(peer, append);
         } else {
             relayRouter.queueAppend(relay, this, append);
         }

@@ -5,6 +5,7 @@ import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.SnapshotChunk;
 import io.callswitch.replication.proto.SnapshotReply;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.GroupStore.SnapshotHeader;
 
 /** Assembles the chunks of a leader's snapshot, and installs it. */
@@ -52,7 +53,9 @@ final class SnapshotReceiver {
         if (received.size() == chunk.getTotalBytes()
                 && !replica.compactor.isSaving()
                 && !replica.applier.isRestoring()) {
-            installSnapshot(new SnapshotHeader(chunk.getIndex(), chunk.getTerm(), chunk.getConfiguration()), received);
+            installSnapshot(
+                    new SnapshotHeader(chunk.getIndex(), chunk.getTerm(), Messages.copyField(chunk.getConfiguration())),
+                    received);
         }
     }
 

@@ -31,7 +31,16 @@ public final class Outbox {
     public void sendMessage(Peer peer, GroupMessage message) {
         peer.queuedMessages.add(message);
         peer.queuedBytes += message.getSerializedSize();
-        if (peer.queuedBytes >= MAX_BATCH_BYTES) {
+        scheduleBatch(peer);
+    }
+
+    public void sendMessage(Peer peer, LogMessage message) {
+        peer.queuedLogMessages.addMessage(message);
+        scheduleBatch(peer);
+    }
+
+    private void scheduleBatch(Peer peer) {
+        if (peer.queuedBytes + peer.queuedLogMessages.getSizeBytes() >= MAX_BATCH_BYTES) {
             sendBatch(peer);
         } else {
             openBatch(peer);
@@ -48,6 +57,7 @@ public final class Outbox {
     }
 
     void discardMessages(Peer peer) {
+        peer.queuedLogMessages.clear();
         peer.queuedMessages.clear();
         peer.queuedBytes = 0;
     }
@@ -64,7 +74,7 @@ public final class Outbox {
         for (int i = 0; i < openPeers.size(); i++) {
             Peer peer = openPeers.get(i);
             peer.batchOpen = false;
-            if (peer.heartbeatQueued || !peer.queuedMessages.isEmpty()) {
+            if (peer.heartbeatQueued || !peer.queuedMessages.isEmpty() || peer.queuedLogMessages.getSizeBytes() > 0) {
                 sendBatch(peer);
             }
         }
@@ -72,11 +82,16 @@ public final class Outbox {
     }
 
     private void sendBatch(Peer peer) {
-        PeerBatch batch =
-                headerFactory.apply(peer).addAllMessages(peer.queuedMessages).build();
+        PeerBatch.Builder batch = headerFactory.apply(peer);
+        if (!peer.queuedMessages.isEmpty()) {
+            batch.addAllMessages(peer.queuedMessages);
+        }
+        if (peer.queuedLogMessages.getSizeBytes() > 0) {
+            batch.setLogMessages(peer.queuedLogMessages.buildMessages());
+        }
         peer.heartbeatQueued = false;
         discardMessages(peer);
         batchCount++;
-        network.send(peer.getNodeId(), PeerExchange.CHANNEL, batch);
+        network.send(peer.getNodeId(), PeerExchange.CHANNEL, batch.build());
     }
 }

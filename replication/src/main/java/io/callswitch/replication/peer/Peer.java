@@ -40,6 +40,7 @@ public final class Peer {
 
     // The open batch.
     final List<GroupMessage> queuedMessages = new ArrayList<>();
+    final LogMessageCodec queuedLogMessages = new LogMessageCodec();
     int queuedBytes;
     boolean heartbeatQueued;
     boolean batchOpen;

@@ -32,7 +32,7 @@ public final class RestartTable {
 
     /** Returns a restart with generation 0 for a group that was never recovered. */
     public GroupRestart getRestart(int groupId) {
-        return restarts.get(groupId);
+        return restarts.isEmpty() ? GroupRestart.getDefaultInstance() : restarts.get(groupId);
     }
 
     /** Returns the highest generation that is reserved or in use. */

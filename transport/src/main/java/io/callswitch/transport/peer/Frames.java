@@ -4,7 +4,10 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.runtime.Messages;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -43,5 +46,11 @@ final class Frames {
         byte[] bytes = length <= reusedArray.length ? reusedArray : new byte[length];
         payload.readBytes(bytes, 0, length);
         return parser.parseFrom(bytes, 0, length);
+    }
+
+    /** Parses one copy of {@code payload}, which the {@code bytes} fields of the result share. */
+    static <M> M parseAliasedPayload(ByteBuf payload, Parser<M> parser) throws InvalidProtocolBufferException {
+        return parser.parseFrom(
+                Messages.createAliasingInput(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(payload))));
     }
 }

@@ -171,9 +171,12 @@ public final class PeerNetwork implements Network {
 
     private <M extends MessageLite> void deliverPayload(Registration<M> registration, String senderId, ByteBuf payload)
             throws IOException {
-        M message = Frames.parsePayload(payload, registration.channel().parser(), parseBuffer);
+        Channel<M> channel = registration.channel();
+        M message = channel.id().isAliased()
+                ? Frames.parseAliasedPayload(payload, channel.parser())
+                : Frames.parsePayload(payload, channel.parser(), parseBuffer);
         Runnable delivery = () -> registration.receiver().onMessage(senderId, message);
-        if (registration.channel().id().isPaced()) {
+        if (channel.id().isPaced()) {
             scheduler.runAtRoundStart(delivery);
         } else {
             scheduler.runGuarded(delivery);
