@@ -53,10 +53,9 @@ public record ReplicationSettings(Timing timing, Flow flow, Snapshots snapshots)
      * @param maxAppendBytes the entry bytes after which a message, a disk read or a round of applying ends
      * @param maxInFlightBytes the unacknowledged bytes per follower at which sending pauses
      * @param maxUnappliedBytes the proposed and unapplied bytes at which proposals pause
-     * @param maxDirectLearnerBytesPerSecond the traffic to all learners above which the other voters relay it
+     * @param maxFanOutBytesPerSecond the traffic of one member above which it is given no further learner
      */
-    public record Flow(
-            int maxAppendBytes, int maxInFlightBytes, int maxUnappliedBytes, long maxDirectLearnerBytesPerSecond) {}
+    public record Flow(int maxAppendBytes, int maxInFlightBytes, int maxUnappliedBytes, long maxFanOutBytesPerSecond) {}
 
     /**
      * Snapshot policy and transfer.

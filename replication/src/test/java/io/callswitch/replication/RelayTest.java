@@ -6,15 +6,17 @@ import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.replication.proto.PeerBatch;
-import io.callswitch.testkit.Envelope;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RelayTest {
-    private static final List<String> LEARNERS = List.of("d", "e", "f", "g", "h", "i");
+    private static final List<String> LEARNERS = List.of("d", "e", "f", "g", "h", "i", "j", "k", "l", "m");
 
     private final Scenario scenario =
             new Scenario(1, Stream.concat(VOTERS.stream(), LEARNERS.stream()).toList());
@@ -29,33 +31,57 @@ class RelayTest {
     }
 
     @Test
-    void leaderSendsEachEntryOncePerVoterAndOncePerRelay() {
-        List<Envelope> sent = new ArrayList<>();
-        scenario.network.addInterceptor(sent::add);
+    void noNodeSendsAnEntryMoreThanTwice() {
+        Map<String, Integer> sentCounts = countSentEntries();
+
+        assertLearnersApplied(proposeEntries(100));
+
+        assertThat(sentCounts)
+                .containsEntry("a", 2 * 100)
+                .allSatisfy((nodeId, count) ->
+                        assertThat(count).isLessThanOrEqualTo(VOTERS.contains(nodeId) ? 2 * 100 : 100));
+    }
+
+    @Test
+    void choosesAnotherRelayWhenOnlyItsRelayCannotReachALearner() {
+        Map<String, Integer> sentCounts = countSentEntries();
+        scenario.network.blockLink("b", "d");
+
+        assertLearnersApplied(proposeEntries(80));
+
+        assertThat(scenario.getCount("relay_timeouts")).isEqualTo(1);
+        assertThat(sentCounts).containsEntry("a", 2 * 80);
+    }
+
+    @Test
+    void servesALearnerThatOnlyTheLeaderReaches() {
+        Stream.concat(Stream.of("b", "c"), LEARNERS.stream().skip(1))
+                .forEach(nodeId -> scenario.network.blockLink(nodeId, "d"));
+
+        assertLearnersApplied(proposeEntries(200));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "d"})
+    void routesAroundAPausedRelay(String pausedId) {
+        scenario.getMachine(pausedId).pause();
 
         long lastIndex = proposeEntries(100);
 
-        assertLearnersApplied(lastIndex);
-        assertThat(sent.stream()
-                        .filter(envelope -> envelope.senderId().equals("a"))
-                        .mapToInt(RelayTest::countEntries)
-                        .sum())
-                .isEqualTo(4 * 100);
+        assertApplied(
+                LEARNERS.stream().filter(nodeId -> !nodeId.equals(pausedId)).toList(), lastIndex);
     }
 
     @Test
-    void servesLearnerDirectlyWhenOnlyItsRelayCannotReachIt() {
-        scenario.network.blockLink("b", "d");
+    void learnersThatFellBehindCatchUpWithNoEntryFromTheLeader() {
+        Map<String, Integer> sentCounts = countSentEntries();
+        LEARNERS.forEach(nodeId -> scenario.getMachine(nodeId).pause());
+        proposeEntries(100);
+        LEARNERS.forEach(nodeId -> scenario.getMachine(nodeId).resume());
 
-        assertLearnersApplied(proposeEntries(50));
-        assertThat(scenario.getCount("relay_timeouts")).isEqualTo(1);
-    }
+        assertLearnersApplied(proposeEntries(100));
 
-    @Test
-    void servesLearnersDirectlyBeforePausedRelayTimesOut() {
-        scenario.getMachine("b").pause();
-
-        assertLearnersApplied(proposeEntries(45));
+        assertThat(sentCounts).containsEntry("a", 2 * 200);
     }
 
     @Test
@@ -67,12 +93,18 @@ class RelayTest {
         assertThat(scenario.getCount("appends_relayed")).isEqualTo(relayedCount);
     }
 
-    private static int countEntries(Envelope envelope) {
-        var batch = (PeerBatch) envelope.message();
-        return batch.getLogMessages().getContentsCount()
-                + batch.getMessagesList().stream()
-                        .mapToInt(message -> message.getRelayRequest().getContentsCount())
-                        .sum();
+    /** Waits until the earlier entries are sent, and returns the number that each node sends from then on. */
+    private Map<String, Integer> countSentEntries() {
+        scenario.simulation.runFor(300_000);
+        Map<String, Integer> counts = new TreeMap<>();
+        scenario.network.addInterceptor(envelope -> {
+            counts.merge(
+                    envelope.senderId(),
+                    ((PeerBatch) envelope.message()).getLogMessages().getContentsCount(),
+                    Integer::sum);
+            return true;
+        });
+        return counts;
     }
 
     /** Proposes one entry every 10 ms, and returns the last index. */
@@ -86,7 +118,16 @@ class RelayTest {
     }
 
     private void assertLearnersApplied(long index) {
-        LEARNERS.forEach(nodeId -> assertThat(scenario.getStateMachine(nodeId).lastIndex)
+        assertApplied(LEARNERS, index);
+    }
+
+    /** A relay learns that the last entry is committed only at a later tick, because no entry follows it. */
+    private void assertApplied(List<String> nodeIds, long index) {
+        nodeIds.forEach(nodeId -> assertThat(scenario.getStateMachine(nodeId).lastIndex)
+                .as(nodeId)
+                .isGreaterThanOrEqualTo(index - 2));
+        scenario.simulation.runFor(300_000);
+        nodeIds.forEach(nodeId -> assertThat(scenario.getStateMachine(nodeId).lastIndex)
                 .as(nodeId)
                 .isEqualTo(index));
     }

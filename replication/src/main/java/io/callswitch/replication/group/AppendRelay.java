@@ -1,48 +1,77 @@
 package io.callswitch.replication.group;
 
-import io.callswitch.replication.peer.LogMessage;
-import io.callswitch.replication.peer.LogMessageCodec;
+import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.peer.PeerExchange;
-import io.callswitch.replication.proto.GroupMessage;
-import io.callswitch.replication.proto.LogMessages;
-import io.callswitch.replication.proto.RelayRequest;
-import io.callswitch.replication.proto.RelayedAppend;
+import io.callswitch.replication.proto.GroupMember;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * The two hops after a {@link RelayRouter}. They use no state of the group, so a relayed append is equivalent to one that
- * the network delayed.
+ * Sends a follower's committed entries to the learners that the leader has directed to it. Committed entries are the same
+ * in every log, so a learner may take them from any replica that follows the leader of its term.
  */
 final class AppendRelay {
-    private AppendRelay() {}
+    private final Replica replica;
+    private final List<Replicator> replicators = new ArrayList<>();
 
-    /** Sends the appends of a relay request to their targets, in the leader's term. */
-    static void forwardAppends(NodeContext node, Peer leader, GroupMessage message) {
-        RelayRequest request = message.getRelayRequest();
-        for (RelayRequest.Target target : request.getTargetsList()) {
-            Peer learner = node.peers.findPeer(target.getNodeId());
-            if (learner != null && learner.getStorageId() == target.getStorageId()) {
-                var relayed = RelayedAppend.newBuilder()
-                        .setLeaderId(leader.getNodeId())
-                        .setLeaderStorageId(leader.getStorageId())
-                        .setAppend(LogMessages.newBuilder()
-                                .setHeaders(target.getAppendHeader())
-                                .addAllContents(request.getContentsList()));
-                node.incrementCounter(Counter.APPENDS_RELAYED);
-                node.outbox.sendMessage(
-                        learner, message.toBuilder().setRelayedAppend(relayed).build());
-            }
+    AppendRelay(Replica replica) {
+        this.replica = replica;
+    }
+
+    /** A learner's first reply starts its replication. */
+    void handleReply(Peer learner, AppendReply reply) {
+        getOrAddReplicator(learner).handleReply(reply);
+        replica.work.requestFlush();
+    }
+
+    boolean hasLearners() {
+        return !replicators.isEmpty();
+    }
+
+    void removeLearner(Peer learner) {
+        removeReplicators(replicator -> replicator.getPeer().equals(learner));
+    }
+
+    void removeAllLearners() {
+        removeReplicators(_ -> true);
+    }
+
+    void flush() {
+        for (int i = 0; i < replicators.size(); i++) {
+            replicators.get(i).flush(/* currentReadRound= */ 0);
         }
     }
 
-    /** Passes a relayed append to {@code listener} as a message from its leader. */
-    static void deliverAppend(NodeContext node, GroupMessage message, PeerExchange.Listener listener) {
-        RelayedAppend relayed = message.getRelayedAppend();
-        Peer leader = node.peers.findPeer(relayed.getLeaderId());
-        List<LogMessage> appends = LogMessageCodec.decodeMessages(relayed.getAppend());
-        if (appends != null && leader != null && leader.getStorageId() == relayed.getLeaderStorageId()) {
-            appends.forEach(append -> listener.onLogMessage(leader, append));
+    /** Returns whether a learner has not confirmed everything. */
+    boolean onTick() {
+        removeReplicators(replicator -> !replicator.isReachable());
+        boolean busy = false;
+        for (Replicator replicator : replicators) {
+            busy |= replicator.onTick();
+        }
+        return busy;
+    }
+
+    private Replicator getOrAddReplicator(Peer learner) {
+        for (Replicator replicator : replicators) {
+            if (replicator.getStorageId() == learner.getStorageId()) {
+                return replicator;
+            }
+        }
+        GroupMember member = GroupMember.newBuilder()
+                .setNodeId(learner.getNodeId())
+                .setStorageId(learner.getStorageId())
+                .build();
+        replicators.add(new Replicator(replica, /* leader= */ null, member));
+        return replicators.getLast();
+    }
+
+    private void removeReplicators(Predicate<Replicator> filter) {
+        for (int i = replicators.size() - 1; i >= 0; i--) {
+            if (filter.test(replicators.get(i))) {
+                replicators.remove(i).close();
+            }
         }
     }
 }

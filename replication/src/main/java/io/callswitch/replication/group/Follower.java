@@ -5,6 +5,7 @@ import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.LeaderQuery;
+import io.callswitch.replication.proto.RelayPlan;
 import io.callswitch.storage.proto.LogEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -15,15 +16,24 @@ final class Follower {
     /** Entries that nobody waits for are applied in groups of this size, which share their cache misses. */
     private static final int APPLY_BATCH_ENTRIES = 12;
 
+    final AppendRelay relay;
     private final Replica replica;
     private final NodeContext node;
     private final RaftLog log;
     private @Nullable Session session;
     private int ticksUntilQuery;
 
+    /** The last plan of the current or the last leader. */
+    private RelayPlan relayPlan = RelayPlan.getDefaultInstance();
+
     /** What this replica has received from the leader that it follows. */
     private static final class Session {
         final Peer leader;
+
+        @Nullable
+        Peer relay;
+
+        boolean relaySilent;
         /** The last index known to match the leader's log. */
         long matchIndex;
         /** The last index that matches the leader's log and is synced. */
@@ -42,6 +52,7 @@ final class Follower {
         this.replica = replica;
         this.node = replica.node;
         this.log = replica.log;
+        this.relay = new AppendRelay(replica);
     }
 
     boolean hasLeader() {
@@ -52,8 +63,18 @@ final class Follower {
         return session != null && replica.applier.getAppliedIndex() >= session.catchUpIndex;
     }
 
+    boolean hadRelaysWithLastLeader() {
+        return relayPlan.hasReplicatedIndex();
+    }
+
+    /** Returns the last index that no learner will ask this replica for, or {@link Long#MAX_VALUE}. */
+    long getReplicatedIndex() {
+        return relayPlan.hasReplicatedIndex() ? relayPlan.getReplicatedIndex() : Long.MAX_VALUE;
+    }
+
     void forgetLeader() {
         session = null;
+        relay.removeAllLearners();
         ticksUntilQuery = 0;
         replica.snapshotReceiver.discardChunks();
         replica.work.requestFlush();
@@ -95,6 +116,40 @@ final class Follower {
         if (current.catchUpIndex == Long.MAX_VALUE) {
             current.catchUpIndex = append.commitIndex();
         }
+        takeEntries(current, sender, append);
+    }
+
+    void handleRelayedAppend(Peer sender, Append append) {
+        if (session != null && sender.equals(session.relay)) {
+            session.relaySilent = false;
+            takeEntries(session, sender, append);
+        } else {
+            cancelRelay(sender);
+        }
+    }
+
+    void handleRelayPlan(Peer sender, RelayPlan plan) {
+        Session current = followLeader(sender);
+        relayPlan = plan;
+        Peer previousRelay = current.relay;
+        current.relay = node.peers.findPeer(plan.getRelayId());
+        if (previousRelay != null && !previousRelay.equals(current.relay)) {
+            cancelRelay(previousRelay);
+        } else if (previousRelay != null && current.relaySilent) {
+            replica.sendMessage(sender, GroupMessage.newBuilder().setRelaySilent(true));
+        }
+        current.relaySilent = true;
+        if (current.relay != null) {
+            // This starts the relay, also after its restart or a lost message.
+            sendAcknowledgment(current, current.relay);
+        }
+    }
+
+    private void cancelRelay(Peer peer) {
+        replica.sendMessage(peer, GroupMessage.newBuilder().setRelayCancel(true));
+    }
+
+    private void takeEntries(Session current, Peer sender, Append append) {
         if (replica.snapshotReceiver.isInstalling()) {
             return;
         }
@@ -104,7 +159,7 @@ final class Follower {
             return;
         }
         if (!log.containsEntry(append.previousIndex(), append.previousTerm())) {
-            rejectAppend(current, append);
+            rejectAppend(current, sender, append);
             return;
         }
         long lastIndex = appendEntries(append);
@@ -114,7 +169,7 @@ final class Follower {
         }
         replica.work.requestTicks();
         if (!append.commitOnly()) {
-            acknowledgeIndex(lastIndex);
+            acknowledgeIndex(current, sender, lastIndex);
         }
     }
 
@@ -130,26 +185,31 @@ final class Follower {
 
     /** Tells the leader, if there is one, that the log matches through {@code index}, once that is synced. */
     void acknowledgeIndex(long index) {
-        Session current = session;
-        if (current == null) {
-            return;
+        if (session != null) {
+            acknowledgeIndex(session, session.leader, index);
         }
+    }
+
+    private void acknowledgeIndex(Session current, Peer target, long index) {
         if (index <= current.matchIndex) {
-            sendAcknowledgment(current);
+            sendAcknowledgment(current, target);
             return;
         }
         current.matchIndex = index;
         node.storage.runAfterSync(() -> {
             current.syncedIndex = index;
             if (current.equals(session) && !replica.isRemoved()) {
-                sendAcknowledgment(current);
+                sendAcknowledgment(current, target);
             }
         });
     }
 
     /** Defers only while {@code lastIndex} is uncommitted, because another append then follows. */
     private int getApplyThreshold(long lastIndex) {
-        boolean deferrable = log.getCommitIndex() < lastIndex && !replica.needsImmediateCommits() && isCaughtUp();
+        boolean deferrable = log.getCommitIndex() < lastIndex
+                && !replica.needsImmediateCommits()
+                && !relay.hasLearners()
+                && isCaughtUp();
         return deferrable ? APPLY_BATCH_ENTRIES : 1;
     }
 
@@ -162,6 +222,7 @@ final class Follower {
         }
         if (current == null) {
             current = new Session(sender);
+            relayPlan = RelayPlan.getDefaultInstance();
             session = current;
             replica.election.cancelCampaign();
             replica.work.requestTicks();
@@ -187,21 +248,21 @@ final class Follower {
         return index;
     }
 
-    private void rejectAppend(Session current, Append append) {
+    private void rejectAppend(Session current, Peer target, Append append) {
         long retryIndex = append.previousIndex() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
-        sendReply(current, retryIndex, /* rejected= */ true, append.generation());
+        sendReply(current, target, retryIndex, /* rejected= */ true, append.generation());
     }
 
-    private void sendAcknowledgment(Session current) {
-        sendReply(current, current.syncedIndex, /* rejected= */ false, /* generation= */ 0);
+    private void sendAcknowledgment(Session current, Peer target) {
+        sendReply(current, target, current.syncedIndex, /* rejected= */ false, /* generation= */ 0);
     }
 
-    private void sendReply(Session current, long index, boolean rejected, int generation) {
+    private void sendReply(Session current, Peer target, long index, boolean rejected, int generation) {
         boolean ready = isCaughtUp()
                 && replica.getStateMachine().canAcceptEntries()
                 && (replica.isVoter() || replica.getStateMachine().isReadyForPromotion());
         node.outbox.sendMessage(
-                current.leader,
+                target,
                 new AppendReply(
                         replica.getGroupId(),
                         log.getTerm(),

@@ -24,7 +24,7 @@ final class Leader {
     private final NodeContext node;
     private final RaftLog log;
     private final PendingReads reads = new PendingReads();
-    private final RelayRouter relayRouter;
+    private final RelayTree relayTree;
     private final long firstIndex;
     private List<Replicator> replicators = List.of();
     private List<Replicator> voters = List.of();
@@ -37,6 +37,10 @@ final class Leader {
     private long unappliedBytes;
     private long previousTickCommitIndex;
     private long recentCommitIndex;
+
+    /** A tick older than {@code recentCommitIndex}, because a learner with a relay reports only once a tick. */
+    private long relayedCommitIndex;
+
     private long nextReleaseMicros = Long.MIN_VALUE;
     private boolean established;
     private boolean proposalsPaused;
@@ -48,7 +52,7 @@ final class Leader {
         this.log = replica.log;
         this.firstIndex = log.getLastIndex() + 1;
         this.releasedIndex = log.getLastIndex();
-        this.relayRouter = new RelayRouter(replica);
+        this.relayTree = new RelayTree(replica, this::getReplicatedIndex);
         this.transfer = new LeadershipTransfer(replica, this);
         this.membership = new MembershipChanger(replica, this);
     }
@@ -95,6 +99,7 @@ final class Leader {
     long propose(ByteString payload) {
         log.appendProposal(payload);
         unappliedBytes += payload.size();
+        relayTree.addProposedBytes(payload.size());
         if (replica.needsImmediateCommits()) {
             replica.work.requestFlush();
         } else if (log.getLastIndex() == releasedIndex + 1) {
@@ -141,6 +146,8 @@ final class Leader {
             membership.handleNonMemberMessage(sender, message);
         } else if (message.hasSnapshotReply()) {
             replicator.handleSnapshotReply(message.getSnapshotReply());
+        } else if (message.hasRelaySilent()) {
+            relayTree.onRelaySilent(replicator);
         } else if (message.hasLeaderQuery()) {
             replicator.requestProbe();
         }
@@ -198,7 +205,6 @@ final class Leader {
         for (int i = 0; i < replicators.size(); i++) {
             replicators.get(i).flush(readRound);
         }
-        relayRouter.sendRequests();
         transfer.flush();
     }
 
@@ -211,13 +217,14 @@ final class Leader {
         if (!checkQuorum()) {
             return true;
         }
+        relayedCommitIndex = recentCommitIndex;
         recentCommitIndex = previousTickCommitIndex;
         previousTickCommitIndex = log.getCommitIndex();
         boolean busy = syncedIndex < log.getLastIndex() || recentCommitIndex < log.getLastIndex();
+        busy |= relayTree.onTick(relayedCommitIndex);
         for (Replicator replicator : replicators) {
             busy |= replicator.onTick();
         }
-        busy |= relayRouter.onTick();
         busy |= transfer.onTick();
         busy |= membership.onTick();
         return busy;
@@ -229,7 +236,9 @@ final class Leader {
             return established;
         }
         Replicator replicator = findReplicator(member.getStorageId());
-        return replicator != null && replicator.hasCaughtUpWith(Math.max(recentCommitIndex, firstIndex));
+        return replicator != null
+                && replicator.hasCaughtUpWith(
+                        Math.max(replicator.isRelayed() ? relayedCommitIndex : recentCommitIndex, firstIndex));
     }
 
     /** Returns the last index that every reachable follower holds, or {@link Long#MAX_VALUE} if there is none. */
@@ -314,9 +323,9 @@ final class Leader {
             }
             Replicator replicator = findReplicator(member.getStorageId());
             if (replicator == null) {
-                replicator = new Replicator(replica, this, member, relayRouter);
+                replicator = new Replicator(replica, this, member);
             }
-            replicator.setRole(member.getVoter(), updated.size() - voters.size());
+            replicator.setVoter(member.getVoter());
             obsolete.remove(replicator);
             updated.add(replicator);
             if (member.getVoter()) {
@@ -325,7 +334,7 @@ final class Leader {
         }
         obsolete.forEach(Replicator::close);
         replicators = updated;
-        relayRouter.setVoters(voters);
+        relayTree.setMembers(replicators, voters);
         quorumValues = new long[voters.size() + 1];
     }
 }

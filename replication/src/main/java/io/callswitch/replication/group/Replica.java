@@ -80,7 +80,11 @@ final class Replica implements ReplicatedLog {
     }
 
     boolean isSendingEntriesThrough(long index) {
-        return leader != null && leader.getReplicatedIndex() < index;
+        return getReplicatedIndex() < index;
+    }
+
+    private long getReplicatedIndex() {
+        return leader == null ? follower.getReplicatedIndex() : leader.getReplicatedIndex();
     }
 
     void sendMessage(Peer peer, GroupMessage.Builder message) {
@@ -112,7 +116,11 @@ final class Replica implements ReplicatedLog {
         if (message instanceof AppendReply reply) {
             if (current && leader != null) {
                 leader.handleReply(sender, reply);
+            } else if (current && follower.hasLeader()) {
+                follower.relay.handleReply(sender, reply);
             }
+        } else if (current && message instanceof Append append && append.relayed()) {
+            follower.handleRelayedAppend(sender, append);
         } else if (current) {
             follower.handleAppend(sender, (Append) message);
         } else {
@@ -132,6 +140,8 @@ final class Replica implements ReplicatedLog {
             return;
         }
         switch (message.getBodyCase()) {
+            case RELAY_PLAN -> follower.handleRelayPlan(sender, message.getRelayPlan());
+            case RELAY_CANCEL -> follower.relay.removeLearner(sender);
             case SNAPSHOT_CHUNK -> snapshotReceiver.handleChunk(sender, message.getSnapshotChunk());
             case TIMEOUT_NOW -> election.handleTimeoutNow();
             case REMOVAL ->
@@ -156,6 +166,7 @@ final class Replica implements ReplicatedLog {
     /** Stops all activity and leaves the stored state as it is. */
     void close() {
         endLeadership();
+        follower.relay.removeAllLearners();
         removed = true;
         election.cancelCampaign();
         log.saveCommitIndex();
@@ -213,6 +224,7 @@ final class Replica implements ReplicatedLog {
 
     /** Does the work that the inputs of this cycle have caused. */
     void flush() {
+        follower.relay.flush();
         applier.applyCommittedEntries();
         if (leader != null) {
             leader.flush();
@@ -221,8 +233,7 @@ final class Replica implements ReplicatedLog {
     }
 
     private void releaseCachedEntries() {
-        long replicatedIndex = leader == null ? Long.MAX_VALUE : leader.getReplicatedIndex();
-        log.getStore().releaseEntriesThrough(Math.min(getAppliedIndex(), replicatedIndex));
+        log.getStore().releaseEntriesThrough(Math.min(getAppliedIndex(), getReplicatedIndex()));
     }
 
     /** Returns whether the replica needs another tick. */
@@ -235,7 +246,8 @@ final class Replica implements ReplicatedLog {
         }
         releaseCachedEntries();
         boolean compacting = compactor.onTick();
-        return (leader != null ? leader.onTick() : follower.onTick()) || compacting;
+        boolean relaying = follower.relay.onTick();
+        return (leader != null ? leader.onTick() : follower.onTick()) || compacting || relaying;
     }
 
     private void updateRole() {

@@ -99,21 +99,12 @@ public final class ReplicaHost implements PeerExchange.Listener {
     }
 
     @Override
-    public void onGroupMessage(Peer sender, GroupMessage message) {
-        switch (message.getBodyCase()) {
-            case RELAY_REQUEST -> AppendRelay.forwardAppends(node, sender, message);
-            case RELAYED_APPEND -> AppendRelay.deliverAppend(node, message, this);
-            default -> dispatchToReplica(sender, message);
-        }
-    }
-
-    @Override
     public void onLogMessage(Peer sender, LogMessage message) {
         Replica replica = replicasById.get(message.groupId());
         if (!recovery.isCurrent(message.groupId(), message.term())) {
             return;
         }
-        if (replica == null && message instanceof LogMessage.Append) {
+        if (replica == null && message instanceof LogMessage.Append append && !append.relayed()) {
             replica = openForLeader(message.groupId(), message.term());
         }
         if (replica != null && !replica.isRemoved()) {
@@ -121,7 +112,8 @@ public final class ReplicaHost implements PeerExchange.Listener {
         }
     }
 
-    private void dispatchToReplica(Peer sender, GroupMessage message) {
+    @Override
+    public void onGroupMessage(Peer sender, GroupMessage message) {
         int groupId = message.getGroupId();
         Replica replica = replicasById.get(groupId);
         if (!recovery.isCurrent(groupId, message.getTerm()) || (replica != null && replica.isRemoved())) {

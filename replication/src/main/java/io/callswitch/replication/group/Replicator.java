@@ -12,21 +12,24 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the leader's log to one member. Appends are pipelined up to a window of bytes. A lost one makes the member
+ * Sends the local log to one member. Appends are pipelined up to a window of bytes. A lost one makes the member
  * reject the next, or the empty probe that follows a quiet tick, and the replicator then rewinds.
+ *
+ * <p>A learner with a relay gets its entries from a replicator of that relay, and only probes and snapshots from the leader.
  */
 final class Replicator {
     /** One small append may be in flight on a congested connection, so that bulk traffic cannot starve a group. */
     private static final int CONGESTED_APPEND_BYTES = 4096;
 
     private final Replica replica;
-    private final Leader leader;
+
+    /** Null on a relay. */
+    private final @Nullable Leader leader;
+
     private final NodeContext node;
     private final RaftLog log;
     private final Peer peer;
     private final long storageId;
-    private final RelayRouter relayRouter;
-    private final LearnerRoute route;
     private final LongFunction<@Nullable LogEntry> cache;
 
     /** The end of the log at creation. Acknowledgments below it may date from an earlier membership of the node. */
@@ -46,6 +49,8 @@ final class Replicator {
     private long confirmedCommitIndex;
     private long readRound;
     private long confirmedReadRound;
+    private boolean replied;
+    private boolean relayed;
     private boolean lagging = true;
     private boolean probeRequested = true;
     private boolean sentSinceTick;
@@ -53,15 +58,13 @@ final class Replicator {
     private boolean closed;
     private @Nullable SnapshotSender snapshotSender;
 
-    Replicator(Replica replica, Leader leader, GroupMember member, RelayRouter relayRouter) {
-        this.relayRouter = relayRouter;
+    Replicator(Replica replica, @Nullable Leader leader, GroupMember member) {
         this.replica = replica;
         this.leader = leader;
         this.node = replica.node;
         this.log = replica.log;
         this.peer = node.peers.getOrAddPeer(member.getNodeId());
         this.storageId = member.getStorageId();
-        this.route = new LearnerRoute(node, relayRouter);
         this.cache = log.getStore()::getCachedEntry;
         this.creationIndex = log.getLastIndex();
         this.voter = member.getVoter();
@@ -86,10 +89,25 @@ final class Replicator {
         return confirmedReadRound;
     }
 
-    /** {@code learnerIndex} is the number of learners before this member. */
-    void setRole(boolean voter, int learnerIndex) {
-        route.setLearnerIndex(learnerIndex);
+    void setVoter(boolean voter) {
         this.voter = voter;
+    }
+
+    /** Sets whether another member sends the entries. */
+    void setRelayed(boolean relayed) {
+        if (this.relayed != relayed) {
+            this.relayed = relayed;
+            requestProbe();
+        }
+    }
+
+    boolean isRelayed() {
+        return relayed;
+    }
+
+    /** Assumes that the member has caught up until it first replies, so that a new leader uses relays at once. */
+    boolean canRelay() {
+        return isReachable() && !(replied && lagging);
     }
 
     boolean isReachable() {
@@ -104,7 +122,7 @@ final class Replicator {
     }
 
     boolean hasUnsentMessages() {
-        return probeRequested || sentIndex < getSendLimit() || sessionNumber != peer.getSessionNumber();
+        return probeRequested || (!relayed && sentIndex < getSendLimit()) || sessionNumber != peer.getSessionNumber();
     }
 
     void requestProbe() {
@@ -132,16 +150,24 @@ final class Replicator {
             readRound = currentReadRound;
             probeRequested = true;
         }
+        if (leader == null && sentIndex > log.getCommitIndex()) {
+            // An earlier source has brought the learner further than this relay.
+            return;
+        }
         if (sentIndex < log.getSnapshotIndex()) {
-            if (snapshotSender == null) {
+            if (snapshotSender == null && leader != null) {
                 snapshotSender = new SnapshotSender(replica, this);
             }
             return;
         }
-        sendPendingEntries();
+        if (!relayed) {
+            sendPendingEntries();
+        }
         if (probeRequested) {
             sendAppend(List.of(), /* commitOnly= */ false);
-        } else if (replica.needsImmediateCommits() && sentCommitIndex < Math.min(log.getCommitIndex(), sentIndex)) {
+        } else if (!relayed
+                && replica.needsImmediateCommits()
+                && sentCommitIndex < Math.min(log.getCommitIndex(), sentIndex)) {
             sendAppend(List.of(), /* commitOnly= */ true);
         }
     }
@@ -157,6 +183,7 @@ final class Replicator {
             }
             return;
         }
+        replied = true;
         lagging = reply.lagging();
         confirmedCommitIndex = reply.commitIndex();
         matchIndex = Math.max(matchIndex, index);
@@ -181,7 +208,6 @@ final class Replicator {
     boolean onTick() {
         boolean quiet = !sentSinceTick;
         sentSinceTick = false;
-        route.onTick(getSendLimit(), matchIndex);
         if (!isReachable()) {
             return false;
         }
@@ -196,7 +222,7 @@ final class Replicator {
                 || matchIndex < getSendLimit()
                 || confirmedCommitIndex < log.getCommitIndex()
                 || confirmedReadRound < readRound;
-        if (busy && quiet) {
+        if (busy && (quiet || relayed)) {
             requestProbe();
         }
         return busy;
@@ -204,7 +230,7 @@ final class Replicator {
 
     /** A learner gets only committed entries, so one message brings it an entry and the right to apply it. */
     private long getSendLimit() {
-        return voter ? leader.getReleasedIndex() : log.getCommitIndex();
+        return voter && leader != null ? leader.getReleasedIndex() : log.getCommitIndex();
     }
 
     private void rewindTo(long index) {
@@ -267,9 +293,6 @@ final class Replicator {
         }
         if (bytes > 0) {
             windowBytes += bytes;
-            if (!voter) {
-                relayRouter.addLearnerBytes(bytes);
-            }
             sendAppend(entries, /* commitOnly= */ false);
         }
         return bytes > 0;
@@ -285,17 +308,16 @@ final class Replicator {
                 generation,
                 readRound,
                 commitOnly,
+                /* relayed= */ leader == null,
                 entries);
         sentIndex += entries.size();
         sentCommitIndex = Math.min(log.getCommitIndex(), sentIndex);
         probeRequested = false;
         sentSinceTick |= !commitOnly;
-        Peer relay = voter || lagging ? null : route.selectRelay();
-        if (relay == null) {
-            node.outbox.sendMessage(peer, append);
-        } else {
-            relayRouter.queueAppend(relay, this, append);
+        if (append.relayed()) {
+            node.incrementCounter(Counter.APPENDS_RELAYED);
         }
+        node.outbox.sendMessage(peer, append);
     }
 
     private void stopSnapshot() {

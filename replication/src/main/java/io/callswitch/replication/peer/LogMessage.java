@@ -16,6 +16,7 @@ public sealed interface LogMessage {
      * @param generation rises each time the leader rewinds, so that it can ignore the rejections of earlier appends
      * @param readRound the latest round of leadership confirmations
      * @param commitOnly whether the message only carries {@code commitIndex}, and gets no reply unless it is rejected
+     * @param relayed whether the sender is a follower, which sends only committed entries
      */
     record Append(
             int groupId,
@@ -26,6 +27,7 @@ public sealed interface LogMessage {
             int generation,
             long readRound,
             boolean commitOnly,
+            boolean relayed,
             List<LogEntry> entries)
             implements LogMessage {}
 

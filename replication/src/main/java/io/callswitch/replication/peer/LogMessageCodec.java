@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogMessageCodec {
     private static final byte APPEND = 1;
     private static final byte APPEND_REPLY = 2;
-    private static final int MAX_HEADER_BYTES = 54;
+    private static final int MAX_HEADER_BYTES = 55;
     private static final int ENTRY_HEADER_BYTES = Long.BYTES + 1;
     private static final int NO_CONTENT = 0;
 
@@ -89,6 +89,7 @@ public final class LogMessageCodec {
                 .putInt(append.generation())
                 .putLong(append.readRound())
                 .put(toByte(append.commitOnly()))
+                .put(toByte(append.relayed()))
                 .putInt(entries.size());
         for (int i = 0; i < entries.size(); i++) {
             LogEntry entry = entries.get(i);
@@ -109,6 +110,7 @@ public final class LogMessageCodec {
                 /* generation= */ input.getInt(),
                 /* readRound= */ input.getLong(),
                 /* commitOnly= */ input.get() != 0,
+                /* relayed= */ input.get() != 0,
                 readEntries(input, contents));
     }
 

@@ -24,9 +24,9 @@ class LogMessageCodecTest {
                     .setConfiguration(ByteString.copyFromUtf8("members"))
                     .build());
     private final List<LogMessage> messages = List.of(
-            new Append(-2, 1L << 40, 3, 4, 5, 6, 7, false, entries),
+            new Append(-2, 1L << 40, 3, 4, 5, 6, 7, false, true, entries),
             new AppendReply(8, 9, 10, 11, 12, 13, true, false),
-            new Append(14, 15, 16, 17, 18, 19, 20, true, List.of()),
+            new Append(14, 15, 16, 17, 18, 19, 20, true, false, List.of()),
             new AppendReply(21, 22, Long.MAX_VALUE, 24, 25, 26, false, true));
     private final LogMessages encoded = LogMessageCodec.encodeMessages(messages);
 

@@ -1,0 +1,169 @@
+package io.callswitch.replication.group;
+
+import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.RelayPlan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's plan of which member sends the log to each learner. Every member gets as many learners as its link
+ * carries at the recent rate of the log, nearest to the leader first. See {@code journal/feed-replication.md}.
+ */
+final class RelayTree {
+    private static final int RATE_WINDOW_TICKS = 5;
+
+    /** The fan-out follows the highest rate of this many windows, so that routes seldom change. */
+    private static final int RATE_WINDOW_COUNT = 10;
+
+    /** Voters serve no consumers at the rates at which this applies, and it halves the depth of the tree. */
+    private static final int MIN_VOTER_FAN_OUT = 2;
+
+    private static final long MICROS_PER_SECOND = 1_000_000;
+
+    private final Replica replica;
+    private final LongSupplier replicatedIndex;
+    private final long maxBytesPerWindow;
+    private final ArrayDeque<Long> recentWindowBytes = new ArrayDeque<>();
+
+    /** A route's index is its priority for a source near the leader. */
+    private final List<LearnerRoute> routes = new ArrayList<>();
+
+    private List<Replicator> voters = List.of();
+    private long windowBytes;
+    private int windowTicks;
+    private boolean relaying;
+    private boolean hasRelayed;
+
+    /** A member that can serve more learners. {@code relay} is null for the leader. */
+    private static final class Source {
+        final @Nullable Replicator relay;
+        int freeCount;
+
+        Source(@Nullable Replicator relay, int freeCount) {
+            this.relay = relay;
+            this.freeCount = freeCount;
+        }
+    }
+
+    RelayTree(Replica replica, LongSupplier replicatedIndex) {
+        this.replicatedIndex = replicatedIndex;
+        this.replica = replica;
+        this.maxBytesPerWindow = replica.node.settings.flow().maxFanOutBytesPerSecond()
+                * RATE_WINDOW_TICKS
+                * replica.node.settings.timing().tickMicros()
+                / MICROS_PER_SECOND;
+        // Until the rate is measured, the previous leader's need for relays is the only sign of it.
+        recentWindowBytes.add(replica.follower.hadRelaysWithLastLeader() ? maxBytesPerWindow : 0);
+    }
+
+    void setMembers(List<Replicator> members, List<Replicator> newVoters) {
+        voters = newVoters;
+        List<Replicator> learners = new ArrayList<>(members);
+        learners.removeAll(voters);
+        routes.removeIf(route -> !learners.contains(route.getLearner()));
+        routes.forEach(route -> learners.remove(route.getLearner()));
+        learners.forEach(learner -> routes.add(new LearnerRoute(replica.node, learner)));
+        voters.forEach(voter -> voter.setRelayed(false));
+        assignRelays();
+    }
+
+    void addProposedBytes(int byteCount) {
+        windowBytes += byteCount;
+    }
+
+    void onRelaySilent(Replicator learner) {
+        routes.stream().filter(route -> route.getLearner().equals(learner)).forEach(LearnerRoute::onRelaySilent);
+    }
+
+    /** Returns whether it needs further ticks. A member that keeps up has acknowledged {@code dueIndex}. */
+    boolean onTick(long dueIndex) {
+        if (routes.isEmpty()) {
+            windowBytes = 0;
+            return false;
+        }
+        if (++windowTicks == RATE_WINDOW_TICKS) {
+            closeWindow();
+        }
+        List<LearnerRoute> slowRoutes = new ArrayList<>();
+        for (LearnerRoute route : routes) {
+            if (route.onTick(dueIndex, voters)) {
+                slowRoutes.add(route);
+            }
+        }
+        routes.removeAll(slowRoutes);
+        routes.addAll(slowRoutes);
+        assignRelays();
+        return relaying;
+    }
+
+    private void closeWindow() {
+        recentWindowBytes.add(windowBytes);
+        if (recentWindowBytes.size() > RATE_WINDOW_COUNT) {
+            recentWindowBytes.remove();
+        }
+        windowBytes = 0;
+        windowTicks = 0;
+    }
+
+    private void assignRelays() {
+        long copyCount = maxBytesPerWindow / Math.max(1, Collections.max(recentWindowBytes));
+        int fanOut = Integer.highestOneBit(Math.clamp(copyCount, 1, Integer.MAX_VALUE));
+        int voterFanOut = Math.max(MIN_VOTER_FAN_OUT, fanOut);
+        var leader = new Source(null, voterFanOut);
+        List<Source> sources = new ArrayList<>(List.of(leader));
+        for (Replicator voter : voters) {
+            if (voter.canRelay()) {
+                leader.freeCount--;
+                sources.add(new Source(voter, voterFanOut));
+            }
+        }
+        relaying = false;
+        for (LearnerRoute route : routes) {
+            if (route.getLearner().canRelay()) {
+                assignRelay(route, sources);
+                sources.add(new Source(route.getLearner(), fanOut));
+            }
+        }
+        for (LearnerRoute route : routes) {
+            if (route.getLearner().isReachable() && !route.getLearner().canRelay()) {
+                assignRelay(route, sources);
+            }
+        }
+        hasRelayed |= relaying;
+        if (hasRelayed) {
+            sendPlans();
+        }
+    }
+
+    private void sendPlans() {
+        var plan = RelayPlan.newBuilder();
+        if (relaying) {
+            plan.setReplicatedIndex(replicatedIndex.getAsLong());
+        }
+        voters.forEach(voter -> sendPlan(voter, plan));
+        routes.forEach(route -> sendPlan(route.getLearner(), plan.setRelayId(route.getRelayId())));
+    }
+
+    private void sendPlan(Replicator member, RelayPlan.Builder plan) {
+        if (member.isReachable()) {
+            replica.sendMessage(member.getPeer(), GroupMessage.newBuilder().setRelayPlan(plan));
+        }
+    }
+
+    /** Takes the first source with room, or else the least overloaded one that is farthest from the leader. */
+    private void assignRelay(LearnerRoute route, List<Source> sources) {
+        Source best = sources.getFirst();
+        for (Source source : sources) {
+            if (best.freeCount <= 0 && source.freeCount >= best.freeCount && !route.hasFailedWith(source.relay)) {
+                best = source;
+            }
+        }
+        best.freeCount--;
+        relaying |= best.relay != null;
+        route.setRelay(best.relay);
+    }
+}
