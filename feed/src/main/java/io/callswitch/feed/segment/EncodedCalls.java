@@ -1,7 +1,7 @@
 package io.callswitch.feed.segment;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.calls.Calls;
+import io.callswitch.calls.WireEvent;
 import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.feed.ComputedList;
 import io.callswitch.feed.Descendants;
@@ -11,7 +11,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.StoredCalls;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 final class EncodedCalls {
     private static final int FORMAT_VERSION = 2;
     private static final int CALL_NUMBER_BITS = 46;
-    private static final int RECORD_BYTES = 256 << 10;
+    private static final int RECORD_BYTES = 160 << 10;
 
     private final Long2ObjectLinkedOpenHashMap<EncodedCall> callsByKey = new Long2ObjectLinkedOpenHashMap<>();
 
@@ -69,13 +69,14 @@ final class EncodedCalls {
                 continue;
             }
             if (header.isResynchronization()) {
-                resynchronizeCall(callKey, Messages.parseMessage(Event.parser(), event));
-                continue;
+                removeCall(callKey);
             }
+            EncodedCall previous = callsByKey.get(callKey);
             // A call is unknown after its first event only if that event was lost on every replica.
-            EncodedCall call = header.sequence() == 1 ? addCall(callKey) : callsByKey.get(callKey);
-            if (call != null) {
-                call.addEvent(header, batch.getArray(), batch.getStart(index), event.size());
+            if (previous != null || header.sequence() <= 1) {
+                int start = batch.getStart(index);
+                var fields = new WireMessage(batch.getArray(), start, start + event.size(), WireEvent.LAST_FIELD);
+                callsByKey.put(callKey, EncodedCall.applyEvent(previous, toCallNumber(callKey), fields));
             }
         }
     }
@@ -85,7 +86,7 @@ final class EncodedCalls {
         long[] agentBits = selectKeyBits(filter.getAgentIdsList());
         long[] queueBits = selectKeyBits(filter.getQueuesList());
         long[] interactionBits = selectKeyBits(filter.getInteractionIdsList());
-        List<EncodedCall.View> views = new ArrayList<>();
+        List<EncodedCall> candidates = new ArrayList<>();
         callsByKey.long2ObjectEntrySet().fastForEach(entry -> {
             EncodedCall call = entry.getValue();
             long callKey = entry.getLongKey();
@@ -95,10 +96,11 @@ final class EncodedCalls {
                     && (interactionBits.length == 0
                             || call.mayHaveKey(interactionBits)
                             || descendants.ofInteractionIds().contains(toCallId(callKey)))) {
-                views.add(call.captureView());
+                candidates.add(call);
             }
         });
-        return new ComputedList<>(views.size(), index -> views.get(index).decodeCall());
+        return new ComputedList<>(
+                candidates.size(), index -> candidates.get(index).decodeCall());
     }
 
     /** Syncs each record, because one large sync would delay the write-ahead log. */
@@ -106,11 +108,14 @@ final class EncodedCalls {
         var stored = StoredCalls.newBuilder();
         int recordBytes = 0;
         for (var entry : callsByKey.long2ObjectEntrySet()) {
-            ByteString state = entry.getValue().applyPendingEvents();
-            stored.addCalls(state)
-                    .addCallKeys(entry.getLongKey())
-                    .addKeyBits(entry.getValue().getKeyBits());
-            recordBytes += state.size();
+            EncodedCall call = entry.getValue();
+            stored.addCalls(StoredCalls.Call.newBuilder()
+                    .setKey(entry.getLongKey())
+                    .setState(call.state())
+                    .setEpoch(call.epoch())
+                    .setOwner(call.owner())
+                    .setKeyBits(call.keyBits()));
+            recordBytes += call.state().size();
             if (recordBytes >= RECORD_BYTES) {
                 writeRecord(file, stored);
                 stored.clear();
@@ -122,24 +127,16 @@ final class EncodedCalls {
 
     void restoreCalls(SegmentFile file) {
         readRecords(file, stored -> {
-            for (int index = 0; index < stored.getCallsCount(); index++) {
-                addCall(stored.getCallKeys(index)).restoreState(stored.getCalls(index), stored.getKeyBits(index));
+            for (StoredCalls.Call call : stored.getCallsList()) {
+                callsByKey.put(
+                        call.getKey(),
+                        new EncodedCall(
+                                Messages.copyField(call.getState()),
+                                call.getEpoch(),
+                                call.getOwner(),
+                                call.getKeyBits()));
             }
         });
-    }
-
-    private void resynchronizeCall(long callKey, Event event) {
-        if (Calls.isActive(event.getCall())) {
-            addCall(callKey).replaceState(EncodedCall.createLiveCall(event.getCall(), event));
-        } else {
-            removeCall(callKey);
-        }
-    }
-
-    private EncodedCall addCall(long callKey) {
-        var call = new EncodedCall();
-        callsByKey.put(callKey, call);
-        return call;
     }
 
     private static void writeRecord(SegmentFile file, StoredCalls.Builder stored) {
@@ -148,7 +145,11 @@ final class EncodedCalls {
     }
 
     private static String toCallId(long callKey) {
-        return CallIds.formatCallId((int) (callKey >>> CALL_NUMBER_BITS), callKey & ((1L << CALL_NUMBER_BITS) - 1));
+        return CallIds.formatCallId((int) (callKey >>> CALL_NUMBER_BITS), toCallNumber(callKey));
+    }
+
+    private static long toCallNumber(long callKey) {
+        return callKey & ((1L << CALL_NUMBER_BITS) - 1);
     }
 
     private static long[] selectKeyBits(List<String> keys) {
