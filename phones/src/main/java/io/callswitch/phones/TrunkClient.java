@@ -50,7 +50,7 @@ public final class TrunkClient {
         this.scheduler = scheduler;
         this.settings = settings;
         this.listener = listener;
-        links = new TrunkLinks(scheduler, network, switchNodeIds);
+        links = new TrunkLinks(scheduler, network, switchNodeIds, settings.ackDelayMicros());
         network.registerReceiver(TrunkLinks.CHANNEL, this::handleMessage);
         network.addConnectionListener(new Network.ConnectionListener() {
             @Override
@@ -115,7 +115,7 @@ public final class TrunkClient {
         for (ByteString encoded : message.getDirectivesList()) {
             Directive directive = Messages.parseMessage(Directive.parser(), encoded);
             DirectiveAck ack = createAck(directive);
-            links.getBatch(nodeId).addDirectiveAcks(ack);
+            links.sendDirectiveAck(nodeId, ack);
             if (!ack.getLegUnknown()) {
                 handleDirective(directive);
             }

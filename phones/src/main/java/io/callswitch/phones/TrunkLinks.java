@@ -1,5 +1,6 @@
 package io.callswitch.phones;
 
+import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.ShardOwnership;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.protocol.proto.TrunkMessage;
@@ -22,6 +23,7 @@ final class TrunkLinks {
     private static final int MAX_SIGNALS_PER_MESSAGE = 128;
 
     private static final int MAX_UNANSWERED_HEARTBEATS = 2;
+    private static final int MAX_ACKS_PER_MESSAGE = 1024;
 
     private final Scheduler scheduler;
     private final Network network;
@@ -30,16 +32,19 @@ final class TrunkLinks {
     private final Map<Integer, Owner> ownersByShard = new HashMap<>();
     private final Map<String, TrunkMessage.Builder> batches = new LinkedHashMap<>();
     private final Map<String, Integer> unansweredHeartbeats = new HashMap<>();
+    private final Map<String, TrunkMessage.Builder> delayedAcks = new LinkedHashMap<>();
+    private final long ackDelayMicros;
     private final CycleEndTask flushTask;
 
-    TrunkLinks(Scheduler scheduler, Network network, Collection<String> nodeIds) {
+    TrunkLinks(Scheduler scheduler, Network network, Collection<String> nodeIds, long ackDelayMicros) {
+        this.ackDelayMicros = ackDelayMicros;
         this.scheduler = scheduler;
         this.network = network;
         this.nodeIds = new ArrayList<>(nodeIds);
         heartbeat = TrunkHeartbeat.newBuilder()
                 .setInstanceId(scheduler.getRandom().nextLong())
                 .build();
-        flushTask = new CycleEndTask(scheduler, this::flushBatches);
+        flushTask = new CycleEndTask(scheduler, () -> flushBatches(batches));
     }
 
     TrunkMessage.Builder getBatch(String nodeId) {
@@ -50,6 +55,19 @@ final class TrunkLinks {
             batch.clear();
         }
         return batch;
+    }
+
+    /** Nothing waits for an acknowledgment, so many share one message and one wake-up of the node. */
+    void sendDirectiveAck(String nodeId, DirectiveAck ack) {
+        if (delayedAcks.isEmpty()) {
+            scheduler.schedule(ackDelayMicros, () -> flushBatches(delayedAcks));
+        }
+        TrunkMessage.Builder batch = delayedAcks.computeIfAbsent(nodeId, _ -> TrunkMessage.newBuilder());
+        if (batch.getDirectiveAcksCount() >= MAX_ACKS_PER_MESSAGE) {
+            network.send(nodeId, CHANNEL, batch.build());
+            batch.clear();
+        }
+        batch.addDirectiveAcks(ack);
     }
 
     void sendHeartbeats() {
@@ -109,9 +127,9 @@ final class TrunkLinks {
         return network.isWritable(nodeId) && unansweredHeartbeats.getOrDefault(nodeId, 0) <= MAX_UNANSWERED_HEARTBEATS;
     }
 
-    private void flushBatches() {
-        batches.forEach((nodeId, batch) -> network.send(nodeId, CHANNEL, batch.build()));
-        batches.clear();
+    private void flushBatches(Map<String, TrunkMessage.Builder> batchesByNodeId) {
+        batchesByNodeId.forEach((nodeId, batch) -> network.send(nodeId, CHANNEL, batch.build()));
+        batchesByNodeId.clear();
     }
 
     private record Owner(String nodeId, long epoch) {}

@@ -20,7 +20,8 @@ public record ShardSettings(
         long trunkTimeoutMicros,
         long maintenanceMicros,
         Retention retention,
-        Limits limits) {
+        Limits limits,
+        Overload overload) {
 
     public static ShardSettings createDefault() {
         return new ShardSettings(
@@ -32,7 +33,8 @@ public record ShardSettings(
                 60_000_000,
                 5_000_000,
                 new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
-                new Limits(64 << 20, 8192, 64 << 20, 4_000_000, 1 << 20, 64 << 20, 128 << 20));
+                new Limits(64 << 20, 8192, 64 << 20, 4_000_000, 1 << 20, 64 << 20, 128 << 20),
+                new Overload(300_000, 1_500_000, 20_000));
     }
 
     public ShardSettings withRetention(Retention newRetention) {
@@ -45,7 +47,8 @@ public record ShardSettings(
                 trunkTimeoutMicros,
                 maintenanceMicros,
                 newRetention,
-                limits);
+                limits,
+                overload);
     }
 
     public ShardSettings withTrunkTimeoutMicros(long timeoutMicros) {
@@ -58,7 +61,8 @@ public record ShardSettings(
                 timeoutMicros,
                 maintenanceMicros,
                 retention,
-                limits);
+                limits,
+                overload);
     }
 
     public ShardSettings withLimits(Limits newLimits) {
@@ -71,8 +75,32 @@ public record ShardSettings(
                 trunkTimeoutMicros,
                 maintenanceMicros,
                 retention,
-                newLimits);
+                newLimits,
+                overload);
     }
+
+    public ShardSettings withOverload(Overload newOverload) {
+        return new ShardSettings(
+                tickMicros,
+                resendMicros,
+                offlineTimeoutMicros,
+                unknownTimeoutMicros,
+                lockTimeoutMicros,
+                trunkTimeoutMicros,
+                maintenanceMicros,
+                retention,
+                limits,
+                newOverload);
+    }
+
+    /**
+     * When a node refuses commands because of their queueing delay at an owner.
+     *
+     * @param maxDelayMicros the delay above which a reply is late; new calls are refused at half of it
+     * @param intervalMicros how long all of an owner's replies must be late before the first refusal
+     * @param warmUpRequestCount how many requests a new process accepts whatever their delay, since it runs them slowly
+     */
+    public record Overload(long maxDelayMicros, long intervalMicros, int warmUpRequestCount) {}
 
     /**
      * The lifetimes of request ids. They determine replicated state, so they must be equal on all nodes.

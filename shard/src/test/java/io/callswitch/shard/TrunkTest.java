@@ -58,6 +58,36 @@ class TrunkTest {
     }
 
     @Test
+    void ignoresSignalForLegOfAnotherTrunk() {
+        CommandResult other = cluster.createCall(
+                        GATEWAY, cluster.createOriginate().setTrunk("carrier"))
+                .awaitValue();
+        TestCluster.SWITCH_IDS.forEach(
+                nodeId -> trunk.sendSignal(nodeId, TestCluster.createSignal(other, 1, Signal.Type.HANGUP)));
+        cluster.runFor(SECOND);
+
+        assertThat(trunk.signalAcks).hasSameSizeAs(TestCluster.SWITCH_IDS).allMatch(SignalAck::getLegUnknown);
+        assertThat(cluster.getCall(other.getCallId()).getSequence()).isEqualTo(1);
+    }
+
+    @Test
+    void repeatsOldUnacknowledgedDirectiveFromNewOwner() {
+        trunk.acknowledging = false;
+        cluster.sendCommand(
+                        call.getCallId(),
+                        cluster.createCommand(Command.Type.ANSWER).setLegId(call.getLegId()))
+                .awaitValue();
+        cluster.runFor(2 * SECOND);
+        cluster.sendCommand(call.getCallId(), cluster.createUpdate()).awaitValue();
+        cluster.getMachine(cluster.getOwnerId(shard)).crash();
+        trunk.directives.clear();
+        trunk.acknowledging = true;
+        cluster.runFor(5 * SECOND);
+
+        assertThat(trunk.directives).extracting(Directive::getState).containsExactly(Directive.State.CONNECT);
+    }
+
+    @Test
     void sendsNoDirectiveBeforeCommit() {
         TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).getDisk().setStalled(true));
         var hangup = cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP));

@@ -50,11 +50,11 @@ public class ResizableBytes {
 
     /** Applies the edit at {@code editOffset} of {@code patch}, and returns the offset of the next one. */
     final int applyEdit(byte[] patch, int editOffset) {
-        int offset = (int) Wire.readVarint(patch, editOffset);
+        int offset = Wire.readLength(patch, editOffset, size);
         int position = Wire.skipVarint(patch, editOffset);
-        int deletedCount = (int) Wire.readVarint(patch, position);
+        int deletedCount = Wire.readLength(patch, position, size - offset);
         position = Wire.skipVarint(patch, position);
-        int insertedCount = (int) Wire.readVarint(patch, position);
+        int insertedCount = Wire.readLength(patch, position, patch.length - Wire.skipVarint(patch, position));
         position = Wire.skipVarint(patch, position);
         resizeRange(offset, deletedCount, insertedCount);
         System.arraycopy(patch, position, bytes, offset, insertedCount);

@@ -15,21 +15,31 @@ public final class Wire {
     private Wire() {}
 
     public static long readVarint(byte[] bytes, int offset) {
-        int position = offset;
-        long value = bytes[position] & VARINT_MASK;
-        for (int shift = VARINT_BITS; bytes[position] < 0; shift += VARINT_BITS) {
-            position++;
-            value |= (long) (bytes[position] & VARINT_MASK) << shift;
+        return offset < bytes.length && bytes[offset] >= 0 ? bytes[offset] : readLongVarint(bytes, offset);
+    }
+
+    private static long readLongVarint(byte[] bytes, int offset) {
+        long value = 0;
+        for (int position = offset; position < bytes.length; position++) {
+            value |= (long) (bytes[position] & VARINT_MASK) << (VARINT_BITS * (position - offset));
+            if (bytes[position] >= 0) {
+                return value;
+            }
         }
-        return value;
+        throw createMalformedField(offset);
     }
 
     public static int skipVarint(byte[] bytes, int offset) {
-        int position = offset;
-        while (bytes[position] < 0) {
-            position++;
+        return offset < bytes.length && bytes[offset] >= 0 ? offset + 1 : skipLongVarint(bytes, offset);
+    }
+
+    private static int skipLongVarint(byte[] bytes, int offset) {
+        for (int position = offset; position < bytes.length; position++) {
+            if (bytes[position] >= 0) {
+                return position + 1;
+            }
         }
-        return position + 1;
+        throw createMalformedField(offset);
     }
 
     /** Returns the offset of the content of a length-delimited field. */
@@ -41,12 +51,21 @@ public final class Wire {
         int valueOffset = skipVarint(bytes, fieldOffset);
         return switch (WireFormat.getTagWireType(bytes[fieldOffset])) {
             case WireFormat.WIRETYPE_LENGTH_DELIMITED ->
-                skipVarint(bytes, valueOffset) + (int) readVarint(bytes, valueOffset);
+                skipVarint(bytes, valueOffset) + readLength(bytes, valueOffset, bytes.length);
             case WireFormat.WIRETYPE_VARINT -> skipVarint(bytes, valueOffset);
             case WireFormat.WIRETYPE_FIXED64 -> valueOffset + Long.BYTES;
             case WireFormat.WIRETYPE_FIXED32 -> valueOffset + Integer.BYTES;
             default -> throw createMalformedField(fieldOffset);
         };
+    }
+
+    /** Reads a varint that must be from 0 to {@code maxValue}. */
+    static int readLength(byte[] bytes, int offset, int maxValue) {
+        long value = readVarint(bytes, offset);
+        if (value < 0 || value > maxValue) {
+            throw createMalformedField(offset);
+        }
+        return (int) value;
     }
 
     static IllegalStateException createMalformedField(int fieldOffset) {

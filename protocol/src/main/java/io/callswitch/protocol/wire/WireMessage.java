@@ -195,7 +195,7 @@ public class WireMessage {
             // The fields that a later release adds share the last range.
             int field = Math.min((int) Wire.readVarint(bytes, offset) >>> Wire.TAG_TYPE_BITS, lastField + 1);
             int nextOffset = Wire.skipField(bytes, offset);
-            if (field < previousField || nextOffset <= offset || nextOffset > end) {
+            if (field < previousField || nextOffset > end) {
                 throw Wire.createMalformedField(offset);
             }
             while (previousField < field) {

@@ -19,6 +19,14 @@ public final class WireWriter extends ResizableBytes {
         super(new byte[capacityBytes], 0);
     }
 
+    /** Returns a length-delimited field that shares the memory of {@code content}. */
+    public static ByteString wrapField(int field, ByteString content) {
+        var header = new WireWriter(2 * MAX_VARINT_BYTES);
+        header.writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        header.appendVarint(content.size());
+        return header.toByteString().concat(content);
+    }
+
     public void clear() {
         size = 0;
     }

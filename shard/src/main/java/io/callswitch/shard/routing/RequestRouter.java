@@ -1,9 +1,11 @@
 package io.callswitch.shard.routing;
 
+import io.callswitch.calls.Commands;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Command;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
@@ -16,9 +18,9 @@ import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,7 @@ public final class RequestRouter {
     private final ShardSettings settings;
     private final ResendBudget resendBudget = new ResendBudget();
     private final Int2ObjectMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
+    private final Map<String, OwnerQueue> queuesByNodeId = new HashMap<>();
     /** Random, so that a late reply to an earlier process of this node matches no request of this one. */
     private final long firstRequestNumber;
 
@@ -45,6 +48,7 @@ public final class RequestRouter {
     private long resendCount;
     private long offlineCount;
     private long unknownCount;
+    private long shedCount;
 
     public RequestRouter(
             Environment environment,
@@ -81,6 +85,8 @@ public final class RequestRouter {
         metrics.registerCounter("call_requests_offline", "Requests that found no owner.", () -> offlineCount);
         metrics.registerCounter(
                 "call_requests_unknown", "Requests that ended with an unknown outcome.", () -> unknownCount);
+        metrics.registerCounter(
+                "call_requests_shed", "Commands that were refused because of their queueing delay.", () -> shedCount);
         metrics.registerGauge("call_request_pending_bytes", "The memory of unanswered requests.", () -> pendingBytes);
     }
 
@@ -93,18 +99,19 @@ public final class RequestRouter {
     /** Passes the final reply to {@code callback}: a failure, or the body that belongs to the request's action. */
     public void submitRequest(Request.Builder builder, Consumer<Reply> callback) {
         Request request = builder.setNumber(firstRequestNumber + requestCount++).build();
-        Failure failure = checkAdmission(request);
+        long nowMicros = scheduler.getMonotonicMicros();
+        Failure failure = checkAdmission(request, nowMicros);
         if (failure != null) {
             callback.accept(Reply.newBuilder().setFailure(failure).build());
             return;
         }
-        var pending = new PendingRequest(request, callback, scheduler.getMonotonicMicros());
+        var pending = new PendingRequest(request, callback, nowMicros);
         pendingBytes += pending.sizeBytes;
         routeRequest(pending);
         scheduleTick();
     }
 
-    private @Nullable Failure checkAdmission(Request request) {
+    private @Nullable Failure checkAdmission(Request request, long nowMicros) {
         if (cluster.getShardCount() == 0) {
             return Failures.createFailure(
                     ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " has not joined the cluster yet.");
@@ -117,7 +124,28 @@ public final class RequestRouter {
                     ErrorCode.OVERLOADED,
                     "Node " + localNodeId + " has " + pendingBytes + " bytes of unanswered requests.");
         }
-        return null;
+        return checkQueueingDelay(request, nowMicros);
+    }
+
+    /** New calls are refused first. What ends a call is never refused, since it lowers the load. */
+    private @Nullable Failure checkQueueingDelay(Request request, long nowMicros) {
+        Route route = routes.get(request.getShard());
+        if (route == null
+                || route.owner == null
+                || !request.hasCommand()
+                || request.getCommand().getType() == Command.Type.HANGUP
+                || requestCount <= settings.overload().warmUpRequestCount()) {
+            return null;
+        }
+        long maxDelayMicros =
+                settings.overload().maxDelayMicros() / (Commands.isCreation(request.getCommand()) ? 2 : 1);
+        if (!route.owner.refusesAttempt(maxDelayMicros, nowMicros)) {
+            return null;
+        }
+        shedCount++;
+        return Failures.createFailure(
+                ErrorCode.OVERLOADED,
+                "Requests wait over " + maxDelayMicros / 1000 + " ms at node " + route.owner.nodeId + ".");
     }
 
     private void routeRequest(PendingRequest pending) {
@@ -128,8 +156,8 @@ public final class RequestRouter {
             routes.put(shard, route);
         }
         route.requests.put(pending.request.getNumber(), pending);
-        if (route.ownerId != null) {
-            sendAttempt(pending, route.ownerId);
+        if (route.owner != null) {
+            sendAttempt(pending, route.owner);
         } else if (route.probeTimer == null) {
             restartProbes(route);
         }
@@ -142,12 +170,17 @@ public final class RequestRouter {
         return replication.getLeaderId(route.shard);
     }
 
-    private void sendAttempt(PendingRequest pending, String ownerId) {
-        pending.nodeId = ownerId;
+    private void sendAttempt(PendingRequest pending, OwnerQueue owner) {
+        long nowMicros = scheduler.getMonotonicMicros();
+        if (!owner.equals(pending.queue)) {
+            pending.queue = owner;
+            pending.sentAtMicros = nowMicros;
+            owner.recordAttempt(nowMicros);
+        }
+        pending.nodeId = owner.nodeId;
         pending.uncertainAttemptCount++;
-        pending.resendAtMicros =
-                scheduler.getMonotonicMicros() + settings.resendMicros() * pending.uncertainAttemptCount;
-        channel.sendRequest(ownerId, pending.request);
+        pending.resendAtMicros = nowMicros + settings.resendMicros() * pending.uncertainAttemptCount;
+        channel.sendRequest(owner.nodeId, pending.request);
     }
 
     private void handleReply(String senderId, Reply reply) {
@@ -162,6 +195,9 @@ public final class RequestRouter {
         PendingRequest pending = route.requests.get(reply.getNumber());
         if (pending == null) {
             return;
+        }
+        if (pending.queue != null) {
+            pending.queue.recordReply(pending.sentAtMicros, scheduler.getMonotonicMicros());
         }
         switch (reply.getBodyCase()) {
             case REDIRECT_NODE_ID -> {
@@ -194,10 +230,11 @@ public final class RequestRouter {
         }
         route.probeTimer.cancel();
         route.probeTimer = null;
-        route.ownerId = senderId;
+        OwnerQueue owner = queuesByNodeId.computeIfAbsent(senderId, nodeId -> new OwnerQueue(nodeId, settings));
+        route.owner = owner;
         for (PendingRequest pending : route.requests.values()) {
             if (!senderId.equals(pending.nodeId)) {
-                sendAttempt(pending, senderId);
+                sendAttempt(pending, owner);
             }
         }
     }
@@ -258,7 +295,7 @@ public final class RequestRouter {
             return;
         }
         route.hintedOwnerId = "";
-        if (route.ownerId == null || !route.ownerId.equals(findOwner(route))) {
+        if (route.owner == null || !route.owner.nodeId.equals(findOwner(route))) {
             route.requests.values().forEach(pending -> pending.nodeId = null);
             restartProbes(route);
         }
@@ -269,7 +306,7 @@ public final class RequestRouter {
      * multiply the load during an election, and a node that starts to serve midway would run the later ones first.
      */
     private void restartProbes(Route route) {
-        route.ownerId = null;
+        route.owner = null;
         if (route.probeTimer != null) {
             route.probeTimer.cancel();
         }
@@ -329,8 +366,10 @@ public final class RequestRouter {
                     && nowMicros >= pending.resendAtMicros
                     && resendBudget.tryAcquire(nowMicros)) {
                 resendCount++;
-                if (pending.nodeId.equals(route.ownerId) && pending.nodeId.equals(ownerId)) {
-                    sendAttempt(pending, pending.nodeId);
+                if (route.owner != null
+                        && pending.nodeId.equals(route.owner.nodeId)
+                        && pending.nodeId.equals(ownerId)) {
+                    sendAttempt(pending, route.owner);
                 } else {
                     holdRequest(route, pending, pending.nodeId, "");
                 }
@@ -351,24 +390,5 @@ public final class RequestRouter {
         return Failures.createFailure(
                 ErrorCode.CALL_OFFLINE,
                 "Node " + localNodeId + " reaches no owner of shard " + shard + ". Retry the request unchanged.");
-    }
-
-    /** The unanswered requests of one shard, oldest first. */
-    private static final class Route {
-        final int shard;
-        final Long2ObjectMap<PendingRequest> requests = new Long2ObjectLinkedOpenHashMap<>();
-
-        /** The leader that the last redirect named, or an empty string. */
-        String hintedOwnerId = "";
-
-        /** The node that confirmed that it serves the shard, or null while requests are held. */
-        @Nullable
-        String ownerId;
-
-        Scheduler.@Nullable Timer probeTimer;
-
-        Route(int shard) {
-            this.shard = shard;
-        }
     }
 }

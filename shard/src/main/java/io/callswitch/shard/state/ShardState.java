@@ -92,7 +92,7 @@ public final class ShardState {
         return () -> {
             ShardSnapshot.Builder snapshot = header.toBuilder();
             parts.forEach(part -> part.accept(snapshot));
-            return snapshot.build().toByteString();
+            return ShardFormat.encodeSnapshot(snapshot.build());
         };
     }
 

@@ -38,13 +38,14 @@ public final class SimulationSettings {
         if (random.nextInt(5) == 0) {
             ShardSettings.Limits limits = shard.limits();
             shard = shard.withLimits(new ShardSettings.Limits(
-                    32 * KIB,
-                    8,
-                    limits.outcomeBytes(),
-                    limits.creationCount(),
-                    limits.inheritedBytes(),
-                    17 * KIB,
-                    18 * KIB));
+                            32 * KIB,
+                            8,
+                            limits.outcomeBytes(),
+                            limits.creationCount(),
+                            limits.inheritedBytes(),
+                            17 * KIB,
+                            18 * KIB))
+                    .withOverload(new ShardSettings.Overload(2000, 10_000, 0));
         }
         if (random.nextInt(5) == 0) {
             shard = shard.withTrunkTimeoutMicros(2 * SECOND_MICROS);

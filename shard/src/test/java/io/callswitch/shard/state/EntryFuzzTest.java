@@ -1,0 +1,97 @@
+package io.callswitch.shard.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.calls.CallContext;
+import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.proto.Control;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class EntryFuzzTest implements CallContext {
+    private long callCount;
+
+    @Test
+    void appliesOrCleanlyRejectsMutatedEntries() {
+        List<byte[]> entries = createEntries();
+        var random = new Random(1);
+        int rejectionCount = 0;
+        for (int run = 0; run < 50_000; run++) {
+            var state = new ShardState(0, ShardSettings.createDefault().retention());
+            int mutatedIndex = random.nextInt(entries.size());
+            try {
+                for (int index = 0; index < entries.size(); index++) {
+                    byte[] entry = entries.get(index).clone();
+                    if (index == mutatedIndex) {
+                        int start = random.nextInt(entry.length);
+                        int end = Math.min(entry.length, start + (random.nextBoolean() ? 1 : random.nextInt(12)));
+                        Arrays.fill(entry, start, end, (byte) random.nextInt());
+                    }
+                    state.applyEntry(index + 1L, WireEntry.wrapPayload(ByteString.copyFrom(entry)));
+                }
+            } catch (IllegalStateException _) {
+                rejectionCount++;
+            }
+        }
+        assertThat(rejectionCount).isBetween(5000, 45_000);
+    }
+
+    private List<byte[]> createEntries() {
+        var transitions = new ArrayList<Transition>();
+        var command = Command.newBuilder().setTo("1").setAgentId("a1");
+        transitions.add(
+                CallEngine.createCall(command.setType(Command.Type.INCOMING).build(), this));
+        for (Command.Type type : List.of(Command.Type.ANSWER, Command.Type.DIAL, Command.Type.BLIND_TRANSFER)) {
+            WireCall call = transitions.getLast().changes().getFirst().call();
+            transitions.add(CallEngine.executeCommand(
+                    call, command.setType(type).setLegId("c0-1-1").build(), this));
+        }
+        var encoder = new EntryEncoder();
+        var entries = new ArrayList<byte[]>();
+        for (Transition transition : transitions) {
+            encoder.beginEntry(getNowMicros(), 0);
+            encoder.addOutcome(new NewOutcome(
+                    NewOutcome.Kind.SUCCESS,
+                    entries.size(),
+                    1,
+                    1,
+                    0,
+                    0,
+                    transition.result().toByteString()));
+            encoder.addChanges(transition.changes(), /* adopted= */ false);
+            encoder.addReleases(transition.directives(), getNowMicros());
+            entries.add(encoder.finishEntry(Control.getDefaultInstance(), transition)
+                    .toByteArray());
+        }
+        return entries;
+    }
+
+    @Override
+    public long getNowMicros() {
+        return 1_000_000;
+    }
+
+    @Override
+    public long getEpoch() {
+        return 1;
+    }
+
+    @Override
+    public String getOwner() {
+        return "switch-1";
+    }
+
+    @Override
+    public String allocateCallId() {
+        return CallIds.formatCallId(0, ++callCount);
+    }
+}
