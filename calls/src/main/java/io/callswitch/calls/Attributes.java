@@ -14,14 +14,16 @@ public final class Attributes {
     /** The two quotes, the colon, and the comma or closing brace of an attribute in a JSON object. */
     private static final int PUNCTUATION_BYTES = 4;
 
-    private Attributes() {}
+    private static final int MAX_BYTES_PER_CHAR = 3;
+
+private Attributes() {}
 
     /** Throws {@code errorCode} if {@code attributes} exceed {@link CallLimits#MAX_ATTRIBUTE_BYTES}. */
     public static void requireWithinLimit(List<Attribute> attributes, ErrorCode errorCode) {
-        // The encoded size is cached and is an upper bound, since it has at least 4 bytes of tags and lengths.
+        
         int upperBound = 1;
         for (Attribute attribute : attributes) {
-            upperBound += attribute.getSerializedSize();
+            upperBound += PUNCTUATION_BYTES + MAX_BYTES_PER_CHAR * (attribute.getKey().length() + attribute.getValueJson().length());
         }
         if (upperBound <= CallLimits.MAX_ATTRIBUTE_BYTES) {
             return;

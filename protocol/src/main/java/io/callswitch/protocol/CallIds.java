@@ -60,7 +60,7 @@ public final class CallIds {
     }
 
     private static boolean hasTwoParts(String id) {
-        return id.indexOf('-') == id.lastIndexOf('-') && parseCallNumber(id) > 0;
+        return parseShard(id) != INVALID && parseCanonicalNumber(id, id.indexOf('-') + 1, id.length(), NUMBER_RADIX, MAX_NUMBER_DIGITS) > 0;
     }
 
     /** Accepts no sign, leading zero or upper case, so that each number has exactly one spelling. */

@@ -102,7 +102,7 @@ final class JsonOutput {
 
     void writeObjects(String name, WireMessage message, int field, BiConsumer<JsonOutput, WireMessage> propertyWriter) {
         startArray(name);
-        for (WireMessage element : listMessages(message, field, EventJson.MAX_FIELD_NUMBER)) {
+        for (WireMessage element : message.listMessages( field, EventJson.MAX_FIELD_NUMBER)) {
             buffer.appendSeparator();
             appendObject(element, propertyWriter);
         }
@@ -114,7 +114,7 @@ final class JsonOutput {
         int valueField = Attribute.VALUE_JSON_FIELD_NUMBER;
         buffer.appendName("attributes");
         buffer.appendByte('{');
-        for (WireMessage attribute : listMessages(message, field, valueField)) {
+        for (WireMessage attribute : message.listMessages( field, valueField)) {
             buffer.appendSeparator();
             appendString(attribute, Attribute.KEY_FIELD_NUMBER);
             buffer.appendByte(':');
@@ -130,9 +130,7 @@ final class JsonOutput {
         buffer.appendByte('}');
     }
 
-    private static List<WireMessage> listMessages(WireMessage message, int field, int lastField) {
-        return message.listElements(field, (bytes, offset) -> new WireMessage(bytes, offset, lastField));
-    }
+
 
     private void startArray(String name) {
         buffer.appendName(name);

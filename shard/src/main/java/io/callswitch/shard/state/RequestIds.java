@@ -1,5 +1,6 @@
 package io.callswitch.shard.state;
 
+import java.util.HexFormat;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -8,16 +9,28 @@ public final class RequestIds {
     /** The time of an id that is not a UUIDv7. */
     public static final long NO_TIME = -1;
 
-    private static final Pattern UUID_V7 =
-            Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
+    /** Each {@code x} is a hexadecimal digit, and {@code v} is the variant. */
+private static final String UUID_V7_LAYOUT = "xxxxxxxx-xxxx-7xxx-vxxx-xxxxxxxxxxxx";
 
     private RequestIds() {}
 
     /** Returns the time of a UUIDv7 since the Unix epoch, or {@link #NO_TIME}. */
     public static long parseTimeMicros(String requestId) {
-        if (!UUID_V7.matcher(requestId).matches()) {
+        if (!isUuidV7(requestId)) {
             return NO_TIME;
         }
-        return (UUID.fromString(requestId).getMostSignificantBits() >>> Short.SIZE) * 1000;
-    }
+        return (UUID.fromString(requestId).getMostSignificantBits() >>> Short.SIZE) * 1000; }
+
+private static boolean isUuidV7(String requestId) {
+ boolean matches = requestId.length() == UUID_V7_LAYOUT.length();
+ for (int index = 0; matches && index < requestId.length(); index++) {
+  char character = requestId.charAt(index);
+  matches = switch (UUID_V7_LAYOUT.charAt(index)) {
+   case 'x' -> HexFormat.isHexDigit(character);
+   case 'v' -> "89abAB".indexOf(character) >= 0;
+   default -> character == UUID_V7_LAYOUT.charAt(index);
+  };
+ }
+ return matches;
+}
 }
