@@ -16,14 +16,17 @@ public final class Attributes {
 
     private static final int MAX_BYTES_PER_CHAR = 3;
 
-private Attributes() {}
+    private Attributes() {}
 
     /** Throws {@code errorCode} if {@code attributes} exceed {@link CallLimits#MAX_ATTRIBUTE_BYTES}. */
     public static void requireWithinLimit(List<Attribute> attributes, ErrorCode errorCode) {
-        
+
         int upperBound = 1;
         for (Attribute attribute : attributes) {
-            upperBound += PUNCTUATION_BYTES + MAX_BYTES_PER_CHAR * (attribute.getKey().length() + attribute.getValueJson().length());
+            upperBound += PUNCTUATION_BYTES
+                    + MAX_BYTES_PER_CHAR
+                            * (attribute.getKey().length()
+                                    + attribute.getValueJson().length());
         }
         if (upperBound <= CallLimits.MAX_ATTRIBUTE_BYTES) {
             return;

@@ -146,7 +146,10 @@ public final class CallReducer {
                                 Event.ATTRIBUTE_CHANGES_FIELD_NUMBER, AttributeChanges.ATTRIBUTES_FIELD_NUMBER),
                         AttributeChanges.ATTRIBUTES_FIELD_NUMBER);
             case CALL_ENQUEUED -> {
-                editor.setField(CallState.QUEUE_FIELD_NUMBER, event, Event.QUEUE_FIELD_NUMBER);
+                editor.setField(
+                        CallState.QUEUE_FIELD_NUMBER,
+                        event.getMessage(Event.QUEUE_STAY_FIELD_NUMBER, QueueStay.QUEUE_FIELD_NUMBER),
+                        QueueStay.QUEUE_FIELD_NUMBER);
                 editor.setField(CallState.QUEUE_STAY_FIELD_NUMBER, event, Event.QUEUE_STAY_FIELD_NUMBER);
             }
             case CALL_DEQUEUED -> {

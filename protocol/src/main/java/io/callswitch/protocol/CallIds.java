@@ -60,7 +60,8 @@ public final class CallIds {
     }
 
     private static boolean hasTwoParts(String id) {
-        return parseShard(id) != INVALID && parseCanonicalNumber(id, id.indexOf('-') + 1, id.length(), NUMBER_RADIX, MAX_NUMBER_DIGITS) > 0;
+        return parseShard(id) != INVALID
+                && parseCanonicalNumber(id, id.indexOf('-') + 1, id.length(), NUMBER_RADIX, MAX_NUMBER_DIGITS) > 0;
     }
 
     /** Accepts no sign, leading zero or upper case, so that each number has exactly one spelling. */

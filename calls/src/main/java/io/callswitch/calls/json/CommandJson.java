@@ -212,7 +212,9 @@ public final class CommandJson {
         for (Map.Entry<String, JsonNode> property : object.properties()) {
             String key =
                     FieldReader.requireLength("A key of attributes", property.getKey(), CallLimits.MAX_NAME_LENGTH);
-            String valueJson = property.getValue().isNull() ? "" : RequestJson.formatCanonical("A value of attributes", property.getValue());
+            String valueJson = property.getValue().isNull()
+                    ? ""
+                    : RequestJson.formatCanonical("A value of attributes", property.getValue());
             attributes.add(Attribute.newBuilder()
                     .setKey(FieldReader.requireWellFormed("A key of attributes", key))
                     .setValueJson(valueJson)

@@ -120,9 +120,11 @@ final class FieldReader {
     /** Rejects an unpaired surrogate, which UTF-8 cannot store. */
     static String requireWellFormed(String field, String value) {
         // This scan is several times faster than that of the code points, which starts at the first surrogate.
-int index = 0;
-while (index < value.length() && value.charAt(index) < Character.MIN_SURROGATE) { index++; }
-while (index < value.length()) {
+        int index = 0;
+        while (index < value.length() && value.charAt(index) < Character.MIN_SURROGATE) {
+            index++;
+        }
+        while (index < value.length()) {
             int codePoint = value.codePointAt(index);
             if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
                 throw createInvalidRequest(field + " has an unpaired surrogate at index " + index + ".");

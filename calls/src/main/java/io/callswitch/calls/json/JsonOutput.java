@@ -102,7 +102,7 @@ final class JsonOutput {
 
     void writeObjects(String name, WireMessage message, int field, BiConsumer<JsonOutput, WireMessage> propertyWriter) {
         startArray(name);
-        for (WireMessage element : message.listMessages( field, EventJson.MAX_FIELD_NUMBER)) {
+        for (WireMessage element : message.listMessages(field, EventJson.MAX_FIELD_NUMBER)) {
             buffer.appendSeparator();
             appendObject(element, propertyWriter);
         }
@@ -114,7 +114,7 @@ final class JsonOutput {
         int valueField = Attribute.VALUE_JSON_FIELD_NUMBER;
         buffer.appendName("attributes");
         buffer.appendByte('{');
-        for (WireMessage attribute : message.listMessages( field, valueField)) {
+        for (WireMessage attribute : message.listMessages(field, valueField)) {
             buffer.appendSeparator();
             appendString(attribute, Attribute.KEY_FIELD_NUMBER);
             buffer.appendByte(':');
@@ -129,8 +129,6 @@ final class JsonOutput {
         }
         buffer.appendByte('}');
     }
-
-
 
     private void startArray(String name) {
         buffer.appendName(name);

@@ -1,25 +1,24 @@
 package io.callswitch.calls.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.callswitch.calls.CallLimits;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.node.MissingNode;
-import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads request bodies strictly: one object with no duplicate key, of bounded size and depth, with exact numbers. */
 public final class RequestJson {
@@ -28,10 +27,8 @@ public final class RequestJson {
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING_DEPTH)
                             .build())
-                    
                     .build())
-            
-            .enable( JsonNodeFeature.WRITE_PROPERTIES_SORTED)
+            .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
             .build();
 
     private RequestJson() {}
@@ -45,9 +42,11 @@ public final class RequestJson {
                             + ".");
         }
         try (JsonParser parser = MAPPER.tokenStreamFactory().createParser(ObjectReadContext.empty(), body)) {
- JsonNode node = parser.nextToken() == null ? MissingNode.getInstance() : readValue(parser);
- if (parser.nextToken() != null) { throw new StreamReadException(parser, "Content follows the first value."); }
- return requireObject(node);
+            JsonNode node = parser.nextToken() == null ? MissingNode.getInstance() : readValue(parser);
+            if (parser.nextToken() != null) {
+                throw new StreamReadException(parser, "Content follows the first value.");
+            }
+            return requireObject(node);
         } catch (JacksonException exception) {
             throw createInvalidRequest("The body is not valid JSON: " + exception.getOriginalMessage());
         } catch (NumberFormatException exception) {
@@ -64,44 +63,50 @@ public final class RequestJson {
 
     /** Returns compact JSON with sorted keys, so that equal values have equal text. */
     static String formatCanonical(String field, JsonNode node) {
-        if (!node.isString()) { return FieldReader.requireWellFormed(field, MAPPER.writeValueAsString(node)); }
-byte[] text = FieldReader.requireWellFormed(field, node.stringValue()).getBytes(UTF_8);
-var buffer = new JsonBuffer(text.length + 2);
-buffer.appendString(text, 0, text.length);
-return new String(buffer.takeBytes(), UTF_8); }
+        if (!node.isString()) {
+            return FieldReader.requireWellFormed(field, MAPPER.writeValueAsString(node));
+        }
+        byte[] text = FieldReader.requireWellFormed(field, node.stringValue()).getBytes(UTF_8);
+        var buffer = new JsonBuffer(text.length + 2);
+        buffer.appendString(text, 0, text.length);
+        return new String(buffer.takeBytes(), UTF_8);
+    }
 
-/** Builds the tree at the current token. {@code readTree} would set up data binding and a second map for each request. */
-private static JsonNode readValue(JsonParser parser) {
- JsonNodeFactory nodes = JsonNodeFactory.instance;
- return switch (parser.currentToken()) {
-  case VALUE_STRING -> nodes.stringNode(parser.getString());
-  case START_OBJECT -> readObject(parser);
-  case START_ARRAY -> {
-   ArrayNode array = nodes.arrayNode();
-   while (parser.nextToken() != JsonToken.END_ARRAY) { array.add(readValue(parser)); }
-   yield array;
-  }
-  case VALUE_NUMBER_INT -> switch (parser.getNumberType()) {
-case INT -> nodes.numberNode(parser.getIntValue());
-case LONG -> nodes.numberNode(parser.getLongValue());
-default -> nodes.numberNode(parser.getBigIntegerValue());
-};
-  case VALUE_NUMBER_FLOAT -> nodes.numberNode(parser.getDecimalValue());
-  case VALUE_TRUE, VALUE_FALSE -> nodes.booleanNode(parser.getBooleanValue());
-  default -> nodes.nullNode();
- };
-}
+    /** Builds the tree at the current token. {@code readTree} would set up data binding and a second map for each request. */
+    private static JsonNode readValue(JsonParser parser) {
+        JsonNodeFactory nodes = JsonNodeFactory.instance;
+        return switch (parser.currentToken()) {
+            case VALUE_STRING -> nodes.stringNode(parser.getString());
+            case START_OBJECT -> readObject(parser);
+            case START_ARRAY -> {
+                ArrayNode array = nodes.arrayNode();
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    array.add(readValue(parser));
+                }
+                yield array;
+            }
+            case VALUE_NUMBER_INT ->
+                switch (parser.getNumberType()) {
+                    case INT -> nodes.numberNode(parser.getIntValue());
+                    case LONG -> nodes.numberNode(parser.getLongValue());
+                    default -> nodes.numberNode(parser.getBigIntegerValue());
+                };
+            case VALUE_NUMBER_FLOAT -> nodes.numberNode(parser.getDecimalValue());
+            case VALUE_TRUE, VALUE_FALSE -> nodes.booleanNode(parser.getBooleanValue());
+            default -> nodes.nullNode();
+        };
+    }
 
-private static JsonNode readObject(JsonParser parser) {
- ObjectNode object = JsonNodeFactory.instance.objectNode();
- for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-  parser.nextToken();
-  if (object.replace(name, readValue(parser)) != null) {
-   throw new StreamReadException(parser, "Duplicate key " + FieldReader.quoteValue(name) + ".");
-  }
- }
- return object;
-}
+    private static JsonNode readObject(JsonParser parser) {
+        ObjectNode object = JsonNodeFactory.instance.objectNode();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            parser.nextToken();
+            if (object.replace(name, readValue(parser)) != null) {
+                throw new StreamReadException(parser, "Duplicate key " + FieldReader.quoteValue(name) + ".");
+            }
+        }
+        return object;
+    }
 
     static ProblemException createInvalidRequest(String detail) {
         return new ProblemException(ErrorCode.INVALID_REQUEST, detail);

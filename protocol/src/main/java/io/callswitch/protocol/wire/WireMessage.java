@@ -19,9 +19,9 @@ import java.util.List;
  */
 public class WireMessage {
     /** Clear in the tags of varints (type 0) and of length-delimited fields (type 2) only. */
-private static final int FIXED_OR_GROUP_TYPE_BITS = 0b101;
+    private static final int FIXED_OR_GROUP_TYPE_BITS = 0b101;
 
-final byte[] bytes;
+    final byte[] bytes;
     /** Field {@code n} occupies {@code offsets[n]} to {@code offsets[n + 1]}. Element 0 is the offset of the header. */
     final int[] offsets;
 
@@ -196,16 +196,16 @@ final byte[] bytes;
         int offset = start;
         while (offset < end) {
             int tag = bytes[offset];
-int nextOffset;
-if (offset + 1 < end && (tag | bytes[offset + 1]) >= 0 && (tag & FIXED_OR_GROUP_TYPE_BITS) == 0) {
- // The usual field has one byte of tag, and one of value or length. This takes no branch on its type.
- nextOffset = offset + 2 + WireFormat.getTagWireType(tag) / 2 * bytes[offset + 1];
-} else {
- tag = (int) Wire.readVarint(bytes, offset);
- nextOffset = Wire.skipField(bytes, offset);
-}
-// The fields that a later release adds share the last range.
-int field = Math.min(tag >>> Wire.TAG_TYPE_BITS, lastField + 1);
+            int nextOffset;
+            if (offset + 1 < end && (tag | bytes[offset + 1]) >= 0 && (tag & FIXED_OR_GROUP_TYPE_BITS) == 0) {
+                // The usual field has one byte of tag, and one of value or length. This takes no branch on its type.
+                nextOffset = offset + 2 + WireFormat.getTagWireType(tag) / 2 * bytes[offset + 1];
+            } else {
+                tag = (int) Wire.readVarint(bytes, offset);
+                nextOffset = Wire.skipField(bytes, offset);
+            }
+            // The fields that a later release adds share the last range.
+            int field = Math.min(tag >>> Wire.TAG_TYPE_BITS, lastField + 1);
             if (field < previousField || nextOffset > end) {
                 throw Wire.createMalformedField(offset);
             }

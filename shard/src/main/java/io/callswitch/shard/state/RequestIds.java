@@ -2,7 +2,6 @@ package io.callswitch.shard.state;
 
 import java.util.HexFormat;
 import java.util.UUID;
-import java.util.regex.Pattern;
 
 /** Reads the time in a request id. */
 public final class RequestIds {
@@ -10,7 +9,7 @@ public final class RequestIds {
     public static final long NO_TIME = -1;
 
     /** Each {@code x} is a hexadecimal digit, and {@code v} is the variant. */
-private static final String UUID_V7_LAYOUT = "xxxxxxxx-xxxx-7xxx-vxxx-xxxxxxxxxxxx";
+    private static final String UUID_V7_LAYOUT = "xxxxxxxx-xxxx-7xxx-vxxx-xxxxxxxxxxxx";
 
     private RequestIds() {}
 
@@ -19,18 +18,19 @@ private static final String UUID_V7_LAYOUT = "xxxxxxxx-xxxx-7xxx-vxxx-xxxxxxxxxx
         if (!isUuidV7(requestId)) {
             return NO_TIME;
         }
-        return (UUID.fromString(requestId).getMostSignificantBits() >>> Short.SIZE) * 1000; }
+        return (UUID.fromString(requestId).getMostSignificantBits() >>> Short.SIZE) * 1000;
+    }
 
-private static boolean isUuidV7(String requestId) {
- boolean matches = requestId.length() == UUID_V7_LAYOUT.length();
- for (int index = 0; matches && index < requestId.length(); index++) {
-  char character = requestId.charAt(index);
-  matches = switch (UUID_V7_LAYOUT.charAt(index)) {
-   case 'x' -> HexFormat.isHexDigit(character);
-   case 'v' -> "89abAB".indexOf(character) >= 0;
-   default -> character == UUID_V7_LAYOUT.charAt(index);
-  };
- }
- return matches;
-}
+    private static boolean isUuidV7(String requestId) {
+        boolean matches = requestId.length() == UUID_V7_LAYOUT.length();
+        for (int index = 0; matches && index < requestId.length(); index++) {
+            char character = requestId.charAt(index);
+            matches = switch (UUID_V7_LAYOUT.charAt(index)) {
+                case 'x' -> HexFormat.isHexDigit(character);
+                case 'v' -> "89abAB".indexOf(character) >= 0;
+                default -> character == UUID_V7_LAYOUT.charAt(index);
+            };
+        }
+        return matches;
+    }
 }
