@@ -4,6 +4,7 @@ import io.callswitch.runtime.CycleEndTask;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules the readers of stored events on one loop. They take turns within a small budget per cycle, so a live round
@@ -24,13 +25,17 @@ final class CatchUp {
     private final Deque<BacklogReader> readyReaders = new ArrayDeque<>();
     private long previousLiveBytes;
 
+    /** The encoder that workers apply in advance. A reader with another one encodes on the loop. */
+    private @Nullable PageEncoder latestEncoder;
+
     CatchUp(LoopContext context, LiveFanOut fanOut) {
         this.context = context;
         this.fanOut = fanOut;
         DeliverySettings settings = context.settings();
         var renderedCache = new PageCache((long) RENDERED_CACHE_PAGES * settings.pageBytes());
         var compactCache = new PageCache(context.divideLimit(settings.pageCacheBytes()));
-        renderedLoader = new PageLoader(context, fanOut, renderedCache, RenderedPage::new, this::addReader);
+        renderedLoader = new PageLoader(
+                context, fanOut, renderedCache, batch -> new RenderedPage(batch, latestEncoder), this::addReader);
         compactLoader = new PageLoader(
                 context, fanOut, compactCache, batch -> new CompactPage(batch, decodedEvents), this::addReader);
         readTask = new CycleEndTask(context.scheduler(), this::serveReaders);
@@ -51,7 +56,9 @@ final class CatchUp {
         compactLoader.selectPriorityReader(findReadyReaders(compactLoader));
         ScanBudget budget = createBudget();
         while (!readyReaders.isEmpty() && !budget.isSpent()) {
-            serveReader(readyReaders.remove(), budget);
+            BacklogReader reader = readyReaders.remove();
+            serveReader(reader, budget);
+            reader.finishTurn();
         }
         if (!readyReaders.isEmpty()) {
             context.scheduler().execute(readTask::requestRun);
@@ -76,7 +83,7 @@ final class CatchUp {
     }
 
     private PageLoader selectLoader(BacklogReader reader) {
-        return reader.needsAllJson() ? renderedLoader : compactLoader;
+        return reader.findPageEncoder() != null ? renderedLoader : compactLoader;
     }
 
     /**
@@ -85,6 +92,9 @@ final class CatchUp {
      */
     private void serveReader(BacklogReader reader, ScanBudget budget) {
         PageLoader loader = selectLoader(reader);
+        if (loader.equals(renderedLoader)) {
+            latestEncoder = reader.findPageEncoder();
+        }
         boolean turnFinished = false;
         while (reader.continueReading()) {
             if (turnFinished || budget.isSpent()) {

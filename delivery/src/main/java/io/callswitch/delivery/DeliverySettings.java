@@ -44,7 +44,7 @@ public record DeliverySettings(
                 /* roundBytes= */ 384 << 10,
                 /* maxPendingBytes= */ 16 << 20,
                 /* recentBytes= */ 1 << 20,
-                /* pageBytes= */ 256 << 10,
+                /* pageBytes= */ 112 << 10,
                 /* pageCacheBytes= */ 32 << 20,
                 /* catchUpEventsPerCycle= */ 4096,
                 /* catchUpJsonBytesPerCycle= */ 256 << 10,

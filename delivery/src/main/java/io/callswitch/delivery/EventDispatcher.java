@@ -62,7 +62,7 @@ final class EventDispatcher implements FeedListener {
             return;
         }
         var page = new RenderedPage(
-                EventBatch.concatenateBatches(batches.getFirst().firstOffset(), batches));
+                EventBatch.concatenateBatches(batches.getFirst().firstOffset(), batches), /* expectedEncoder= */ null);
         batches.clear();
         byteCount = 0;
         for (DeliveryLoop loop : loops) {

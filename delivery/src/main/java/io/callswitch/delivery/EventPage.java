@@ -61,7 +61,8 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
             EventMatcher matcher,
             ScanBudget budget,
             Predicate<FeedEvent> receiver) {
-        long[] signatures = getSignatures(matcher.getIndexedField(), budget);
+        long[] signatures =
+                matcher.matchesAll() ? new long[getEventCount()] : getSignatures(matcher.getIndexedField(), budget);
         int index = (int) (afterOffset + 1 - getFirstOffset());
         int endIndex = (int) (Math.min(limitOffset, getLastOffset()) + 1 - getFirstOffset());
         do {

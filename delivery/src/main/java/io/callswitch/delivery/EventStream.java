@@ -8,6 +8,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One consumer's position in the feed. It holds no events: a stream that is behind reads them again.
@@ -195,10 +196,14 @@ public final class EventStream {
     private void sendEvents(List<FeedEvent> events, long nowMicros) {
         if (!events.isEmpty()) {
             sink.sendEvents(events);
-            lastSendMicros = nowMicros;
-            metrics.deliveredEvents.add(events.size());
-            metrics.writes.increment();
+            recordSend(events.size(), nowMicros);
         }
+    }
+
+    private void recordSend(int eventCount, long nowMicros) {
+        lastSendMicros = nowMicros;
+        metrics.deliveredEvents.add(eventCount);
+        metrics.writes.increment();
     }
 
     /** Deadlines are rounded up to a tenth of the interval, so that idle streams share wake-ups. */
@@ -229,14 +234,17 @@ public final class EventStream {
     }
 
     private final class StreamReader implements BacklogReader {
+        /** The events of this turn, which share one write because a recent page has few. */
+        private List<FeedEvent> matches = new ArrayList<>();
+
         @Override
         public long getPosition() {
             return position;
         }
 
         @Override
-        public boolean needsAllJson() {
-            return matcher.matchesAll();
+        public @Nullable PageEncoder findPageEncoder() {
+            return matcher.matchesAll() ? sink.getEncoder() : null;
         }
 
         @Override
@@ -258,15 +266,33 @@ public final class EventStream {
 
         @Override
         public void readPage(EventPage page, ScanBudget budget) {
-            List<FeedEvent> matches = new ArrayList<>();
+            if (page instanceof RenderedPage rendered && needsWholePage(page)) {
+                finishTurn();
+                sink.sendEncodedEvents(rendered.getEvents(), rendered.encodeOnce(sink.getEncoder()));
+                recordSend(page.getEventCount(), getScheduler().getMonotonicMicros());
+                budget.chargeSend(rendered.getJsonByteCount());
+                position = page.getLastOffset();
+                return;
+            }
             position = page.scanEvents(position, getLimitOffset(), matcher, budget, event -> {
                 if (isUnsent(event)) {
                     matches.add(event);
-                    budget.chargeSend(event);
+                    budget.chargeSend(event.getJson().length);
                 }
                 return true;
             });
-            sendEvents(matches, getScheduler().getMonotonicMicros());
+        }
+
+        @Override
+        public void finishTurn() {
+            if (!matches.isEmpty()) {
+                sendEvents(matches, getScheduler().getMonotonicMicros());
+                matches = new ArrayList<>();
+            }
+        }
+
+        private boolean needsWholePage(EventPage page) {
+            return matcher.matchesAll() && page.getFirstOffset() > Math.max(position, acked.getHighestOffset());
         }
 
         @Override

@@ -4,18 +4,20 @@ import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.WireMessage;
+import org.jspecify.annotations.Nullable;
 
-/** An event that is ready to be matched and sent. Immutable. */
+/** An event that is ready to be matched and sent. Thread-safe. */
 public final class FeedEvent {
     private final long offset;
     private final WireMessage encoded;
-    private final FilterKeys keys;
     private final byte[] json;
+
+    /** Threads may race to set it, which is safe because a record's fields are final. */
+    private @Nullable FilterKeys keys;
 
     FeedEvent(long offset, WireMessage encoded, EventJson renderer) {
         this.offset = offset;
         this.encoded = encoded;
-        keys = FilterKeys.fromEvent(encoded);
         json = renderer.renderEncodedEvent(offset, encoded);
     }
 
@@ -34,6 +36,11 @@ public final class FeedEvent {
     }
 
     FilterKeys getKeys() {
-        return keys;
+        FilterKeys result = keys;
+        if (result == null) {
+            result = FilterKeys.fromEvent(encoded);
+            keys = result;
+        }
+        return result;
     }
 }

@@ -4,6 +4,7 @@ import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.protocol.Problem;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds how far the feed has no unacknowledged event that matches a filter. */
 final class MatchSearch implements BacklogReader {
@@ -38,8 +39,8 @@ final class MatchSearch implements BacklogReader {
     }
 
     @Override
-    public boolean needsAllJson() {
-        return false;
+    public @Nullable PageEncoder findPageEncoder() {
+        return null;
     }
 
     @Override

@@ -12,10 +12,15 @@ import org.jspecify.annotations.Nullable;
 /** A page whose events are all decoded and rendered once, by the first thread that needs them. Thread-safe. */
 final class RenderedPage extends EventPage {
     private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();
+    private final Map<PageEncoder, byte[]> bytesByEncoder = new ConcurrentHashMap<>();
+    private final @Nullable PageEncoder expectedEncoder;
+    private int jsonByteCount;
     private volatile @Nullable List<FeedEvent> events;
 
-    RenderedPage(EventBatch batch) {
+    /** {@link #prepare} applies {@code expectedEncoder}. */
+    RenderedPage(EventBatch batch, @Nullable PageEncoder expectedEncoder) {
         super(batch);
+        this.expectedEncoder = expectedEncoder;
     }
 
     List<FeedEvent> getEvents() {
@@ -25,7 +30,19 @@ final class RenderedPage extends EventPage {
 
     @Override
     void prepare() {
-        signaturesByField.computeIfAbsent(IndexedField.TYPE, this::computeSignatures);
+        if (expectedEncoder != null) {
+            encodeOnce(expectedEncoder);
+        }
+    }
+
+    /** The caller must not modify the result. */
+    byte[] encodeOnce(PageEncoder encoder) {
+        return bytesByEncoder.computeIfAbsent(encoder, _ -> encoder.encodeEvents(getEvents()));
+    }
+
+    /** Must be called after {@link #getEvents}. */
+    int getJsonByteCount() {
+        return jsonByteCount;
     }
 
     @Override
@@ -54,6 +71,7 @@ final class RenderedPage extends EventPage {
             var renderer = new EventJson();
             for (int index = 0; index < getEventCount(); index++) {
                 rendered.add(decodeEvent(index, renderer));
+                jsonByteCount += rendered.getLast().getJson().length;
             }
             events = rendered;
         }

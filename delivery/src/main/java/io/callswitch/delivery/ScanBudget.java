@@ -21,7 +21,7 @@ final class ScanBudget {
         eventCount -= inspectedCount + skippedCount / SKIPS_PER_MATCH;
     }
 
-    void chargeSend(FeedEvent event) {
-        jsonByteCount -= event.getJson().length;
+    void chargeSend(int byteCount) {
+        jsonByteCount -= byteCount;
     }
 }

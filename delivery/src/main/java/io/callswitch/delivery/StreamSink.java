@@ -27,6 +27,16 @@ public interface StreamSink {
      */
     void sendEvents(List<FeedEvent> events);
 
+    /** Returns the conversion that may run on a worker, once for all streams. The default is for a sink with no bytes. */
+    default PageEncoder getEncoder() {
+        return _ -> new byte[0];
+    }
+
+    /** Sends events that {@link #getEncoder} has converted to {@code encoded}, which other streams may share. */
+    default void sendEncodedEvents(List<FeedEvent> events, byte[] encoded) {
+        sendEvents(events);
+    }
+
     /** Reports that every matching event up to {@code scannedOffset} was sent or acknowledged. */
     void sendHeartbeat(long scannedOffset);
 

@@ -4,6 +4,7 @@ import io.callswitch.calls.json.RequestJson;
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.EventStream;
 import io.callswitch.delivery.FeedEvent;
+import io.callswitch.delivery.PageEncoder;
 import io.callswitch.delivery.StreamRequest;
 import io.callswitch.delivery.StreamSink;
 import io.callswitch.feed.FeedListener;
@@ -16,6 +17,7 @@ import io.callswitch.server.http.Json;
 import io.callswitch.server.http.ProblemJson;
 import io.callswitch.server.http.StreamConnection;
 import io.callswitch.server.http.StreamListener;
+import io.callswitch.server.http.WebSocketFrames;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.time.Duration;
@@ -89,6 +91,18 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     @Override
     public void sendEvents(List<FeedEvent> events) {
         writeFrames(frameCache.getFrames(getConnection().getAllocator(), format, events));
+    }
+
+    @Override
+    public PageEncoder getEncoder() {
+        return format.getCacheKey();
+    }
+
+    @Override
+    public void sendEncodedEvents(List<FeedEvent> events, byte[] encoded) {
+        int start = WebSocketFrames.MAX_HEADER_BYTES;
+        ByteBuf frames = getConnection().getAllocator().directBuffer(start + encoded.length);
+        writeFrames(frames.setIndex(start, start).writeBytes(encoded));
     }
 
     @Override

@@ -32,6 +32,13 @@ final class FrameCompressor {
 
     private FrameCompressor() {}
 
+    /** Extracts and links the native library, which would otherwise stall the thread of the first compressed stream. */
+    static void loadLibrary() {
+        try (var context = new ZstdCompressCtx()) {
+            context.compress(new byte[MIN_COMPRESSED_BYTES]);
+        }
+    }
+
     static int getMaxFrameBytes(int contentBytes) {
         return Math.toIntExact(Zstd.compressBound(contentBytes));
     }

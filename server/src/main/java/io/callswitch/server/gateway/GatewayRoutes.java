@@ -26,6 +26,7 @@ public final class GatewayRoutes {
     /** The loops of {@code gateway} must run on the schedulers that serve HTTP connections. */
     public GatewayRoutes(Gateway gateway) {
         this.gateway = gateway;
+        FrameCompressor.loadLibrary();
         gateway.getLoops().forEach(loop -> frameCaches.put(loop.getScheduler(), new FrameCache(loop.getScheduler())));
     }
 

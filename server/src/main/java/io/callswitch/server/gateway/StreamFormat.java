@@ -1,10 +1,12 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.delivery.FeedEvent;
+import io.callswitch.delivery.PageEncoder;
 import io.callswitch.server.http.Json;
 import io.callswitch.server.http.WebSocketFrames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,11 +18,19 @@ import tools.jackson.core.JsonGenerator;
  * @param compressed whether each write is a Zstandard frame of server-sent events, which a WebSocket sends as one binary
  *     message
  */
-record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) {
+record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) implements PageEncoder {
     /** Covers either transport's framing of one event. */
     private static final int MAX_FRAMING_BYTES = 32;
 
     private static final byte[] MESSAGE_END = {'\n', '\n'};
+
+    @Override
+    public byte[] encodeEvents(List<FeedEvent> events) {
+        ByteBuf frames = frameEvents(ByteBufAllocator.DEFAULT, events);
+        byte[] bytes = ByteBufUtil.getBytes(frames);
+        frames.release();
+        return bytes;
+    }
 
     ByteBuf frameEvents(ByteBufAllocator allocator, List<FeedEvent> events) {
         int capacity = 0;
