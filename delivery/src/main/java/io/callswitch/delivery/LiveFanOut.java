@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends new events to the streams that have no backlog, in rounds of at most one write per stream. A socket write costs
  * more than the events in it, so each round delays the next in proportion to its writes. An idle loop sends at once.
+ *
+ * <p>After that delay, the next round starts with the next commit, whose events then do not wait at all. A timer starts it
+ * if no commit follows.
  */
 final class LiveFanOut {
     private static final long MICROS_PER_SECOND = 1_000_000;
+
+    /** The shortest interval between two rounds, as a fraction of the longest. */
+    private static final double MIN_INTERVAL_FRACTION = 0.625;
 
     private final LoopContext context;
     private final DeliverySettings settings;
@@ -26,12 +33,13 @@ final class LiveFanOut {
     /** The core thread's changes, which a round applies when it starts. */
     private final Queue<Runnable> submittedChanges = new ConcurrentLinkedQueue<>();
 
-    private final AtomicBoolean roundScheduled = new AtomicBoolean();
+    private final AtomicBoolean roundRequested = new AtomicBoolean();
 
     private long pendingBytes;
     private long sentBytes;
     private long offset;
-    private long nextRoundMicros;
+    private volatile long nextRoundMicros;
+    private Scheduler.Timer deadlineTimer = () -> {};
 
     LiveFanOut(LoopContext context, long offset) {
         this.context = context;
@@ -78,10 +86,16 @@ final class LiveFanOut {
         submitChange(() -> skipTo(newOffset));
     }
 
-    /** Wakes the loop only if no round is scheduled, so a busy loop wakes per round and not per commit. */
+    /** Wakes the loop only if a round is due, so a busy loop wakes per round and not per commit. */
     private void submitChange(Runnable change) {
         submittedChanges.add(change);
-        if (!roundScheduled.getAndSet(true)) {
+        requestRoundIfDue();
+    }
+
+    private void requestRoundIfDue() {
+        if (context.scheduler().getMonotonicMicros() >= nextRoundMicros
+                && !submittedChanges.isEmpty()
+                && !roundRequested.getAndSet(true)) {
             context.scheduler().execute(roundTask::requestRun);
         }
     }
@@ -103,6 +117,7 @@ final class LiveFanOut {
     }
 
     private void runRound() {
+        roundRequested.set(true);
         for (Runnable change = submittedChanges.poll(); change != null; change = submittedChanges.poll()) {
             change.run();
         }
@@ -127,17 +142,12 @@ final class LiveFanOut {
     }
 
     private void scheduleNextRound() {
-        long delayMicros = nextRoundMicros - context.scheduler().getMonotonicMicros();
         if (!pendingPages.isEmpty()) {
             // The next cycle, so that the sockets are flushed in between.
             context.scheduler().execute(roundTask::requestRun);
-        } else if (delayMicros > 0) {
-            context.scheduler().schedule(delayMicros, roundTask::requestRun);
         } else {
-            roundScheduled.set(false);
-            if (!submittedChanges.isEmpty()) {
-                submitChange(() -> {});
-            }
+            roundRequested.set(false);
+            requestRoundIfDue();
         }
     }
 
@@ -162,8 +172,20 @@ final class LiveFanOut {
             }
         }
         fullStreams.forEach(EventStream::startCatchUp);
-        long intervalMicros = writeCount * MICROS_PER_SECOND / context.divideLimit(settings.writesPerSecond());
-        nextRoundMicros = nowMicros + Math.min(intervalMicros, settings.maxRoundIntervalMicros());
+        delayNextRound(nowMicros, writeCount);
         context.metrics().rounds.increment();
+    }
+
+    private void delayNextRound(long startMicros, long writeCount) {
+        long minIntervalMicros =
+                Math.min(writeCount * MICROS_PER_SECOND / context.divideLimit(settings.writesPerSecond()), (long)
+                        (settings.maxRoundIntervalMicros() * MIN_INTERVAL_FRACTION));
+        long elapsedMicros = context.scheduler().getMonotonicMicros() - startMicros;
+        nextRoundMicros = startMicros + minIntervalMicros;
+        deadlineTimer.cancel();
+        if (elapsedMicros < minIntervalMicros) {
+            long maxIntervalMicros = (long) (minIntervalMicros / MIN_INTERVAL_FRACTION);
+            deadlineTimer = context.scheduler().schedule(maxIntervalMicros - elapsedMicros, roundTask::requestRun);
+        }
     }
 }
