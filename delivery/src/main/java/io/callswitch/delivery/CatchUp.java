@@ -4,7 +4,6 @@ import io.callswitch.runtime.CycleEndTask;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Schedules the readers of stored events on one loop. They take turns within a small budget per cycle, so a live round
@@ -25,8 +24,8 @@ final class CatchUp {
     private final Deque<BacklogReader> readyReaders = new ArrayDeque<>();
     private long previousLiveBytes;
 
-    /** The encoder that workers apply in advance. A reader with another one encodes on the loop. */
-    private @Nullable PageEncoder latestEncoder;
+    /** Workers apply the latest reader's encoder. A reader with another one encodes on the loop. */
+    private List<PageEncoder> expectedEncoders = List.of();
 
     CatchUp(LoopContext context, LiveFanOut fanOut) {
         this.context = context;
@@ -35,7 +34,7 @@ final class CatchUp {
         var renderedCache = new PageCache((long) RENDERED_CACHE_PAGES * settings.pageBytes());
         var compactCache = new PageCache(context.divideLimit(settings.pageCacheBytes()));
         renderedLoader = new PageLoader(
-                context, fanOut, renderedCache, batch -> new RenderedPage(batch, latestEncoder), this::addReader);
+                context, fanOut, renderedCache, batch -> new RenderedPage(batch, expectedEncoders), this::addReader);
         compactLoader = new PageLoader(
                 context, fanOut, compactCache, batch -> new CompactPage(batch, decodedEvents), this::addReader);
         readTask = new CycleEndTask(context.scheduler(), this::serveReaders);
@@ -92,8 +91,9 @@ final class CatchUp {
      */
     private void serveReader(BacklogReader reader, ScanBudget budget) {
         PageLoader loader = selectLoader(reader);
-        if (loader.equals(renderedLoader)) {
-            latestEncoder = reader.findPageEncoder();
+        PageEncoder encoder = reader.findPageEncoder();
+        if (encoder != null) {
+            expectedEncoders = List.of(encoder);
         }
         boolean turnFinished = false;
         while (reader.continueReading()) {

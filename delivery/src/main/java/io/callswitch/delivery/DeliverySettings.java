@@ -35,11 +35,16 @@ public record DeliverySettings(
         int catchUpJsonBytesPerCycle,
         int pauseAckedOffsets,
         int maxPendingQueries) {
+    /** Returns the size from which a live page is worth encoding on a worker, once for all loops. */
+    int getLargePageBytes() {
+        return roundBytes / 12;
+    }
+
     public static DeliverySettings createDefault() {
         return new DeliverySettings(
                 /* maxStreams= */ 20_000,
                 /* maxStartingStreams= */ 2048,
-                /* writesPerSecond= */ 10_000,
+                /* writesPerSecond= */ 20_000,
                 /* maxRoundIntervalMicros= */ 5000,
                 /* roundBytes= */ 384 << 10,
                 /* maxPendingBytes= */ 16 << 20,

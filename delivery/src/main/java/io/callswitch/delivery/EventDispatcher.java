@@ -5,20 +5,35 @@ import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.Worker;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
-/** Hands the events that the core thread applied in one cycle to every delivery loop, still encoded. */
+/**
+ * Hands the events that the core thread applied in one cycle to every delivery loop, still encoded. At high rates, workers
+ * render and compress the pages ahead of the loops, which do whatever the workers have not started.
+ */
 final class EventDispatcher implements FeedListener {
+    private static final int WORKER_COUNT = 3;
+    private static final int MAX_PREPARING_PAGES = 32;
+
+    private final Scheduler core;
+    private final Queue<Worker> workers = new ArrayDeque<>();
+    private final int largePageBytes;
     private final Feed feed;
     private final List<DeliveryLoop> loops;
     private final int maxPageBytes;
     private final CycleEndTask dispatchTask;
     private final List<EventBatch> batches = new ArrayList<>();
+    private int preparingCount;
     private long byteCount;
     private long lastOffset;
 
     EventDispatcher(Scheduler core, Feed feed, List<DeliveryLoop> loops, DeliverySettings settings) {
+        this.core = core;
+        largePageBytes = settings.getLargePageBytes();
         this.feed = feed;
         this.loops = loops;
         maxPageBytes = settings.roundBytes() / 2;
@@ -61,8 +76,20 @@ final class EventDispatcher implements FeedListener {
         if (batches.isEmpty()) {
             return;
         }
+        List<PageEncoder> encoders = byteCount < largePageBytes
+                ? List.of()
+                : loops.stream()
+                        .flatMap(loop -> loop.getFanOut().getLatestEncoders().stream())
+                        .distinct()
+                        .toList();
         var page = new RenderedPage(
-                EventBatch.concatenateBatches(batches.getFirst().firstOffset(), batches), /* expectedEncoder= */ null);
+                EventBatch.concatenateBatches(batches.getFirst().firstOffset(), batches), encoders);
+        if (!encoders.isEmpty() && preparingCount < MAX_PREPARING_PAGES) {
+            Worker worker = workers.size() < WORKER_COUNT ? core.createWorker("render") : workers.remove();
+            workers.add(worker);
+            preparingCount++;
+            worker.execute(page::prepare, () -> preparingCount--);
+        }
         batches.clear();
         byteCount = 0;
         for (DeliveryLoop loop : loops) {

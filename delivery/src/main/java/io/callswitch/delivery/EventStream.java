@@ -137,15 +137,22 @@ public final class EventStream {
         }
     }
 
-    /** Sends the matching events of a live round. Returns false, having sent nothing, if the sink is full. */
-    boolean trySendRound(List<FeedEvent> events, long nowMicros) {
+    /**
+     * Sends the matching events of a live round. Returns false, having sent nothing, if the sink is full.
+     *
+     * @param sharedPages all pages of the round if an unfiltered stream should send their encodings, and otherwise none
+     */
+    boolean trySendRound(List<FeedEvent> events, List<RenderedPage> sharedPages, long nowMicros) {
         if (!sink.isWritable()) {
             return false;
         }
-        if (events.getFirst().getOffset() > Math.max(position, acked.getHighestOffset())) {
+        if (events.getFirst().getOffset() <= Math.max(position, acked.getHighestOffset())) {
+            sendEvents(events.stream().filter(this::isUnsent).toList(), nowMicros);
+        } else if (sharedPages.isEmpty() || !matcher.matchesAll()) {
             sendEvents(events, nowMicros);
         } else {
-            sendEvents(events.stream().filter(this::isUnsent).toList(), nowMicros);
+            sendPages(events, sharedPages, nowMicros);
+            loop.getFanOut().recordEncoder(sink.getEncoder());
         }
         position = Math.max(position, events.getLast().getOffset());
         return true;
@@ -198,6 +205,13 @@ public final class EventStream {
             sink.sendEvents(events);
             recordSend(events.size(), nowMicros);
         }
+    }
+
+    private void sendPages(List<FeedEvent> events, List<RenderedPage> pages, long nowMicros) {
+        PageEncoder encoder = sink.getEncoder();
+        sink.sendEncodedEvents(
+                events, pages.stream().map(page -> page.encodeOnce(encoder)).toList());
+        recordSend(events.size(), nowMicros);
     }
 
     private void recordSend(int eventCount, long nowMicros) {
@@ -268,8 +282,8 @@ public final class EventStream {
         public void readPage(EventPage page, ScanBudget budget) {
             if (page instanceof RenderedPage rendered && needsWholePage(page)) {
                 finishTurn();
-                sink.sendEncodedEvents(rendered.getEvents(), rendered.encodeOnce(sink.getEncoder()));
-                recordSend(page.getEventCount(), getScheduler().getMonotonicMicros());
+                sendPages(
+                        rendered.getEvents(), List.of(rendered), getScheduler().getMonotonicMicros());
                 budget.chargeSend(rendered.getJsonByteCount());
                 position = page.getLastOffset();
                 return;

@@ -5,8 +5,10 @@ import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,8 @@ final class LiveFanOut {
 
     private final AtomicBoolean roundRequested = new AtomicBoolean();
 
+    private final Set<PageEncoder> roundEncoders = new LinkedHashSet<>();
+    private volatile List<PageEncoder> latestEncoders = List.of();
     private long pendingBytes;
     private long sentBytes;
     private long offset;
@@ -63,6 +67,15 @@ final class LiveFanOut {
     @Nullable
     EventPage findRecentPage(long eventOffset) {
         return recentPages.findPage(eventOffset);
+    }
+
+    /** Returns the encoders that the latest round applied to whole pages. Thread-safe. */
+    List<PageEncoder> getLatestEncoders() {
+        return latestEncoders;
+    }
+
+    void recordEncoder(PageEncoder encoder) {
+        roundEncoders.add(encoder);
     }
 
     /** Adds a stream whose position is at least {@link #getOffset}. */
@@ -133,8 +146,10 @@ final class LiveFanOut {
         sentBytes += roundBytes;
         if (!pages.isEmpty()) {
             if (!groups.isEmpty()) {
-                sendPages(pages);
+                sendPages(pages, roundBytes / pages.size() >= settings.getLargePageBytes() ? pages : List.of());
             }
+            latestEncoders = List.copyOf(roundEncoders);
+            roundEncoders.clear();
             pages.forEach(this::recordLatency);
             offset = pages.getLast().getLastOffset();
         }
@@ -158,13 +173,13 @@ final class LiveFanOut {
         context.metrics().latency.recordDuration(latencyMicros, page.getEventCount());
     }
 
-    private void sendPages(List<RenderedPage> pages) {
+    private void sendPages(List<RenderedPage> pages, List<RenderedPage> sharedPages) {
         long nowMicros = context.scheduler().getMonotonicMicros();
         long writeCount = 0;
         List<EventStream> fullStreams = new ArrayList<>();
         for (StreamGroups.Match match : groups.matchPages(pages)) {
             for (EventStream stream : match.streams()) {
-                if (stream.trySendRound(match.events(), nowMicros)) {
+                if (stream.trySendRound(match.events(), sharedPages, nowMicros)) {
                     writeCount++;
                 } else {
                     fullStreams.add(stream);

@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class RenderedPage extends EventPage {
     private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();
     private final Map<PageEncoder, byte[]> bytesByEncoder = new ConcurrentHashMap<>();
-    private final @Nullable PageEncoder expectedEncoder;
+    private final List<PageEncoder> expectedEncoders;
     private int jsonByteCount;
     private volatile @Nullable List<FeedEvent> events;
 
-    /** {@link #prepare} applies {@code expectedEncoder}. */
-    RenderedPage(EventBatch batch, @Nullable PageEncoder expectedEncoder) {
+    /** {@link #prepare} applies {@code expectedEncoders}. */
+    RenderedPage(EventBatch batch, List<PageEncoder> expectedEncoders) {
         super(batch);
-        this.expectedEncoder = expectedEncoder;
+        this.expectedEncoders = expectedEncoders;
     }
 
     List<FeedEvent> getEvents() {
@@ -30,9 +30,7 @@ final class RenderedPage extends EventPage {
 
     @Override
     void prepare() {
-        if (expectedEncoder != null) {
-            encodeOnce(expectedEncoder);
-        }
+        expectedEncoders.forEach(this::encodeOnce);
     }
 
     /** The caller must not modify the result. */

@@ -32,8 +32,8 @@ public interface StreamSink {
         return _ -> new byte[0];
     }
 
-    /** Sends events that {@link #getEncoder} has converted to {@code encoded}, which other streams may share. */
-    default void sendEncodedEvents(List<FeedEvent> events, byte[] encoded) {
+    /** Sends events that {@link #getEncoder} has converted to {@code pages}, as {@link #sendEvents} does. */
+    default void sendEncodedEvents(List<FeedEvent> events, List<byte[]> pages) {
         sendEvents(events);
     }
 

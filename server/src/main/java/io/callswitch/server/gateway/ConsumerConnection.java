@@ -17,7 +17,6 @@ import io.callswitch.server.http.Json;
 import io.callswitch.server.http.ProblemJson;
 import io.callswitch.server.http.StreamConnection;
 import io.callswitch.server.http.StreamListener;
-import io.callswitch.server.http.WebSocketFrames;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.time.Duration;
@@ -90,7 +89,8 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void sendEvents(List<FeedEvent> events) {
-        writeFrames(frameCache.getFrames(getConnection().getAllocator(), format, events));
+        writeFrames(frameCache.getFrames(
+                format, events, () -> format.frameEvents(getConnection().getAllocator(), events)));
     }
 
     @Override
@@ -99,10 +99,9 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     }
 
     @Override
-    public void sendEncodedEvents(List<FeedEvent> events, byte[] encoded) {
-        int start = WebSocketFrames.MAX_HEADER_BYTES;
-        ByteBuf frames = getConnection().getAllocator().directBuffer(start + encoded.length);
-        writeFrames(frames.setIndex(start, start).writeBytes(encoded));
+    public void sendEncodedEvents(List<FeedEvent> events, List<byte[]> pages) {
+        writeFrames(frameCache.getFrames(
+                format, events, () -> StreamFormat.joinPages(getConnection().getAllocator(), pages)));
     }
 
     @Override

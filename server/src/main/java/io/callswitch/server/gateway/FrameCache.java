@@ -4,10 +4,10 @@ import io.callswitch.delivery.FeedEvent;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Keeps the frames of the latest list of events until the end of the cycle, so that its streams share one buffer. */
 final class FrameCache {
@@ -21,14 +21,14 @@ final class FrameCache {
 
     /** Returns a buffer that the caller must release and must not modify. */
     @SuppressWarnings("ReferenceEquality") // Streams with the same events receive the same list.
-    ByteBuf getFrames(ByteBufAllocator allocator, StreamFormat format, List<FeedEvent> events) {
+    ByteBuf getFrames(StreamFormat format, List<FeedEvent> events, Supplier<ByteBuf> framer) {
         if (events != framedEvents) {
             releaseFrames();
             framedEvents = events;
             releaseTask.requestRun();
         }
         return framesByFormat
-                .computeIfAbsent(format.getCacheKey(), _ -> format.frameEvents(allocator, events))
+                .computeIfAbsent(format.getCacheKey(), _ -> framer.get())
                 .retainedDuplicate();
     }
 

@@ -15,7 +15,7 @@ import tools.jackson.core.JsonGenerator;
 /**
  * Frames the messages of a stream, as WebSocket text frames or as server-sent events.
  *
- * @param compressed whether each write is a Zstandard frame of server-sent events, which a WebSocket sends as one binary
+ * @param compressed whether each write consists of Zstandard frames of server-sent events, which a WebSocket sends as one binary
  *     message
  */
 record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) implements PageEncoder {
@@ -30,6 +30,17 @@ record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) 
         byte[] bytes = ByteBufUtil.getBytes(frames);
         frames.release();
         return bytes;
+    }
+
+    /** Joins results of {@link #encodeEvents}, with room for {@link #addTransportHeader}. */
+    static ByteBuf joinPages(ByteBufAllocator allocator, List<byte[]> pages) {
+        int start = WebSocketFrames.MAX_HEADER_BYTES;
+        ByteBuf frames = allocator
+                .directBuffer(
+                        start + pages.stream().mapToInt(page -> page.length).sum())
+                .setIndex(start, start);
+        pages.forEach(frames::writeBytes);
+        return frames;
     }
 
     ByteBuf frameEvents(ByteBufAllocator allocator, List<FeedEvent> events) {
