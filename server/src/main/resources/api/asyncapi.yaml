@@ -8,7 +8,7 @@ info:
     In server-sent events, an event is unnamed and its id is its offset, while a control message is named after its
     `type`. `/openapi.json` describes the query parameters and the errors of a connection request.
     With `compression=zstd`, an event stream is a sequence of Zstandard frames of server-sent events. A WebSocket then
-    sends each as one binary frame, in which every `data:` line is one message.
+    sends whole frames in binary messages, in which every `data:` line is one message.
 defaultContentType: application/json
 servers:
   webSocket:

@@ -60,6 +60,7 @@ final class WarmUpTraffic {
                         .join();
                 consumers.add(client.consumeSubscription(name)
                         .transport(transport)
+                        .compression(consumers.size() % 3 == 0)
                         .handleOnIoThread()
                         .start(_ -> {}));
             }
