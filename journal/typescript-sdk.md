@@ -39,6 +39,13 @@ The guess that `node:http` would also be cheaper was wrong: the difference is wi
 The Java consumers leveled off at the same 190,000 events/s on both transports, which suggests that the gateway's catch-up path is the
 next limit; that was not profiled. A WebSocket command costs the client 80-100 µs, also not profiled.
 
+## Compression
+
+Node.js 20 has no Zstandard decoder, so the SDK uses `fzstd`, which is plain JavaScript and installs with no native build. In three
+alternating runs on an otherwise idle 8-core virtual machine, it raised the client's CPU from 6.2-7.4 to 10-13 µs an event, and lowered the rate
+from 133,000-163,000 to 87,000-107,000 events/s. That is under the SDK's target, so compression is off by default. Native and WebAssembly
+decoders were not measured. Pages do not ask for it: one agent's batches are below the size that a gateway compresses.
+
 ## Retries
 
 The Java SDK leaves an unanswered attempt open while it tries the next node. This SDK aborts the attempt and doubles the timeout, which
@@ -48,4 +55,4 @@ deadline: it could only time out, and would turn a definite refusal into an unkn
 ## Planted bugs
 
 The tests failed, as they should, when a join ignored its sources in the parallel dispatcher, and when a reconnect did not skip the
-offsets that it had already received.
+offsets that it had already received. With server-sent events, the eight-tab test stopped at the seventh tab.
