@@ -34,6 +34,7 @@ export type HistoryRecord =
   | { kind: "event"; json: string; timeMs: number }
   | { kind: "snapshot"; offset: number; sequenceSum: number }
   | { kind: "journal"; callId: string; offsets: number[] }
+  | { kind: "state"; callId: string; expected: unknown; actual: unknown }
   | { kind: "failure"; detail: string };
 
 export type Recorder = (record: HistoryRecord) => void;

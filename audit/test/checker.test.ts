@@ -171,6 +171,16 @@ const PLANTED_VIOLATIONS: [Rule, string, (fixture: Fixture) => unknown][] = [
     "a confirmed call that is not found",
     ({ records }) => records.push({ kind: "read", callId: "a", ...createAttempt(404, { outcome: "rejected" }, 5) }),
   ],
+  [
+    "same_outcome",
+    "an outcome that expires early",
+    ({ records }) => records.push(createCommand("play", 410, { outcome: "expired" })),
+  ],
+  [
+    "call_state",
+    "a lost attribute",
+    ({ records }) => records.push({ kind: "state", callId: "a", expected: { key: 1 }, actual: {} }),
+  ],
   ["exact_delivery", "a skipped delivery", (fixture) => fixture.deliveredOffsets.splice(3, 1)],
   ["exact_delivery", "a missing last delivery", (fixture) => fixture.deliveredOffsets.pop()],
   ["exact_delivery", "a repeated delivery", (fixture) => fixture.deliveredOffsets.push(11)],

@@ -1,5 +1,7 @@
 import { after, before, describe } from "node:test";
 import { registerCommandTests } from "./contract/commands.js";
+import { registerCompressionTests } from "./contract/compression.js";
+import { registerCredentialTests } from "./contract/credentials.js";
 import { registerOperationTests } from "./contract/operations.js";
 import { registerRequestTests } from "./contract/requests.js";
 import { registerSlowConsumerTests } from "./contract/slow-consumers.js";
@@ -16,6 +18,8 @@ describe("the public contract of a local cluster", () => {
   registerCommandTests(api);
   registerRequestTests(api);
   registerSubscriptionTests(api);
+  registerCompressionTests(api);
+  registerCredentialTests(api);
   registerSlowConsumerTests(api);
   registerOperationTests(api);
 });

@@ -13,6 +13,8 @@ export interface Operation {
   results: { callId: string; sequence: number; timeMs: number }[];
 }
 
+const OUTCOME_LIFETIME_MS = 15 * 60_000;
+
 const STATUSES_BY_OUTCOME: Record<string, number[]> = {
   rejected: [400, 404, 409, 413, 422],
   refused: [401, 403, 408, 429, 503],
@@ -80,6 +82,9 @@ export class ActionRules {
     const operation = this.getOperation(key);
     operation.startMs = Math.min(operation.startMs, startMs);
     operation.isAlwaysRefused &&= reply?.body.outcome === "refused";
+    if (reply?.body.outcome === "expired" && endMs - operation.startMs < OUTCOME_LIFETIME_MS) {
+      this.violations.add("same_outcome", `${key} expired ${endMs - operation.startMs} ms after its first attempt`);
+    }
     if (reply === undefined || !isFinal(reply)) return;
     operation.finalReply ??= reply;
     operation.finalMs ??= endMs;

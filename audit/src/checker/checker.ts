@@ -1,3 +1,4 @@
+import { isDeepStrictEqual } from "node:util";
 import { crc32 } from "node:zlib";
 import type { CallEvent } from "../client/model.js";
 import { type HistoryRecord, INTERACTION_PREFIX, readHistory } from "../history.js";
@@ -16,6 +17,7 @@ export class Checker {
   private readonly checksums = [0];
   private readonly offsetsByCall = new Map<string, number[]>();
   private readonly queries: Extract<HistoryRecord, { kind: "snapshot" | "journal" }>[] = [];
+  private stateCount = 0;
 
   addRecord(record: HistoryRecord): void {
     switch (record.kind) {
@@ -28,6 +30,11 @@ export class Checker {
       case "snapshot":
       case "journal":
         this.queries.push(record);
+        return;
+      case "state":
+        this.stateCount++;
+        if (!isDeepStrictEqual(record.actual, record.expected))
+          this.violations.add("call_state", JSON.stringify(record));
         return;
       case "failure":
         return this.violations.add("progress", record.detail);
@@ -56,6 +63,7 @@ export class Checker {
       joins: this.feed.joinCount,
       actions: this.actions.operations.size,
       queries: this.queries.length,
+      states: this.stateCount,
       connections: consumers.reduce((sum, consumer) => sum + consumer.connectionCount, 0),
       deliveries: consumers.reduce((sum, consumer) => sum + consumer.deliveryCount, 0),
       timeline: formatTimeline(this.actions.operations.values()),

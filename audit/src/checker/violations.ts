@@ -12,6 +12,7 @@ export type Rule =
   | "no_effect"
   | "error_contract"
   | "linearizable_read"
+  | "call_state"
   | "exact_delivery"
   | "cursor"
   | "snapshot"

@@ -1,4 +1,6 @@
+import { StringDecoder } from "node:string_decoder";
 import { createParser } from "eventsource-parser";
+import { decompress, Decompress } from "fzstd";
 import WebSocket from "ws";
 import { createHeaders, openRequest, readReply, type RequestOptions } from "./http.js";
 import type { Control, Reply } from "./model.js";
@@ -35,6 +37,17 @@ export function openStream(transport: Transport, url: string, options: RequestOp
   return (transport === "sse" ? openServerSentEvents : openWebSocket)(url, options, listener);
 }
 
+function createChunkParser(listener: StreamListener): (chunk: Uint8Array) => void {
+  const decoder = new StringDecoder();
+  const parser = createParser({
+    onEvent({ event, data, id }) {
+      if (event === undefined) listener.onEvent(data, id);
+      else listener.onControl({ ...(JSON.parse(data) as Control), type: event }, id);
+    },
+  });
+  return (chunk) => parser.feed(decoder.write(chunk));
+}
+
 async function openServerSentEvents(
   url: string,
   options: RequestOptions,
@@ -43,13 +56,11 @@ async function openServerSentEvents(
   const headers = { accept: "text/event-stream", ...options.headers };
   const response = await openRequest("GET", url, { ...options, headers });
   if (response.statusCode !== 200) throw new StreamRefusedError(await readReply(response));
-  const parser = createParser({
-    onEvent({ event, data, id }) {
-      if (event === undefined) listener.onEvent(data, id);
-      else listener.onControl({ ...(JSON.parse(data) as Control), type: event }, id);
-    },
-  });
-  response.setEncoding("utf8").on("data", (chunk: string) => parser.feed(chunk));
+  const parseChunk = createChunkParser(listener);
+  if (response.headers["content-encoding"] === "zstd") {
+    const decoder = new Decompress(parseChunk);
+    response.on("data", (chunk: Buffer) => void decoder.push(chunk));
+  } else response.on("data", parseChunk);
   return { closed: new Promise((resolve) => response.on("close", resolve)), close: () => response.destroy() };
 }
 
@@ -57,8 +68,10 @@ function openWebSocket(url: string, options: RequestOptions, listener: StreamLis
   const { timeoutMs = 30_000 } = options;
   const socket = new WebSocket(url, { headers: createHeaders(options) });
   const idleTimer = setTimeout(() => socket.terminate(), timeoutMs);
+  const parseChunk = new URL(url).searchParams.get("compression") === "zstd" && createChunkParser(listener);
   socket.on("message", (data: Buffer) => {
     idleTimer.refresh();
+    if (parseChunk) return parseChunk(decompress(data));
     const json = data.toString();
     if (json.startsWith(EVENT_PREFIX)) listener.onEvent(json);
     else listener.onControl(JSON.parse(json) as Control);

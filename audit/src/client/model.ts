@@ -88,7 +88,7 @@ export interface Reply<Body = CallReply> {
 
 export interface Snapshot {
   offset: number;
-  calls: { call_id: string; sequence: number }[];
+  calls: CallReply[];
 }
 
 export function getNodeUrls(cluster: ClusterFile, role?: string): string[] {

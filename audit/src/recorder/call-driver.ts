@@ -55,8 +55,8 @@ export class CallDriver {
     );
   }
 
-  async readCall(callId: string): Promise<void> {
-    await this.sender.sendOnce({ kind: "read", callId });
+  readCall(callId: string): Promise<Reply | undefined> {
+    return this.sender.sendOnce({ kind: "read", callId });
   }
 
   /** A quarter of the actions get a concurrent duplicate, and a quarter a later one. */

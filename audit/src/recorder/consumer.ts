@@ -66,6 +66,7 @@ export class Consumer {
     const { subscription, transport } = this.plan;
     const query = new URLSearchParams(subscription && { instance_id: this.name, attempt: String(attempt) });
     if (!subscription?.resumesFromCursor) query.set("after_offset", String(this.position));
+    if (subscription && this.random.drawInteger(2) === 0) query.set("compression", "zstd");
     const url = `${this.drawGatewayUrl()}/v1${subscription ? `/subscriptions/${this.name}` : ""}/events?${query.toString()}`;
     this.epoch = undefined;
     const stream = await openStream(

@@ -8,6 +8,8 @@ import { CallDriver } from "./call-driver.js";
 import { CALL_FLOWS } from "./call-flows.js";
 import { CallTracker } from "./call-tracker.js";
 import { Consumer, type ConsumerPlan } from "./consumer.js";
+import { LateRetries } from "./late-retries.js";
+import { runLongCall } from "./long-call.js";
 import { Random } from "./random.js";
 
 export interface RecordingOptions {
@@ -38,11 +40,13 @@ const MAX_FLOW_PAUSE_MS = 500;
 export async function recordHistory(options: RecordingOptions): Promise<void> {
   const { cluster, stopSignal } = options;
   const calls = new CallTracker();
+  const random = new Random(options.seed);
+  const lateRetries = new LateRetries(random);
   const addRecord: Recorder = (record) => {
     calls.addRecord(record);
+    lateRetries.addRecord(record);
     options.addRecord(record);
   };
-  const random = new Random(options.seed);
   const sender = new ActionSender(cluster, random, addRecord);
   const recordFailure = (error: unknown) => addRecord({ kind: "failure", detail: String(error) });
 
@@ -81,7 +85,15 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
   const feedStopped = feedConsumer.consumeUntilStopped();
   const subscribersStopped = subscribers.map((subscriber) => subscriber.consumeUntilStopped().catch(recordFailure));
 
-  await Promise.all([recordSnapshots(), ...Array.from({ length: options.concurrentFlowCount }, runFlows)]);
+  const readSnapshot = (callId: string) => queryGateway<Snapshot>(`/v1/snapshot?call_ids=${callId}`);
+  await Promise.all([
+    recordSnapshots(),
+    ...Array.from({ length: options.concurrentFlowCount }).flatMap(() => [
+      runFlows(),
+      lateRetries.resendUntilStopped(sender, stopSignal),
+      runLongCall(new CallDriver(sender, random), { random, stopSignal, addRecord, readSnapshot }).catch(recordFailure),
+    ]),
+  ]);
   sender.close();
   await waitUntil(
     "the end of every call",

@@ -1,0 +1,69 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { CommandSocket } from "../../src/client/command-socket.js";
+import { sendRequest } from "../../src/client/http.js";
+import { waitUntil } from "../../src/wait.js";
+import { Application } from "../support/application.js";
+
+export function registerCredentialTests(api: Application): void {
+  const { cluster } = api;
+  const getAnonymousStatus = async (path: string, method = "GET") =>
+    (await sendRequest(method, cluster.getNode("gateway-2").url + path, {})).status;
+  const createTicket = (issuer: Application, path: string, fields = {}) =>
+    issuer.requireSuccess<{ path: string; ticket: string }>("POST", "/v1/tickets", { path, ...fields });
+
+  test("a ticket allows only GET of its path and filter, until it expires", async () => {
+    const { path, ticket } = await createTicket(api, "/v1/snapshot?agent_ids=a1");
+    assert.equal(await getAnonymousStatus(path), 200);
+    for (const otherPath of [
+      `${path}&agent_ids=a2`,
+      `${path}x`,
+      `/v1/snapshot?ticket=${ticket}`,
+      `/v1/snapshot?agent_ids=a1,a2&ticket=${ticket}`,
+      `/v1/subscriptions?agent_ids=a1&ticket=${ticket}`,
+    ]) {
+      assert.equal(await getAnonymousStatus(otherPath), 401, otherPath);
+    }
+    await api.requireSuccess("PUT", "/v1/subscriptions/ticketed", {});
+    assert.equal(await getAnonymousStatus((await createTicket(api, "/v1/subscriptions/ticketed")).path, "DELETE"), 401);
+
+    assert.equal((await api.sendRequest("POST", "/v1/tickets", { path: "/v1/events", ttl_seconds: 3601 })).status, 400);
+    const expiring = await createTicket(api, "/v1/snapshot", { ttl_seconds: 1 });
+    await waitUntil("the ticket's expiry", async () => (await getAnonymousStatus(expiring.path)) === 401, 30_000);
+  });
+
+  test("revocation ends a token's streams, sockets and tickets on every node, and not its successor's", async (context) => {
+    const scopes = ["events", "commands"];
+    const created = await api.sendRequest<{ token_id: string; token: string }>("POST", "/v1/tokens", {
+      application: "rotated",
+      scopes,
+    });
+    const revoked = new Application(cluster, "gateway-3", created.body.token);
+    const successor = await api.createApplication(scopes, "rotated");
+    await revoked.requireSuccess("PUT", "/v1/subscriptions/rotated", {});
+    const { path } = await createTicket(revoked, "/v1/snapshot");
+    assert.equal(await getAnonymousStatus(path), 200);
+    let closedStreamCount = 0;
+    for (const transport of ["sse", "websocket"] as const) {
+      void (await revoked.openStream(transport, "/v1/events")).closed.then(() => closedStreamCount++);
+    }
+    const stream = await successor.openStream("sse", "/v1/subscriptions/rotated/events");
+    context.after(() => stream.close());
+    const socket = new CommandSocket(cluster.getNode("switch-2").url, revoked.token, 30_000);
+    const message = { command: { type: "originate", to: "100", trunk: "manual", request_id: "rotated" } };
+    assert.equal((await socket.sendMessage(message)).status, 200);
+
+    await api.sendRequest("DELETE", `/v1/tokens/${created.body.token_id}`);
+    for (const node of cluster.file.nodes) {
+      await waitUntil(
+        `401 from ${node.id}`,
+        async () => (await revoked.useNode(node.id).sendRequest("GET", "/v1/cluster")).status === 401,
+        30_000,
+      );
+    }
+    await waitUntil("the end of the token's connections", () => closedStreamCount === 2 && socket.isClosed(), 30_000);
+    assert.equal(await getAnonymousStatus(path), 401);
+    const event = await successor.waitForResultEvent(await successor.createCall());
+    assert.deepEqual((await stream.readThrough(event.offset)).at(-1), event);
+  });
+}
