@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class LoadTest {
     private static final DeliverySettings SETTINGS = DeliverySettings.createSmall();
 
-    private final TestGateway node = new TestGateway(1, SETTINGS);
+    private TestGateway node = new TestGateway(1, SETTINGS);
 
     @Test
     void givesStreamsWithEqualFiltersTheSameList() {
@@ -34,6 +34,51 @@ class LoadTest {
         assertThat(sinks.get(1).writes.getFirst().getFirst().getJson())
                 .as("JSON on the other loop")
                 .isSameAs(events.getFirst().getJson());
+    }
+
+    @Test
+    void encodesALargeLivePageOnceForAllLoops() {
+        List<RecordingSink> sinks = startStreams(2, ALL, Long.MAX_VALUE);
+        node.runBriefly();
+
+        node.publishEvents("sales", 5);
+
+        assertThat(sinks.getFirst().encodedPages)
+                .singleElement()
+                .isSameAs(sinks.getLast().encodedPages.getFirst());
+    }
+
+    @Test
+    void catchesUpOnALoopWhoseEveryCycleHasAFullRound() {
+        // The whole backlog stays recent, so that only the budget limits the reader.
+        node = new TestGateway(
+                1,
+                new DeliverySettings(
+                        SETTINGS.maxStreams(),
+                        SETTINGS.maxStartingStreams(),
+                        SETTINGS.writesPerSecond(),
+                        SETTINGS.maxRoundIntervalMicros(),
+                        SETTINGS.roundBytes(),
+                        /* maxPendingBytes= */ Integer.MAX_VALUE,
+                        /* recentBytes= */ Integer.MAX_VALUE,
+                        SETTINGS.pageBytes(),
+                        SETTINGS.pageCacheBytes(),
+                        SETTINGS.catchUpEventsPerCycle(),
+                        SETTINGS.catchUpJsonBytesPerCycle(),
+                        SETTINGS.pauseAckedOffsets(),
+                        SETTINGS.maxPendingQueries()));
+        node.publishEvents("sales", 1000);
+        RecordingSink sink = startStreams(1, ALL, Long.MAX_VALUE).getFirst();
+        LiveFanOut fanOut = node.gateway.getLoops().getFirst().getFanOut();
+
+        while (node.feed.events.size() < 20_000 && node.getMetric("live_streams") == 0) {
+            int endOffset = node.feed.events.size();
+            node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 60)));
+            node.runUntil(() -> node.feed.events.size() > endOffset && fanOut.getOffset() >= endOffset - 60);
+        }
+
+        assertThat(node.getMetric("live_streams")).isEqualTo(1);
+        assertThat(sink.offsets).isEqualTo(listOffsets(1, sink.position));
     }
 
     @Test

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Scheduler;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Records a stream's messages, and checks their order as they arrive. */
 final class RecordingSink implements StreamSink {
+    private static final PageEncoder ENCODER =
+            events -> joinArrays(events.stream().map(FeedEvent::getJson).toList());
+
+    final List<byte[]> encodedPages = new ArrayList<>();
     final List<Long> offsets = new ArrayList<>();
     final List<List<FeedEvent>> writes = new ArrayList<>();
     final List<Heartbeat> heartbeats = new ArrayList<>();
@@ -95,6 +100,24 @@ final class RecordingSink implements StreamSink {
             offsets.add(position);
             bufferedBytes += event.getJson().length;
         }
+    }
+
+    @Override
+    public PageEncoder getEncoder() {
+        return ENCODER;
+    }
+
+    @Override
+    public void sendEncodedEvents(List<FeedEvent> events, List<byte[]> pages) {
+        assertThat(joinArrays(pages)).isEqualTo(ENCODER.encodeEvents(events));
+        encodedPages.addAll(pages);
+        sendEvents(events);
+    }
+
+    private static byte[] joinArrays(List<byte[]> arrays) {
+        var joined = new ByteArrayOutputStream();
+        arrays.forEach(joined::writeBytes);
+        return joined.toByteArray();
     }
 
     @Override
