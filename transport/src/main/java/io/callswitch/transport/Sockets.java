@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -23,6 +24,8 @@ import java.util.function.Consumer;
 
 /** Creates sockets on epoll, or on NIO where epoll is unavailable. */
 public final class Sockets {
+    static final int MAX_ACCEPTS_PER_CYCLE = 32;
+
     private static final boolean USE_EPOLL = Epoll.isAvailable();
 
     private Sockets() {}
@@ -48,6 +51,12 @@ public final class Sockets {
                 .group(scheduler.getEventLoop())
                 .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                // Otherwise the epoll transport accepts one connection per cycle; see journal/catch-up.md.
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(MAX_ACCEPTS_PER_CYCLE))
                 .childHandler(createInitializer(initializer));
     }
 
