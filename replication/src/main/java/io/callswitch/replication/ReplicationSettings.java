@@ -11,7 +11,7 @@ public record ReplicationSettings(Timing timing, Flow flow, Snapshots snapshots)
     public static ReplicationSettings createDefault() {
         return new ReplicationSettings(
                 new Timing(100_000, 6, 5, 10, 30_000, 3_000_000, 1_500_000),
-                new Flow(256 * KIB, 2 * MIB, 16 * MIB, 64 * MIB),
+                new Flow(256 * KIB, 8 * MIB, 16 * MIB, 64 * MIB),
                 new Snapshots(128 * MIB, 32 * MIB, 10_000, 256 * KIB, 32 * MIB));
     }
 

@@ -94,10 +94,24 @@ final class RelayTree {
                 slowRoutes.add(route);
             }
         }
-        routes.removeAll(slowRoutes);
-        routes.addAll(slowRoutes);
+        slowRoutes.forEach(route -> demoteRoute(route, dueIndex));
         assignRelays();
         return relaying;
+    }
+
+    /** Swaps the route with the last of the most advanced ones after it, so that few learners change their relay. */
+    private void demoteRoute(LearnerRoute route, long dueIndex) {
+        int index = routes.indexOf(route);
+        int bestIndex = index;
+        long bestMatchIndex = route.getLearner().getMatchIndex();
+        for (int i = index + 1; i < routes.size(); i++) {
+            Replicator candidate = routes.get(i).getLearner();
+            if (candidate.canRelay() && candidate.getMatchIndex() >= bestMatchIndex) {
+                bestIndex = i;
+                bestMatchIndex = Math.min(candidate.getMatchIndex(), dueIndex);
+            }
+        }
+        Collections.swap(routes, index, bestIndex);
     }
 
     private void closeWindow() {
