@@ -1,6 +1,5 @@
 package io.callswitch.calls;
 
-import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
@@ -10,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The active calls after a prefix of the feed, all decoded. A gateway's snapshots are checked against it. */
+/** The active calls after a prefix of the feed. A gateway's snapshots are checked against it. */
 public final class LiveCalls {
 
     private final Map<String, LiveCall> calls = new LinkedHashMap<>();
@@ -24,16 +23,12 @@ public final class LiveCalls {
         }
         CallState call = event.getType() == EventType.CALL_RESYNCHRONIZED
                 ? event.getCall()
-                : CallReducer.applyEvent(previous == null ? null : previous.getCall(), event);
+                : CallReducer.applyEvent(previous == null ? null : previous.decodeState(), event);
         for (int index = 0; index < event.getSourcesCount(); index++) {
             calls.remove(event.getSources(index).getCallId());
         }
         if (Calls.isActive(call)) {
-            putCall(LiveCall.newBuilder()
-                    .setCall(call)
-                    .setEpoch(event.getEpoch())
-                    .setOwner(event.getOwner())
-                    .build());
+            calls.put(call.getCallId(), new LiveCall(call.toByteString(), event.getEpoch(), event.getOwner()));
         } else {
             calls.remove(event.getCallId());
         }
@@ -50,9 +45,5 @@ public final class LiveCalls {
     /** Returns the calls, oldest first. It copies only references, and another thread may read the result. */
     public List<LiveCall> copyCalls() {
         return new ArrayList<>(calls.values());
-    }
-
-    private void putCall(LiveCall call) {
-        calls.put(call.getCall().getCallId(), call);
     }
 }

@@ -104,7 +104,7 @@ public final class WireCall extends WireMessage {
         return getLegs().stream().map(WireLeg::getLegId).toList();
     }
 
-    List<String> getAgentIds() {
+    public List<String> getAgentIds() {
         return Calls.collectAgentIds(getLegs(), WireLeg::getAgentId);
     }
 

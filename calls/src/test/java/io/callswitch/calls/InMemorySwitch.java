@@ -110,7 +110,7 @@ final class InMemorySwitch implements CallContext {
     void advanceTime(long millis) {
         nowMicros += millis * 1000;
         for (var liveCall : liveCalls.copyCalls()) {
-            WireCall call = getCall(liveCall.getCall().getCallId());
+            WireCall call = getCall(liveCall.decodeState().getCallId());
             if (call.getNextDeadlineMicros() <= nowMicros) {
                 commitTransition(CallEngine.expireTimers(call, this));
             }

@@ -56,7 +56,7 @@ class ReferenceModelTest {
                     event -> compareCall(model.calls.get(event.get("call_id").asString())));
         }
         assertThat(actual.liveCalls.copyCalls().stream()
-                        .map(call -> call.getCall().getCallId()))
+                        .map(call -> call.decodeState().getCallId()))
                 .isEqualTo(getActiveCalls().stream().map(call -> call.id).toList());
         model.calls.values().forEach(this::compareCall);
     }

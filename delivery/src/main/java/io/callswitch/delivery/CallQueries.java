@@ -1,7 +1,7 @@
 package io.callswitch.delivery;
 
+import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.json.EventJson;
-import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.Filters;
@@ -72,7 +72,7 @@ public final class CallQueries {
         // Only indexes are kept, because a slow client would hold the decoded calls.
         int[] indexes = IntStream.range(0, calls.size())
                 .filter(index -> {
-                    CallState call = calls.get(index).getCall();
+                    CallState call = calls.get(index).decodeState();
                     return matcher.matchesCall(call) && search.matchesCall(call);
                 })
                 .toArray();

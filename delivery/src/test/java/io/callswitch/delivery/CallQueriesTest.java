@@ -2,7 +2,7 @@ package io.callswitch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.calls.LiveCall;
 import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
@@ -56,8 +56,6 @@ class CallQueriesTest {
     }
 
     private static LiveCall createLiveCall(String callId) {
-        return LiveCall.newBuilder()
-                .setCall(CallState.newBuilder().setCallId(callId))
-                .build();
+        return new LiveCall(CallState.newBuilder().setCallId(callId).build().toByteString(), 0, "");
     }
 }

@@ -1,7 +1,7 @@
 package io.callswitch.delivery;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.calls.LiveCall;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.Feed;

@@ -156,7 +156,7 @@ public final class EventBatch {
     }
 
     private static int[] findPositions(byte[] block, int eventCount) {
-        int[] positions = new int[2 * eventCount + 1];
+        int[] positions = new int[2 * Math.min(eventCount, block.length) + 1];
         CodedInputStream input = CodedInputStream.newInstance(block);
         try {
             for (int index = 0; index < eventCount; index++) {

@@ -12,6 +12,7 @@ import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Worker;
 
 /** What the feed's leader does in one term. */
 final class FeedLeader {
@@ -31,7 +32,8 @@ final class FeedLeader {
             int shardCount,
             ReplicatedLog log,
             FeedState state,
-            EventStore store) {
+            EventStore store,
+            Worker compressor) {
         nodeId = environment.nodeId();
         this.settings = settings;
         this.log = log;
@@ -42,7 +44,8 @@ final class FeedLeader {
                 environment.scheduler(),
                 log,
                 state.getClockOffsetMicros(),
-                settings.maxHoldbackBytes(),
+                settings,
+                compressor,
                 store::canAcceptEvents);
         reconciliation =
                 new Reconciliation(environment, replication, state.getSequencer(), store, proposer, shardCount);

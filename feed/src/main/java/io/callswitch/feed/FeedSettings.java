@@ -14,6 +14,8 @@ package io.callswitch.feed;
  * @param maxAckedOffsets the limit on one subscription's acknowledged offsets above its cursor
  * @param operationTimeoutMicros how long a subscription operation waits for its commit
  * @param leaderlessTimeoutMicros how long a replica stays available without a leader
+ * @param maxPlainBytesPerSecond the rate above which log entries are compressed; below it, that would only cost CPU
+ * @param segmentsPerCheckpoint the least distance between periodic checkpoints of the live calls
  */
 public record FeedSettings(
         long retentionMicros,
@@ -26,7 +28,9 @@ public record FeedSettings(
         int maxSubscriptions,
         int maxAckedOffsets,
         long operationTimeoutMicros,
-        long leaderlessTimeoutMicros) {
+        long leaderlessTimeoutMicros,
+        long maxPlainBytesPerSecond,
+        int segmentsPerCheckpoint) {
     public static FeedSettings createDefault() {
         return new FeedSettings(
                 24 * 3_600_000_000L,
@@ -39,7 +43,9 @@ public record FeedSettings(
                 100_000,
                 65_536,
                 5_000_000,
-                800_000);
+                800_000,
+                16 << 20,
+                16);
     }
 
     public FeedSettings withRetention(long retentionMicros, long maxStoredBytes) {
@@ -54,7 +60,27 @@ public record FeedSettings(
                 maxSubscriptions,
                 maxAckedOffsets,
                 operationTimeoutMicros,
-                leaderlessTimeoutMicros);
+                leaderlessTimeoutMicros,
+                maxPlainBytesPerSecond,
+                segmentsPerCheckpoint);
+    }
+
+    /** Returns the settings of a replica that serves no snapshots, and so needs few checkpoints. */
+    public FeedSettings withRareCheckpoints() {
+        return new FeedSettings(
+                retentionMicros,
+                maxStoredBytes,
+                maxDiskPercent,
+                segmentBytes,
+                blockBytes,
+                cacheBytes,
+                maxHoldbackBytes,
+                maxSubscriptions,
+                maxAckedOffsets,
+                operationTimeoutMicros,
+                leaderlessTimeoutMicros,
+                maxPlainBytesPerSecond,
+                8 * segmentsPerCheckpoint);
     }
 
     public FeedSettings withSizes(long segmentBytes, int blockBytes, int cacheBytes, long maxHoldbackBytes) {
@@ -69,6 +95,8 @@ public record FeedSettings(
                 maxSubscriptions,
                 maxAckedOffsets,
                 operationTimeoutMicros,
-                leaderlessTimeoutMicros);
+                leaderlessTimeoutMicros,
+                /* maxPlainBytesPerSecond= */ cacheBytes,
+                segmentsPerCheckpoint);
     }
 }

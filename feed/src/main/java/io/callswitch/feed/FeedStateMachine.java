@@ -17,6 +17,7 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Worker;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ final class FeedStateMachine implements StateMachine {
     private final OperationForwarder forwarder;
     private final Availability availability;
     private final FeedListener listener;
+    private final Worker compressor;
     private final EventBlockBuilder releasedEvents = new EventBlockBuilder();
     private FeedState state;
     private @Nullable ReplicatedLog log;
@@ -56,6 +58,7 @@ final class FeedStateMachine implements StateMachine {
         this.forwarder = forwarder;
         this.availability = availability;
         this.listener = listener;
+        compressor = environment.scheduler().createWorker("feed-compressor");
         state = new FeedState(FeedSnapshot.getDefaultInstance(), environment.scheduler(), listener);
         environment
                 .metrics()
@@ -179,7 +182,7 @@ final class FeedStateMachine implements StateMachine {
     @Override
     public void onLeadershipAcquired(long term) {
         leader = new FeedLeader(
-                environment, replication, settings, shardCount, Objects.requireNonNull(log), state, store);
+                environment, replication, settings, shardCount, Objects.requireNonNull(log), state, store, compressor);
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.callswitch.feed;
 
-import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.calls.LiveCall;
 import java.util.List;
 
 /**

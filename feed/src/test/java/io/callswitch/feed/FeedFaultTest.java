@@ -72,7 +72,7 @@ class FeedFaultTest {
             LiveCallsSnapshot snapshot = cluster.awaitValue(
                     callback -> cluster.getFeed(nodeId).readLiveCalls(Filter.getDefaultInstance(), callback));
             assertThat(snapshot.calls())
-                    .map(call -> call.getCall().getCallId())
+                    .map(call -> call.decodeState().getCallId())
                     .containsExactlyInAnyOrderElementsOf(cluster.script.getLiveCallIds());
             assertThat(cluster.awaitValue(new SubscriptionClient(cluster, nodeId).get())
                             .ackedOffset())

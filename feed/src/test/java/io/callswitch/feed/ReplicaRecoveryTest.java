@@ -208,9 +208,9 @@ class ReplicaRecoveryTest {
         assertThat(snapshot.offset()).isEqualTo(cluster.script.getEvents().size());
         LiveCallsSnapshot unfiltered = cluster.awaitValue(
                 callback -> cluster.getFeed("gateway-4").readLiveCalls(Filter.getDefaultInstance(), callback));
-        assertThat(snapshot.calls()).map(call -> call.getCall().getCallId()).contains(descendantId);
+        assertThat(snapshot.calls()).map(call -> call.decodeState().getCallId()).contains(descendantId);
         assertThat(unfiltered.calls())
-                .map(call -> call.getCall().getCallId())
+                .map(call -> call.decodeState().getCallId())
                 .containsExactlyInAnyOrderElementsOf(cluster.script.getLiveCallIds());
         assertThat(snapshot.descendants().ofCallIds()).contains(descendantId);
         assertThat(cluster.getMetric("gateway-4", "feed_copied_checkpoints")).isEqualTo(1);

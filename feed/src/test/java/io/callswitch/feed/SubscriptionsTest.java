@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 
 class SubscriptionsTest {
     private final FeedCluster cluster = new FeedCluster(
-            1, new FeedSettings(86_400_000_000L, 1 << 30, 25, 4096, 256, 2048, 2048, 3, 4, 5_000_000, 2_000_000));
+            1,
+            new FeedSettings(
+                    86_400_000_000L, 1 << 30, 25, 4096, 256, 2048, 2048, 3, 4, 5_000_000, 2_000_000, 2048, 16));
     private final SubscriptionClient voter = new SubscriptionClient(cluster, "gateway-2");
     private final SubscriptionClient learner = new SubscriptionClient(cluster, "gateway-4");
 

@@ -52,7 +52,13 @@ public final class Node {
                 ? new ShardHost(environment, replication, controller, callRequests, settings.shard())
                 : null;
         feed = roles.contains(Role.SEQUENCER) || roles.contains(Role.GATEWAY)
-                ? new FeedReplica(environment, replication, settings.feed(), shardCount)
+                ? new FeedReplica(
+                        environment,
+                        replication,
+                        roles.contains(Role.GATEWAY)
+                                ? settings.feed()
+                                : settings.feed().withRareCheckpoints(),
+                        shardCount)
                 : null;
         gateway = feed != null && roles.contains(Role.GATEWAY) ? createGateway(feed, deliverySchedulers) : null;
         controller.start(new RoleActivity(shards, feed, gateway));

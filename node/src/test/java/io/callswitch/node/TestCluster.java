@@ -2,7 +2,7 @@ package io.callswitch.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.calls.LiveCall;
 import io.callswitch.controller.ClusterStatus;
 import io.callswitch.controller.ControllerSettings;
 import io.callswitch.controller.RecoveryPlan;
@@ -193,7 +193,7 @@ final class TestCluster {
     List<CallState> readLiveCalls(String gatewayId) {
         LiveCallsSnapshot snapshot =
                 waitForValue(callback -> getFeed(gatewayId).readLiveCalls(Filter.getDefaultInstance(), callback));
-        return snapshot.calls().stream().map(LiveCall::getCall).toList();
+        return snapshot.calls().stream().map(LiveCall::decodeState).toList();
     }
 
     /** Returns every event that a gateway retains. */

@@ -32,6 +32,10 @@ public record PublishedEntry(
 
     /** Returns the entries of {@code publication}, which share its memory. */
     public static List<PublishedEntry> decodeEntries(Publication publication) {
+        if (publication.getEntryFieldsCount() % FIELD_COUNT != 0) {
+            throw new IllegalStateException("A publication has " + publication.getEntryFieldsCount()
+                    + " entry fields, which is not a multiple of " + FIELD_COUNT);
+        }
         List<PublishedEntry> entries = new ArrayList<>(publication.getEntryFieldsCount() / FIELD_COUNT);
         int position = 0;
         int gapCount = 0;
@@ -39,6 +43,12 @@ public record PublishedEntry(
             long previousIndex = publication.getEntryFields(field + 1);
             int countAndFlags = (int) publication.getEntryFields(field + 3);
             int endPosition = position + (int) publication.getEntryFields(field + 4);
+            boolean isGap = (countAndFlags & GAP_FLAG) != 0;
+            if (endPosition < position
+                    || endPosition > publication.getEvents().size()
+                    || (isGap && gapCount == publication.getGapsCount())) {
+                throw new IllegalStateException("A publication lacks the events or the gap of entry " + entries.size());
+            }
             entries.add(new PublishedEntry(
                     (int) publication.getEntryFields(field),
                     previousIndex,
@@ -46,7 +56,7 @@ public record PublishedEntry(
                     (countAndFlags & REMOTE_SOURCE_FLAG) != 0,
                     countAndFlags >>> FLAG_BITS,
                     publication.getEvents().substring(position, endPosition),
-                    (countAndFlags & GAP_FLAG) == 0 ? null : publication.getGaps(gapCount++)));
+                    isGap ? publication.getGaps(gapCount++) : null));
             position = endPosition;
         }
         return entries;

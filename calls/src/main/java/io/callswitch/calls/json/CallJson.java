@@ -3,6 +3,8 @@ package io.callswitch.calls.json;
 import static io.callswitch.calls.json.EventJson.MAX_FIELD_NUMBER;
 
 import io.callswitch.calls.Calls;
+import io.callswitch.calls.LiveCall;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.ConferenceRole;
 import io.callswitch.protocol.proto.Gather;
@@ -11,6 +13,7 @@ import io.callswitch.protocol.proto.Playback;
 import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.proto.Recording;
 import io.callswitch.protocol.wire.WireMessage;
+import java.util.List;
 
 /** Renders a call for {@code GET /v1/calls/{call_id}} and {@code GET /v1/snapshot}. Thread-safe. */
 public final class CallJson {
@@ -19,7 +22,12 @@ public final class CallJson {
     private CallJson() {}
 
     public static byte[] renderCall(CallState call, long epoch, String owner) {
-        return renderWithStatus(call, EnumNames.CALL_STATUSES.getName(call.getStatus()), epoch, owner);
+        return renderCall(new LiveCall(call.toByteString(), epoch, owner));
+    }
+
+    public static byte[] renderCall(LiveCall call) {
+        var state = new WireCall(call.wrapState());
+        return renderWithStatus(state, EnumNames.CALL_STATUSES.getName(state.getStatus()), call.epoch(), call.owner());
     }
 
     /**
@@ -28,21 +36,21 @@ public final class CallJson {
      * @param call the last state that this node knows, or a state with only the call id
      */
     public static byte[] renderOfflineCall(CallState call, long epoch, String owner) {
-        return renderWithStatus(call, OFFLINE_STATUS, epoch, owner);
+        return renderWithStatus(WireCall.encodeState(call), OFFLINE_STATUS, epoch, owner);
     }
 
-    private static byte[] renderWithStatus(CallState call, String status, long epoch, String owner) {
+    private static byte[] renderWithStatus(WireCall call, String status, long epoch, String owner) {
         return JsonOutput.renderObject(output -> {
-            output.writeString("call_id", call.getCallId());
+            output.writeString("call_id", call, CallState.CALL_ID_FIELD_NUMBER);
             output.writeString("status", status);
             output.writeNumber("sequence", call.getSequence());
             output.writeNumber("epoch", epoch);
             output.writeString("owner", owner);
-            output.writeOptionalString("interaction_id", call.getInteractionId());
-            output.writeStrings("agent_ids", Calls.getAgentIds(call));
-            writeContent(output, WireMessage.wrapContent(call.toByteString(), MAX_FIELD_NUMBER));
-            output.writeOptionalTime("closed_at", call.getClosedAtMicros());
-            output.writeStrings("successors", Calls.getSuccessorIds(call));
+            output.writeOptionalString("interaction_id", call, CallState.INTERACTION_ID_FIELD_NUMBER);
+            output.writeStrings("agent_ids", call.getAgentIds());
+            writeContent(output, call);
+            output.writeOptionalTime("closed_at", call.getLong(CallState.CLOSED_AT_MICROS_FIELD_NUMBER));
+            output.writeStrings("successors", call.isActive() ? List.of() : Calls.getSuccessorIds(call.decodeState()));
         });
     }
 

@@ -1,52 +1,51 @@
 package io.callswitch.feed.codec;
 
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.feed.proto.FeedEntry;
 import io.callswitch.runtime.Messages;
-import java.nio.ByteBuffer;
-import net.jpountz.lz4.LZ4Factory;
 
-/**
- * The payloads of the feed's log. A payload is a {@link FeedEntry}, or a zero byte, the entry's size and an LZ4 block. No
- * protobuf message starts with a zero byte.
- */
+/** The payloads of the feed's log. A payload is a {@link FeedEntry}, which may hold only another one, compressed. */
 public final class FeedEntries {
-    private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
-    private static final int FORMAT_VERSION = 2;
-    private static final byte LZ4_MARKER = 0;
-    private static final int HEADER_BYTES = 1 + Integer.BYTES;
-    private static final int MIN_COMPRESSION_INPUT_BYTES = 2048;
+    private static final int FORMAT_VERSION = 3;
+    private static final int ZSTD_LEVEL = 1;
+    private static final int MAX_CONTENT_BYTES = 128 << 20;
 
     private FeedEntries() {}
 
-    public static ByteString encodeEntry(FeedEntry.Builder entry, boolean compress) {
-        byte[] content = entry.setFormatVersion(FORMAT_VERSION).build().toByteArray();
-        if (!compress || content.length < MIN_COMPRESSION_INPUT_BYTES) {
-            return UnsafeByteOperations.unsafeWrap(content);
-        }
-        byte[] payload = new byte[HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(content.length)];
-        ByteBuffer.wrap(payload).put(LZ4_MARKER).putInt(content.length);
-        int compressedBytes = LZ4.fastCompressor().compress(content, 0, content.length, payload, HEADER_BYTES);
-        return ByteString.copyFrom(payload, 0, HEADER_BYTES + compressedBytes);
+    public static ByteString encodeEntry(FeedEntry.Builder entry) {
+        return entry.setFormatVersion(FORMAT_VERSION).build().toByteString();
+    }
+
+    public static ByteString encodeCompressed(FeedEntry entry) {
+        byte[] frame = Zstd.compress(entry.toByteArray(), ZSTD_LEVEL);
+        return encodeEntry(FeedEntry.newBuilder().setCompressedEntry(UnsafeByteOperations.unsafeWrap(frame)));
     }
 
     public static FeedEntry decodeEntry(ByteString payload) {
-        FeedEntry entry = Messages.parseMessage(FeedEntry.parser(), decompressPayload(payload));
+        FeedEntry entry = Messages.parseMessage(FeedEntry.parser(), payload);
         if (entry.getFormatVersion() != FORMAT_VERSION) {
             throw new IllegalStateException("An entry of the feed has format version " + entry.getFormatVersion()
                     + ", expected " + FORMAT_VERSION);
         }
-        return entry;
+        return entry.getCompressedEntry().isEmpty()
+                ? entry
+                : Messages.parseMessage(
+                        FeedEntry.parser(),
+                        decompressFrame(entry.getCompressedEntry().toByteArray()));
     }
 
-    private static ByteString decompressPayload(ByteString payload) {
-        if (payload.isEmpty() || payload.byteAt(0) != LZ4_MARKER) {
-            return payload;
+    private static ByteString decompressFrame(byte[] frame) {
+        long contentBytes = Zstd.getFrameContentSize(frame);
+        if (contentBytes < 0 || contentBytes > MAX_CONTENT_BYTES) {
+            throw new IllegalStateException("A compressed entry of the feed has the invalid size " + contentBytes);
         }
-        byte[] encoded = payload.toByteArray();
-        byte[] content = new byte[ByteBuffer.wrap(encoded).getInt(1)];
-        LZ4.safeDecompressor().decompress(encoded, HEADER_BYTES, encoded.length - HEADER_BYTES, content, 0);
-        return UnsafeByteOperations.unsafeWrap(content);
+        try {
+            return UnsafeByteOperations.unsafeWrap(Zstd.decompress(frame, (int) contentBytes));
+        } catch (ZstdException exception) {
+            throw new IllegalStateException("A compressed entry of " + frame.length + " bytes is malformed", exception);
+        }
     }
 }

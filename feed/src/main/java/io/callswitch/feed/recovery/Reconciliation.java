@@ -1,6 +1,6 @@
 package io.callswitch.feed.recovery;
 
-import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.calls.LiveCall;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LossState;
@@ -152,7 +152,7 @@ public final class Reconciliation {
             reading = false;
             if (result instanceof Result.Success<LiveCallsSnapshot>(LiveCallsSnapshot snapshot)) {
                 Map<Integer, List<CallState>> callsByShard = snapshot.calls().stream()
-                        .map(LiveCall::getCall)
+                        .map(LiveCall::decodeState)
                         .collect(Collectors.groupingBy(call -> CallIds.parseShard(call.getCallId())));
                 for (int shard = 0; shard < shardCount; shard++) {
                     List<CallState> calls = callsByShard.getOrDefault(shard, List.of());

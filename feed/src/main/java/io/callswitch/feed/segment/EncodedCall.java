@@ -5,43 +5,60 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.CallReducer;
+import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireEvent;
-import io.callswitch.calls.proto.LiveCall;
-import io.callswitch.protocol.proto.CallState;
+import io.callswitch.feed.proto.StoredCalls;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
-import io.callswitch.runtime.Messages;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One live call. Its state stays encoded, because a decoded one is dozens of objects for the garbage collector.
- *
- * @param state an encoded {@code CallState}
- * @param keyBits a Bloom filter of every agent id, queue and interaction id that the call has had
+ * One live call. Its state stays encoded and is overwritten in place, because the garbage collector would copy each new
+ * one; see journal/gateway-cpu.md.
  */
-record EncodedCall(ByteString state, long epoch, String owner, long keyBits) {
+final class EncodedCall {
+    private static final int SPARE_BYTES = 64;
     private static final int HASH_MULTIPLIER = 0x9E3779B9;
     private static final int BIT_INDEX_BITS = 6;
     private static final int[] KEY_FIELDS = {
         Event.INTERACTION_ID_FIELD_NUMBER, Event.AGENT_IDS_FIELD_NUMBER, Event.QUEUE_FIELD_NUMBER
     };
 
-    /** Returns the call after {@code event}. {@code previous} is null if the event holds the whole state. */
-    static EncodedCall applyEvent(@Nullable EncodedCall previous, long callNumber, WireMessage event) {
-        ByteString state = previous == null
-                ? UnsafeByteOperations.unsafeWrap(
-                        event.getContent(Event.CALL_FIELD_NUMBER).toByteArray())
-                : CallReducer.applyEvent(
-                                new WireCall(WireMessage.wrapContent(previous.state, WireCall.LAST_FIELD), callNumber),
-                                new WireEvent(event))
-                        .toByteString();
-        String owner = previous != null && event.matchesAscii(Event.OWNER_FIELD_NUMBER, previous.owner)
-                ? previous.owner
-                : event.getString(Event.OWNER_FIELD_NUMBER);
-        long keyBits = collectKeyBits(event) | (previous == null ? 0 : previous.keyBits);
-        return new EncodedCall(state, event.getLong(Event.EPOCH_FIELD_NUMBER), owner, keyBits);
+    private byte[] buffer = {};
+    private int size;
+    private long epoch;
+    private String owner = "";
+
+    /** A Bloom filter of every agent id, queue and interaction id that the call has had. */
+    private long keyBits;
+
+    /** Whether a {@link LiveCall} refers to the buffer, which must then not change. */
+    private boolean shared;
+
+    EncodedCall() {}
+
+    EncodedCall(StoredCalls.Call stored) {
+        setState(stored.getState());
+        epoch = stored.getEpoch();
+        owner = stored.getOwner();
+        keyBits = stored.getKeyBits();
+    }
+
+    /** The first event must hold the whole state. */
+    void applyEvent(long callNumber, WireMessage event) {
+        setState(
+                size == 0
+                        ? event.getContent(Event.CALL_FIELD_NUMBER)
+                        : CallReducer.applyEvent(
+                                        new WireCall(new WireMessage(buffer, 0, size, WireCall.LAST_FIELD), callNumber),
+                                        new WireEvent(event))
+                                .toByteString());
+        epoch = event.getLong(Event.EPOCH_FIELD_NUMBER);
+        if (!event.matchesAscii(Event.OWNER_FIELD_NUMBER, owner)) {
+            owner = event.getString(Event.OWNER_FIELD_NUMBER);
+        }
+        keyBits |= collectKeyBits(event);
     }
 
     static long selectKeyBits(String key) {
@@ -69,12 +86,28 @@ record EncodedCall(ByteString state, long epoch, String owner, long keyBits) {
         return false;
     }
 
-    LiveCall decodeCall() {
-        return LiveCall.newBuilder()
-                .setCall(Messages.parseMessage(CallState.parser(), state))
+    /** Returns the call as it is now, for any thread. */
+    LiveCall captureCall() {
+        shared = true;
+        return new LiveCall(UnsafeByteOperations.unsafeWrap(buffer, 0, size), epoch, owner);
+    }
+
+    /** The result is valid only until the next event. */
+    StoredCalls.Call.Builder toStoredCall() {
+        return StoredCalls.Call.newBuilder()
+                .setState(UnsafeByteOperations.unsafeWrap(buffer, 0, size))
                 .setEpoch(epoch)
                 .setOwner(owner)
-                .build();
+                .setKeyBits(keyBits);
+    }
+
+    private void setState(ByteString state) {
+        size = state.size();
+        if (shared || buffer.length < size) {
+            buffer = new byte[size + SPARE_BYTES];
+            shared = false;
+        }
+        state.copyTo(buffer, 0);
     }
 
     private static long collectKeyBits(WireMessage event) {

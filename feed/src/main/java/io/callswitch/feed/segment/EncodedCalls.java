@@ -1,9 +1,8 @@
 package io.callswitch.feed.segment;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.WireEvent;
-import io.callswitch.calls.proto.LiveCall;
-import io.callswitch.feed.ComputedList;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
@@ -12,14 +11,13 @@ import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.StoredCalls;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.wire.WireMessage;
-import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The live calls after a prefix of the feed, oldest first. Events are applied to a call only when its state is needed. */
+/** The live calls after a prefix of the feed, oldest first.  */
 final class EncodedCalls {
     private static final int FORMAT_VERSION = 2;
     private static final int CALL_NUMBER_BITS = 46;
@@ -68,25 +66,26 @@ final class EncodedCalls {
             if (batch.firstOffset() + index <= closingOffsets.get(callKey)) {
                 continue;
             }
-            if (header.isResynchronization()) {
-                removeCall(callKey);
+            // A resynchronization has sequence 0.
+            if (header.sequence() <= 1) {
+                callsByKey.put(callKey, new EncodedCall());
             }
-            EncodedCall previous = callsByKey.get(callKey);
+            EncodedCall call = callsByKey.get(callKey);
             // A call is unknown after its first event only if that event was lost on every replica.
-            if (previous != null || header.sequence() <= 1) {
+            if (call != null) {
                 int start = batch.getStart(index);
                 var fields = new WireMessage(batch.getArray(), start, start + event.size(), WireEvent.LAST_FIELD);
-                callsByKey.put(callKey, EncodedCall.applyEvent(previous, toCallNumber(callKey), fields));
+                call.applyEvent(toCallNumber(callKey), fields);
             }
         }
     }
 
-    /** Returns a superset of the calls that match {@code filter}. The list decodes a call each time that it is read. */
+    /** Returns a superset of the calls that match {@code filter}.  */
     List<LiveCall> findCandidates(Filter filter, Descendants descendants) {
         long[] agentBits = selectKeyBits(filter.getAgentIdsList());
         long[] queueBits = selectKeyBits(filter.getQueuesList());
         long[] interactionBits = selectKeyBits(filter.getInteractionIdsList());
-        List<EncodedCall> candidates = new ArrayList<>();
+        List<LiveCall> candidates = new ArrayList<>();
         callsByKey.long2ObjectEntrySet().fastForEach(entry -> {
             EncodedCall call = entry.getValue();
             long callKey = entry.getLongKey();
@@ -96,11 +95,10 @@ final class EncodedCalls {
                     && (interactionBits.length == 0
                             || call.mayHaveKey(interactionBits)
                             || descendants.ofInteractionIds().contains(toCallId(callKey)))) {
-                candidates.add(call);
+                candidates.add(call.captureCall());
             }
         });
-        return new ComputedList<>(
-                candidates.size(), index -> candidates.get(index).decodeCall());
+        return candidates;
     }
 
     /** Syncs each record, because one large sync would delay the write-ahead log. */
@@ -108,14 +106,9 @@ final class EncodedCalls {
         var stored = StoredCalls.newBuilder();
         int recordBytes = 0;
         for (var entry : callsByKey.long2ObjectEntrySet()) {
-            EncodedCall call = entry.getValue();
-            stored.addCalls(StoredCalls.Call.newBuilder()
-                    .setKey(entry.getLongKey())
-                    .setState(call.state())
-                    .setEpoch(call.epoch())
-                    .setOwner(call.owner())
-                    .setKeyBits(call.keyBits()));
-            recordBytes += call.state().size();
+            StoredCalls.Call.Builder call = entry.getValue().toStoredCall();
+            stored.addCalls(call.setKey(entry.getLongKey()));
+            recordBytes += call.getState().size();
             if (recordBytes >= RECORD_BYTES) {
                 writeRecord(file, stored);
                 stored.clear();
@@ -128,13 +121,7 @@ final class EncodedCalls {
     void restoreCalls(SegmentFile file) {
         readRecords(file, stored -> {
             for (StoredCalls.Call call : stored.getCallsList()) {
-                callsByKey.put(
-                        call.getKey(),
-                        new EncodedCall(
-                                Messages.copyField(call.getState()),
-                                call.getEpoch(),
-                                call.getOwner(),
-                                call.getKeyBits()));
+                callsByKey.put(call.getKey(), new EncodedCall(call));
             }
         });
     }

@@ -9,34 +9,51 @@ import io.callswitch.runtime.Disk;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The live calls after the last {@link Replay}. One thread uses it, which need not be that of the segment log. */
 public final class Projection {
     private EncodedCalls calls = new EncodedCalls();
     private long offset;
 
+    // The progress of an unfinished replay.
+    private @Nullable Long2LongMap closingOffsets;
+    private int partIndex;
+    private long partReadBytes;
+
     /** A corrupt record, in a checkpoint or else in a segment. */
     public record Damage(CorruptSegmentException cause, boolean inCheckpoint) {}
 
-    /** Moves to the end of {@code replay}, and closes its files. After damage, this holds no calls. */
-    public Optional<Damage> runReplay(Replay replay) {
-        boolean inCheckpoint = true;
+    /**
+     * Starts or continues {@code replay}, for up to {@code maxBlocks} blocks of events. Its files are closed at its end or
+     * at damage, after which this holds no calls.
+     */
+    public Optional<Damage> runReplay(Replay replay, int maxBlocks) {
+        boolean inCheckpoint = false;
         try {
-            if (!replay.continues) {
-                clearCalls();
+            if (closingOffsets == null) {
+                inCheckpoint = true;
+                restoreStart(replay);
+                inCheckpoint = false;
+                closingOffsets = readClosingOffsets(replay);
+                closingOffsets.keySet().forEach(calls::removeCall);
             }
-            if (replay.checkpoint != null) {
-                calls.restoreCalls(replay.checkpoint);
+            for (int count = 0; count < maxBlocks && partIndex < replay.parts.size(); count++) {
+                applyNextBlock(replay.parts.get(partIndex), closingOffsets);
             }
-            inCheckpoint = false;
-            applyParts(replay);
+            if (partIndex == replay.parts.size()) {
+                endReplay(replay);
+            }
             return Optional.empty();
         } catch (CorruptSegmentException exception) {
             clearCalls();
+            endReplay(replay);
             return Optional.of(new Damage(exception, inCheckpoint));
-        } finally {
-            replay.closeFiles();
         }
+    }
+
+    public boolean isReplaying() {
+        return closingOffsets != null;
     }
 
     public LiveCallsSnapshot findLiveCalls(Filter filter, Descendants descendants) {
@@ -52,19 +69,33 @@ public final class Projection {
         calls = new EncodedCalls();
     }
 
-    private void applyParts(Replay replay) {
-        Long2LongMap closingOffsets = readClosingOffsets(replay);
-        closingOffsets.keySet().forEach(calls::removeCall);
+    private void restoreStart(Replay replay) {
         offset = replay.start.offset();
-        for (Replay.Part part : replay.parts) {
-            for (long position = part.firstBlockPosition(); offset < part.lastOffset(); ) {
-                SegmentFile.StoredRecord record = part.file().readRecord(position);
-                EventBatch batch = record.toBatch().sliceAfter(offset).sliceThrough(part.lastOffset());
-                calls.applyEvents(batch, closingOffsets);
-                offset = batch.getLastOffset();
-                position = record.endPosition();
-            }
+        partIndex = 0;
+        partReadBytes = 0;
+        if (!replay.continues) {
+            clearCalls();
         }
+        if (replay.checkpoint != null) {
+            calls.restoreCalls(replay.checkpoint);
+        }
+    }
+
+    private void applyNextBlock(Replay.Part part, Long2LongMap skippedOffsets) {
+        SegmentFile.StoredRecord record = part.file().readRecord(part.firstBlockPosition() + partReadBytes);
+        EventBatch batch = record.toBatch().sliceAfter(offset).sliceThrough(part.lastOffset());
+        calls.applyEvents(batch, skippedOffsets);
+        offset = batch.getLastOffset();
+        partReadBytes = record.endPosition() - part.firstBlockPosition();
+        if (offset == part.lastOffset()) {
+            partIndex++;
+            partReadBytes = 0;
+        }
+    }
+
+    private void endReplay(Replay replay) {
+        closingOffsets = null;
+        replay.closeFiles();
     }
 
     /** Returns, by call key, the offset of the last event of the replay that closes the call. */

@@ -1,6 +1,7 @@
 package io.callswitch.feed.segment;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.segment.Replay.Position;
 import io.callswitch.protocol.ErrorCode;
@@ -11,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The segment log's side of computing live calls: decides when a checkpoint is due, and what a replay reads. */
 public final class ReplayPlanner {
-    /** A replay decodes only calls that are live at its end, so rare checkpoints cost less; see journal/event-store.md. */
-    private static final int MIN_SEGMENTS_PER_CHECKPOINT = 16;
-
-    private static final int EVENT_TO_CHECKPOINT_BYTES_RATIO = 64;
+    /**
+     * A replay applies only the events of calls that are live at its end, so the distance between checkpoints grows with
+     * their size once a segment is smaller than this many of them. See journal/event-store.md.
+     */
+    private static final int CHECKPOINTS_PER_SEGMENT = 4;
 
     /** Expired segments wait for a checkpoint only while they are less than one part in this many of the store. */
     private static final int STORED_TO_EXPIRED_BYTES_RATIO = 8;
@@ -22,13 +24,13 @@ public final class ReplayPlanner {
     private final SegmentLog log;
     private final SegmentDirectory directory;
     private final CallCheckpoints checkpoints;
-    private final long segmentBytes;
+    private final FeedSettings settings;
 
-    ReplayPlanner(SegmentLog log, SegmentDirectory directory, CallCheckpoints checkpoints, long segmentBytes) {
+    ReplayPlanner(SegmentLog log, SegmentDirectory directory, CallCheckpoints checkpoints, FeedSettings settings) {
         this.log = log;
         this.directory = directory;
         this.checkpoints = checkpoints;
-        this.segmentBytes = segmentBytes;
+        this.settings = settings;
     }
 
     /** Returns the last offset of the sealed segment after which a checkpoint is due, or 0. */
@@ -46,9 +48,8 @@ public final class ReplayPlanner {
             return expiredOffset;
         }
         long latestOffset = checkpoints.findFloor(log.getLastOffset() + 1);
-        long remainingBytes = Math.max(
-                MIN_SEGMENTS_PER_CHECKPOINT * segmentBytes,
-                EVENT_TO_CHECKPOINT_BYTES_RATIO * checkpoints.getSize(latestOffset));
+        long remainingBytes = settings.segmentsPerCheckpoint()
+                * Math.max(settings.segmentBytes(), CHECKPOINTS_PER_SEGMENT * checkpoints.getSize(latestOffset));
         for (SealedSegment segment :
                 log.getSealedSegments().tailMap(latestOffset).values()) {
             remainingBytes -= segment.getSize();

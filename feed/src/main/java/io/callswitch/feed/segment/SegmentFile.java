@@ -1,11 +1,14 @@
 package io.callswitch.feed.segment;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Messages;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
@@ -22,6 +25,10 @@ final class SegmentFile implements AutoCloseable {
     private final long firstOffset;
     private long size;
 
+    // Reused by each append.
+    private byte[] contentBuffer = {};
+    private byte[] recordBuffer = {};
+
     SegmentFile(DiskFile file, long firstOffset) {
         this.file = file;
         this.firstOffset = firstOffset;
@@ -34,12 +41,21 @@ final class SegmentFile implements AutoCloseable {
 
     /** Appends a record and returns its position. */
     long appendRecord(SegmentRecord.Builder record) {
-        byte[] content = record.build().toByteArray();
-        byte[] encoded = new byte[HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(content.length)];
-        int compressedBytes = LZ4.fastCompressor().compress(content, 0, content.length, encoded, HEADER_BYTES);
-        ByteBuffer buffer = ByteBuffer.wrap(encoded, 0, HEADER_BYTES + compressedBytes);
-        buffer.putInt(Integer.BYTES, compressedBytes).putInt(2 * Integer.BYTES, content.length);
-        buffer.putInt(0, computeChecksum(size, encoded, buffer.limit()));
+        SegmentRecord content = record.build();
+        int contentBytes = content.getSerializedSize();
+        if (contentBuffer.length < contentBytes) {
+            contentBuffer = new byte[contentBytes];
+            recordBuffer = new byte[HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(contentBytes)];
+        }
+        try {
+            content.writeTo(CodedOutputStream.newInstance(contentBuffer));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        int compressedBytes = LZ4.fastCompressor().compress(contentBuffer, 0, contentBytes, recordBuffer, HEADER_BYTES);
+        ByteBuffer buffer = ByteBuffer.wrap(recordBuffer, 0, HEADER_BYTES + compressedBytes);
+        buffer.putInt(Integer.BYTES, compressedBytes).putInt(2 * Integer.BYTES, contentBytes);
+        buffer.putInt(0, computeChecksum(size, recordBuffer, buffer.limit()));
         return appendBytes(buffer);
     }
 

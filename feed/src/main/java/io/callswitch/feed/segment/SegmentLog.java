@@ -47,7 +47,7 @@ public final class SegmentLog {
         directory = new SegmentDirectory(disk);
         transfer = new SegmentTransfer(directory);
         checkpoints = new CallCheckpoints(disk);
-        planner = new ReplayPlanner(this, directory, checkpoints, settings.segmentBytes());
+        planner = new ReplayPlanner(this, directory, checkpoints, settings);
         this.settings = settings;
     }
 

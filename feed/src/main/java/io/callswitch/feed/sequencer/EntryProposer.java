@@ -1,5 +1,7 @@
 package io.callswitch.feed.sequencer;
 
+import com.google.protobuf.ByteString;
+import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.codec.FeedEntries;
 import io.callswitch.feed.proto.FeedEntry;
 import io.callswitch.feed.proto.OperationBatch;
@@ -10,6 +12,7 @@ import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,18 +23,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Packs what the leader of one term receives in a cycle into one entry. */
 public final class EntryProposer {
-    private static final int MAX_ENTRY_BYTES = 512 << 10;
+    private static final int MAX_ENTRY_BYTES = 192 << 10;
     private static final int MAX_QUEUED_BYTES = 32 << 20;
     private static final long RATE_WINDOW_MICROS = 100_000;
 
-    /** Below this rate the links have room, and compression would only cost CPU; see journal/feed-replication.md. */
-    private static final long MAX_PLAIN_BYTES_PER_MICROSECOND = 24;
+    private static final long MICROS_PER_SECOND = 1_000_000;
 
     private final Scheduler scheduler;
     private final ReplicatedLog log;
     private final long term;
     private final long clockOffsetMicros;
-    private final long maxHoldbackBytes;
+    private final FeedSettings settings;
+    private final Worker compressor;
     private final BooleanSupplier canStoreEvents;
     private final CycleEndTask proposal;
     private final ArrayDeque<PublishedEntry> shardEntries = new ArrayDeque<>();
@@ -43,18 +46,24 @@ public final class EntryProposer {
     private long queuedBytes;
     private long windowStartMicros;
     private long windowBytes;
+    private boolean rateHigh;
     private boolean compressing;
+
+    /** The next payload to propose. */
+    private @Nullable ByteString payload;
 
     public EntryProposer(
             Scheduler scheduler,
             ReplicatedLog log,
             long clockOffsetMicros,
-            long maxHoldbackBytes,
+            FeedSettings settings,
+            Worker compressor,
             BooleanSupplier canStoreEvents) {
         this.scheduler = scheduler;
         this.log = log;
         this.clockOffsetMicros = clockOffsetMicros;
-        this.maxHoldbackBytes = maxHoldbackBytes;
+        this.settings = settings;
+        this.compressor = compressor;
         this.canStoreEvents = canStoreEvents;
         term = log.getTerm();
         windowStartMicros = scheduler.getMonotonicMicros();
@@ -94,7 +103,7 @@ public final class EntryProposer {
 
     /** Proposes the input that waited for room in the log or the event store. */
     public void resumeProposals() {
-        if (hasInput()) {
+        if (payload != null || hasInput()) {
             proposal.requestRun();
         }
     }
@@ -104,41 +113,66 @@ public final class EntryProposer {
     }
 
     private void proposeEntries() {
-        while (hasInput() && log.getTerm() == term && log.canPropose() && canStoreEvents.getAsBoolean()) {
-            var entry = FeedEntry.newBuilder()
-                    .setTimeMicros(scheduler.getMonotonicMicros() + clockOffsetMicros)
-                    .setMaxHoldbackBytes(maxHoldbackBytes);
-            long entryBytes = 0;
-            while (entryBytes < MAX_ENTRY_BYTES && !operationBatches.isEmpty()) {
-                entryBytes += operationBatches.element().getSerializedSize();
-                entry.addOperationBatches(operationBatches.remove());
+        while (!compressing
+                && (payload != null || hasInput())
+                && log.getTerm() == term
+                && log.canPropose()
+                && canStoreEvents.getAsBoolean()) {
+            if (payload != null) {
+                log.propose(payload);
+                payload = null;
+            } else if (isRateHigh()) {
+                compressEntry(takeEntry().build());
+            } else {
+                payload = FeedEntries.encodeEntry(takeEntry());
             }
-            while (entryBytes < MAX_ENTRY_BYTES && !shardEntries.isEmpty()) {
-                entryBytes += shardEntries.element().events().size();
-                publication.addEntry(shardEntries.remove());
-            }
-            entry.setPublication(publication.takePublication());
-            queuedBytes -= entryBytes;
-            entry.addAllRecoverySteps(recoverySteps);
-            recoverySteps.clear();
-            if (retention != null) {
-                entry.setRetention(retention);
-                retention = null;
-            }
-            log.propose(FeedEntries.encodeEntry(entry, shouldCompress(entryBytes)));
         }
     }
 
-    /** Adds {@code entryBytes} to the measured rate, and returns whether the last window's rate calls for compression. */
-    private boolean shouldCompress(long entryBytes) {
+    /** Input that arrives meanwhile forms the next entry. */
+    private void compressEntry(FeedEntry entry) {
+        compressing = true;
+        compressor.submit(() -> FeedEntries.encodeCompressed(entry), compressed -> {
+            compressing = false;
+            payload = compressed;
+            proposal.requestRun();
+        });
+    }
+
+    private FeedEntry.Builder takeEntry() {
+        var entry = FeedEntry.newBuilder()
+                .setTimeMicros(scheduler.getMonotonicMicros() + clockOffsetMicros)
+                .setMaxHoldbackBytes(settings.maxHoldbackBytes());
+        long entryBytes = 0;
+        while (entryBytes < MAX_ENTRY_BYTES && !operationBatches.isEmpty()) {
+            entryBytes += operationBatches.element().getSerializedSize();
+            entry.addOperationBatches(operationBatches.remove());
+        }
+        while (entryBytes < MAX_ENTRY_BYTES && !shardEntries.isEmpty()) {
+            entryBytes += shardEntries.element().events().size();
+            publication.addEntry(shardEntries.remove());
+        }
+        entry.setPublication(publication.takePublication());
+        queuedBytes -= entryBytes;
+        entry.addAllRecoverySteps(recoverySteps);
+        recoverySteps.clear();
+        if (retention != null) {
+            entry.setRetention(retention);
+            retention = null;
+        }
+        windowBytes += entryBytes;
+        return entry;
+    }
+
+    /** Returns whether the rate of the last complete window calls for compression. */
+    private boolean isRateHigh() {
         long elapsedMicros = scheduler.getMonotonicMicros() - windowStartMicros;
         if (elapsedMicros >= RATE_WINDOW_MICROS) {
-            compressing = windowBytes > MAX_PLAIN_BYTES_PER_MICROSECOND * elapsedMicros;
+            rateHigh = windowBytes * MICROS_PER_SECOND / elapsedMicros > settings.maxPlainBytesPerSecond();
             windowStartMicros += elapsedMicros;
             windowBytes = 0;
         }
-        windowBytes += entryBytes;
-        return compressing;
+        return rateHigh;
     }
 
     private record BatchIdentity(long batchId, long previousBatchCount) {}

@@ -11,6 +11,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,10 +27,16 @@ final class LiveCallsReader {
     private static final long TICK_MICROS = 500_000;
     private static final int FOLLOW_TICKS_AFTER_QUERY = 1200;
     private static final int MAX_WAITING_QUERIES = 1024;
+    private static final int BLOCKS_PER_STEP = 16;
+
+    /** A checkpoint that no query waits for uses a third of a core, so that it does not delay delivery. */
+    private static final int PAUSE_TO_STEP_RATIO = 2;
+
     private static final Problem DAMAGE_PROBLEM =
             new Problem(ErrorCode.UNAVAILABLE, "The event store found a corrupt file and is replacing it");
 
     private final EventStore store;
+    private final Scheduler scheduler;
     private final Disk disk;
     private final Worker worker;
 
@@ -48,9 +55,10 @@ final class LiveCallsReader {
 
     LiveCallsReader(Environment environment, EventStore store) {
         this.store = store;
+        scheduler = environment.scheduler();
         disk = environment.disk();
-        worker = environment.scheduler().createWorker("live-calls");
-        environment.scheduler().scheduleRepeating(TICK_MICROS, this::followFeed);
+        worker = scheduler.createWorker("live-calls");
+        scheduler.scheduleRepeating(TICK_MICROS, this::followFeed);
         var metrics = environment.metrics();
         metrics.registerCounter("feed_checkpoints", "Checkpoints of the live calls.", () -> checkpointCount);
         metrics.registerGauge(
@@ -146,13 +154,22 @@ final class LiveCallsReader {
     }
 
     private void runReplay(Replay replay, Runnable onSuccess, Runnable onDamage) {
-        worker.submit(() -> projection.runReplay(replay), damage -> {
-            if (damage.isEmpty()) {
+        long startMicros = scheduler.getMonotonicMicros();
+        worker.submit(() -> new Step(projection.runReplay(replay, BLOCKS_PER_STEP), projection.isReplaying()), step -> {
+            if (step.damage().isPresent()) {
+                position = null;
+                store.update(
+                        log -> log.getPlanner()
+                                .handleDamage(replay, step.damage().get()),
+                        onDamage);
+            } else if (step.unfinished()) {
+                boolean paced = checkpointRanLast && waitingQueries.isEmpty();
+                long pauseMicros =
+                        Math.min(PAUSE_TO_STEP_RATIO * (scheduler.getMonotonicMicros() - startMicros), TICK_MICROS);
+                scheduler.schedule(paced ? pauseMicros : 0, () -> runReplay(replay, onSuccess, onDamage));
+            } else {
                 position = replay.getEnd();
                 onSuccess.run();
-            } else {
-                position = null;
-                store.update(log -> log.getPlanner().handleDamage(replay, damage.get()), onDamage);
             }
         });
     }
@@ -173,6 +190,8 @@ final class LiveCallsReader {
                 .toList();
         return new QueryPlan(log.getPlanner().planReplay(current, log.getLastOffset()), descendants);
     }
+
+    private record Step(Optional<Projection.Damage> damage, boolean unfinished) {}
 
     private record Query(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {}
 

@@ -3,38 +3,74 @@ package io.callswitch.feed.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.feed.CallScript;
+import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.protocol.PublicationBuilder;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.Publication;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedEntriesTest {
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2_000, 2_048, 600_000})
-    void roundTripsIncompressibleEvents(int eventBytes) {
-        byte[] event = new byte[eventBytes];
-        new SplittableRandom(1).nextBytes(event);
-        FeedEntry.Builder entry = createEntry(event);
+    private final SplittableRandom random = new SplittableRandom(1);
 
-        assertThat(FeedEntries.decodeEntry(FeedEntries.encodeEntry(entry, /* compress= */ true)))
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000, 600_000})
+    void roundTripsIncompressibleEventsInBothForms(int eventBytes) {
+        byte[] events = new byte[eventBytes];
+        random.nextBytes(events);
+        FeedEntry.Builder entry = createEntry(events);
+
+        assertThat(FeedEntries.decodeEntry(FeedEntries.encodeCompressed(entry.build())))
                 .isEqualTo(entry.build());
+        assertThat(FeedEntries.decodeEntry(FeedEntries.encodeEntry(entry))).isEqualTo(entry.build());
     }
 
     @Test
-    void compressesLargeEntryAndDecodesBothForms() {
-        FeedEntry.Builder entry = createEntry(new byte[10_000]);
-
-        ByteString payload = FeedEntries.encodeEntry(entry, /* compress= */ true);
-
-        assertThat(payload.size()).isLessThan(1_000);
-        assertThat(FeedEntries.decodeEntry(payload)).isEqualTo(entry.build());
-        assertThat(FeedEntries.decodeEntry(FeedEntries.encodeEntry(entry, /* compress= */ false)))
-                .isEqualTo(entry.build());
+    void compressesRepetitiveEvents() {
+        assertThat(FeedEntries.encodeCompressed(createEntry(new byte[10_000]).build())
+                        .size())
+                .isLessThan(1_000);
     }
 
-    private static FeedEntry.Builder createEntry(byte[] event) {
-        return FeedEntry.newBuilder().setPublication(Publication.newBuilder().setEvents(ByteString.copyFrom(event)));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void decodesOrCleanlyRejectsMutatedPayloads(boolean compressed) {
+        var script = new CallScript(1);
+        script.runRandomActions(random, 12);
+        var publication = new PublicationBuilder();
+        script.getEntries(0, 0, Integer.MAX_VALUE).forEach(publication::addEntry);
+        var entry = FeedEntry.newBuilder().setPublication(publication.takePublication());
+        ByteString payload = compressed ? FeedEntries.encodeCompressed(entry.build()) : FeedEntries.encodeEntry(entry);
+        assertThat(decodeEvents(payload)).isEqualTo(script.getEvents());
+
+        int rejectedCount = 0;
+        for (int round = 0; round < 20_000; round++) {
+            byte[] mutated = payload.toByteArray();
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                mutated[random.nextInt(mutated.length)] = (byte) random.nextInt();
+            }
+            try {
+                decodeEvents(ByteString.copyFrom(mutated)).forEach(EventHeader::parse);
+            } catch (IllegalStateException _) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isGreaterThan(2_000);
+    }
+
+    private static List<ByteString> decodeEvents(ByteString payload) {
+        return PublishedEntry.decodeEntries(FeedEntries.decodeEntry(payload).getPublication()).stream()
+                .flatMap(entry ->
+                        new EventBatch(1, entry.eventCount(), entry.events().toByteArray()).events().stream())
+                .toList();
+    }
+
+    private static FeedEntry.Builder createEntry(byte[] events) {
+        return FeedEntry.newBuilder().setPublication(Publication.newBuilder().setEvents(ByteString.copyFrom(events)));
     }
 }

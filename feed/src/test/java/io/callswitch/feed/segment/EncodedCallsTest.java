@@ -3,8 +3,8 @@ package io.callswitch.feed.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.Calls;
+import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.LiveCalls;
-import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.proto.Filter;
@@ -55,9 +55,9 @@ class EncodedCallsTest {
         for (EncodedCalls calls : List.of(actual, copyThroughCheckpoint())) {
             for (LiveCall call : expected.copyCalls()) {
                 List<Filter.Builder> filters = List.of(
-                        Filter.newBuilder().addQueues(call.getCall().getQueue()),
-                        Filter.newBuilder().addAllAgentIds(Calls.getAgentIds(call.getCall())),
-                        Filter.newBuilder().addInteractionIds(call.getCall().getInteractionId()));
+                        Filter.newBuilder().addQueues(call.decodeState().getQueue()),
+                        Filter.newBuilder().addAllAgentIds(Calls.getAgentIds(call.decodeState())),
+                        Filter.newBuilder().addInteractionIds(call.decodeState().getInteractionId()));
                 for (Filter.Builder filter : filters) {
                     assertThat(calls.findCandidates(filter.build(), NO_DESCENDANTS))
                             .contains(call)
@@ -110,8 +110,8 @@ class EncodedCallsTest {
                     .setQueue(queue)
                     .setCall(call);
         }
-        event.setSequence(previous.getCall().getSequence() + 1)
-                .setQueue(previous.getCall().getQueue());
+        event.setSequence(previous.decodeState().getSequence() + 1)
+                .setQueue(previous.decodeState().getQueue());
         var attribute = Attribute.newBuilder()
                 .setKey("k" + random.nextInt(3))
                 .setValueJson("1".repeat(1 << random.nextInt(13)));

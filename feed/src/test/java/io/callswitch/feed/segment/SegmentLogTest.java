@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.calls.proto.LiveCall;
+import io.callswitch.calls.LiveCall;
 import io.callswitch.feed.CallScript;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
@@ -186,7 +186,7 @@ class SegmentLogTest {
         for (int round = 0; round < 40; round++) {
             script.runRandomActions(simulation.getRandom(), 100);
             Replay replay = appendScript(log).getPlanner().planReplay(position, log.getLastOffset());
-            assertThat(follower.runReplay(replay)).isEmpty();
+            assertThat(follower.runReplay(replay, Integer.MAX_VALUE)).isEmpty();
             position = replay.getEnd();
             expireEvents(log, 0);
 
@@ -255,7 +255,7 @@ class SegmentLogTest {
         while (planner.findDueOffset() > 0) {
             var projection = new Projection();
             Replay replay = planner.planReplay(null, planner.findDueOffset());
-            assertThat(projection.runReplay(replay)).isEmpty();
+            assertThat(projection.runReplay(replay, Integer.MAX_VALUE)).isEmpty();
             projection.writeCheckpoint(disk);
             planner.installCheckpoint(replay);
         }
@@ -264,7 +264,7 @@ class SegmentLogTest {
     /** Returns false if the replay met damage, which the log has then handled. */
     private static boolean replayAll(SegmentLog log, Projection projection) {
         Replay replay = log.getPlanner().planReplay(null, log.getLastOffset());
-        Optional<Projection.Damage> damage = projection.runReplay(replay);
+        Optional<Projection.Damage> damage = projection.runReplay(replay, Integer.MAX_VALUE);
         damage.ifPresent(found -> log.getPlanner().handleDamage(replay, found));
         return damage.isEmpty();
     }
@@ -324,7 +324,7 @@ class SegmentLogTest {
 
     private void assertLiveCalls(Projection projection) {
         assertThat(findAllCalls(projection))
-                .map(call -> call.getCall().getCallId())
+                .map(call -> call.decodeState().getCallId())
                 .containsExactlyInAnyOrderElementsOf(script.getLiveCallIds());
     }
 

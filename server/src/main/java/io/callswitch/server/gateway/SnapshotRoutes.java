@@ -1,7 +1,7 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.json.CallJson;
-import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.delivery.CallQueries;
 import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.feed.proto.Filter;
@@ -48,6 +48,6 @@ record SnapshotRoutes(CallQueries queries) {
                 },
                 "calls",
                 calls.subList(0, (int) Math.min(limit, calls.size())),
-                call -> CallJson.renderCall(call.getCall(), call.getEpoch(), call.getOwner()));
+                CallJson::renderCall);
     }
 }

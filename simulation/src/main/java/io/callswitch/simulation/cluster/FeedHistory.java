@@ -2,9 +2,9 @@ package io.callswitch.simulation.cluster;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.LiveCalls;
 import io.callswitch.calls.json.EventJson;
-import io.callswitch.calls.proto.LiveCall;
 import io.callswitch.checker.Checker;
 import io.callswitch.checker.ConsumerRecorder;
 import io.callswitch.checker.EventFilter;
@@ -63,12 +63,12 @@ public final class FeedHistory implements FeedListener {
     }
 
     public List<CallState> getLiveCalls() {
-        return liveCalls.copyCalls().stream().map(LiveCall::getCall).toList();
+        return liveCalls.copyCalls().stream().map(LiveCall::decodeState).toList();
     }
 
     public @Nullable CallState findLiveCall(String callId) {
         LiveCall call = liveCalls.findCall(callId);
-        return call == null ? null : call.getCall();
+        return call == null ? null : call.decodeState();
     }
 
     private void addEvent(long offset, ByteString encoded) {

@@ -1,0 +1,20 @@
+package io.callswitch.calls;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireMessage;
+
+/**
+ * An active call, with the epoch and owner of its last event.
+ *
+ * @param state an encoded {@link CallState}
+ */
+public record LiveCall(ByteString state, long epoch, String owner) {
+    public CallState decodeState() {
+        return wrapState().parseMessage(CallState.parser());
+    }
+
+    public WireMessage wrapState() {
+        return WireMessage.wrapContent(state, WireCall.LAST_FIELD);
+    }
+}
