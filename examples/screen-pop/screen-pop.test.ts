@@ -11,6 +11,7 @@ test("shows only the agent's calls, from their arrival until they are transferre
   const page = await browser.newPage();
   const requests: string[] = [];
   page.on("request", (request) => requests.push(JSON.stringify([request.url(), request.headers()])));
+  page.on("websocket", (socket) => requests.push(socket.url()));
   await page.goto(await startExample("screen-pop", ["a17", "0"]).waitForOutput(/http:\S+\d\//));
   await page.getByText("Connected as a17").waitFor();
 

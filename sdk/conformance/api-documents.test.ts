@@ -276,8 +276,8 @@ test("each operation requires the documented scopes", async () => {
       (item) => item.operationId !== "openCommandSocket",
     )) {
       const scopes = security.flatMap((requirement) => requirement.token ?? []);
-      const needsToken = security.every((requirement) => requirement.token);
-      if (!needsToken) await http.sendRequest(operationId, { token });
+      const isTokenOptional = security.some((requirement) => Object.keys(requirement).length === 0);
+      if (isTokenOptional) await http.sendRequest(operationId, { token });
       else if (scopes.length > 0 && !scopes.includes(scope))
         await http.sendRequest(operationId, { token, expectedStatus: 403 });
     }

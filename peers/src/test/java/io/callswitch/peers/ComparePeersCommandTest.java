@@ -50,14 +50,14 @@ class ComparePeersCommandTest {
 
     @ParameterizedTest
     @CsvSource({
-        "--systems=redis, The tuning redis is not one of",
-        "--rounds=0, --rounds must be from 1 to 100",
-        "--scale=NaN, --scale must be from",
-        "--tunings=absent.yaml, Cannot read absent.yaml",
-        "--json=absent/result.json, Cannot write absent/result.json"
+        "--systems=redis, 1, The tuning redis is not one of",
+        "--rounds=0, 1, --rounds must be from 1 to 100",
+        "--scale=NaN, 1, --scale must be from",
+        "--tunings=absent.yaml, 2, Cannot read absent.yaml",
+        "--json=absent/result.json, 1, Cannot write absent/result.json"
     })
-    void refusesInvalidOptionBeforeAnyRun(String option, String expectedMessage) {
-        assertThat(runCommand(option)).isOne();
+    void refusesInvalidOptionBeforeAnyRun(String option, int expectedStatus, String expectedMessage) {
+        assertThat(runCommand(option)).isEqualTo(expectedStatus);
         assertThat(output.toString()).contains(expectedMessage).doesNotContain("Round 1");
     }
 
