@@ -29,7 +29,10 @@ final class ActiveSegment implements Segment {
     private static final long MAX_SEGMENT_BYTES = 1L << 30;
 
     /** One large sync would delay the write-ahead log's syncs on the same disk; see journal/event-store.md. */
-    private static final long MAX_UNSYNCED_BYTES = 1 << 20;
+    private static final long USUAL_SYNC_BYTES = 1 << 20;
+
+    /** The size within one append, which is large only if the store is behind and must wait for fewer syncs. */
+    private static final long MAX_SYNC_BYTES = 8 << 20;
 
     private final SegmentDirectory directory;
     private final SegmentFile file;
@@ -105,7 +108,13 @@ final class ActiveSegment implements Segment {
                 .setEventCount(events.eventCount())
                 .setEvents(events.block());
         indexBlock(file.appendRecord(SegmentRecord.newBuilder().setBlock(block)), events);
-        if (file.getSize() - syncedBytes >= MAX_UNSYNCED_BYTES) {
+        if (file.getSize() - syncedBytes >= MAX_SYNC_BYTES) {
+            sync();
+        }
+    }
+
+    void finishAppend() {
+        if (file.getSize() - syncedBytes >= USUAL_SYNC_BYTES) {
             sync();
         }
     }

@@ -114,6 +114,7 @@ public final class SegmentLog {
         if (!parts.isEmpty()) {
             appendBlock(parts);
         }
+        getActive().finishAppend();
     }
 
     /** Makes the events through {@code offset} durable, if they are all stored. */
