@@ -9,6 +9,7 @@ import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventCopier;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.protocol.DirectMerge;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.replication.ReplicatedLog;
@@ -57,7 +58,10 @@ public final class FeedReplica implements Feed {
                 .network()
                 .registerReceiver(
                         PublicationIntake.CHANNEL,
-                        (senderId, message) -> runIfLeader(leader -> leader.handlePublications(senderId, message)));
+                        DirectMerge.isEnabled()
+                                ? machine::mergeDirectly
+                                : (senderId, message) ->
+                                        runIfLeader(leader -> leader.handlePublications(senderId, message)));
         replication.addLeaderListener(groupId -> {
             if (groupId == Groups.FEED) {
                 forwarder.sendBatch();
