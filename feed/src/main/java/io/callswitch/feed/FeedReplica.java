@@ -9,7 +9,6 @@ import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventCopier;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
-import io.callswitch.protocol.DirectMerge;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.replication.ReplicatedLog;
@@ -58,10 +57,7 @@ public final class FeedReplica implements Feed {
                 .network()
                 .registerReceiver(
                         PublicationIntake.CHANNEL,
-                        DirectMerge.isEnabled()
-                                ? machine::mergeDirectly
-                                : (senderId, message) ->
-                                        runIfLeader(leader -> leader.handlePublications(senderId, message)));
+                        (senderId, message) -> runIfLeader(leader -> leader.handlePublications(senderId, message)));
         replication.addLeaderListener(groupId -> {
             if (groupId == Groups.FEED) {
                 forwarder.sendBatch();

@@ -12,10 +12,7 @@ import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
 import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.Generations;
-import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.PublishedEntry;
-import io.callswitch.protocol.proto.Publication;
-import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
@@ -111,25 +108,6 @@ final class FeedStateMachine implements StateMachine {
             state.raiseFloor(state.limitToCursors(entry.getRetention().getAgedOffset()));
             store.removeThrough(state.getOffsets().toStored(state.getFloorOffset()));
         }
-    }
-
-    /** Orders, stores and delivers an owner's events at once. The leader only reports progress. */
-    void mergeDirectly(String senderId, PublicationMessage message) {
-        Publication publication = message.getPublication();
-        if (leader != null) {
-            var accepted = new PublicationBuilder();
-            for (PublishedEntry entry : PublishedEntry.decodeEntries(publication)) {
-                if (leader.getIntake().acceptEntry(senderId, entry)) {
-                    accepted.addEntry(entry);
-                }
-            }
-            publication = accepted.takePublication();
-        }
-        applyPublications(FeedEntry.newBuilder()
-                .setTimeMicros(environment.scheduler().getMonotonicMicros() + state.getClockOffsetMicros())
-                .setMaxHoldbackBytes(Long.MAX_VALUE)
-                .setPublication(publication)
-                .build());
     }
 
     private void discardSupersededEvents() {

@@ -1,6 +1,5 @@
 package io.callswitch.shard.publication;
 
-import io.callswitch.protocol.DirectMerge;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.proto.PublicationMessage;
@@ -71,12 +70,7 @@ public final class FeedChannel {
     }
 
     private void flushPublication() {
-        if (!publication.isEmpty() && DirectMerge.isEnabled()) {
-            PublicationMessage message = PublicationMessage.newBuilder()
-                    .setPublication(publication.takePublication())
-                    .build();
-            DirectMerge.GATEWAY_IDS.forEach(gatewayId -> network.send(gatewayId, CHANNEL, message));
-        } else if (!publication.isEmpty()) {
+        if (!publication.isEmpty()) {
             sendMessage(PublicationMessage.newBuilder().setPublication(publication.takePublication()));
         }
     }
