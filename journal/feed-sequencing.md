@@ -39,3 +39,31 @@ during which every replica was down is not counted, which only lengthens retenti
 
 The age rule is checked against the cursors when its entry applies. Checking when proposing would let the floor pass a
 `seek` that committed in between.
+
+## Blocks instead of events
+
+The first design took ranges as protobuf messages, parsed each event's call id, and kept every live call's last sequence in
+a table. With 192 shards a range held one action, so the cost per range was a cost per event. Every snapshot of the feed, one
+per 32 MiB of log, also cloned and sorted that table.
+
+| How a join knows that its source is complete | Result |
+| --- | --- |
+| A table of every live call's last sequence | A cache miss per event, and 400,000 entries in each snapshot |
+| The source's shard publishes a marker when it prepares | Not built: aborts need markers too, and a prepare has no events |
+| **The join names an index of the source's shard** | Chosen: the state is one index per shard, plus the held events |
+
+The index is the shard's last one when it answers the prepare, so it committed before the join, and waits form no cycle. It
+may lie after the source's last event. That makes the partial ranges of the first section deadlock: a join could wait for an
+index inside a range that is itself paused. So a publication now marks every entry, with five varints, and an entry is taken
+or refused whole.
+
+The table had a second use: after a gap, it suppressed `call.resynchronized` for calls that had lost nothing. Every live call
+of that shard now gets one.
+
+**The gain at 25,000 events/s was not measurable.** Three core threads used 0.79 cores before and 0.83 after (one run each, on one
+machine, with a mock publisher). They spend it on system calls and wake-ups per commit; sequencing is now 5% of the leader's
+profile. The gain is at high rates: a follower's core thread used 0.28-0.32 cores at 50,000 events/s before, and 0.34 at 250,000 after.
+Replication changed between those two runs too.
+
+The encoded event was not made smaller. Over half of it is application data, and compression removes most of the repeated
+ids at the rates where size matters.

@@ -1,0 +1,56 @@
+package io.callswitch.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
+import org.junit.jupiter.api.Test;
+
+class LiveCallsTest {
+    private static final String NODE_ID = "gateway-1";
+
+    @Test
+    void holdsLiveCallsInMemoryOnlyForAWhileAfterAQuery() {
+        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS, 1, 0);
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(5_000_000);
+        assertThat(cluster.getMetric(NODE_ID, "feed_checkpoints")).isPositive();
+        assertThat(cluster.getMetric(NODE_ID, "feed_live_calls_loaded")).isZero();
+
+        assertSnapshot(cluster);
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(60_000_000);
+        assertThat(cluster.getMetric(NODE_ID, "feed_live_calls_loaded")).isOne();
+        assertSnapshot(cluster);
+
+        cluster.simulation.runFor(601_000_000);
+        assertThat(cluster.getMetric(NODE_ID, "feed_live_calls_loaded")).isZero();
+        assertSnapshot(cluster);
+    }
+
+    @Test
+    void copiesTheOldestCheckpointFromAnotherReplicaIfItIsDamaged() {
+        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS.withRetention(1_000_000, 1 << 30));
+        cluster.publishRandomActions(500);
+        cluster.simulation.runFor(5_000_000);
+        var disk = cluster.getMachine(NODE_ID).getDisk();
+        disk.listFiles().stream().filter(path -> path.endsWith(".calls")).forEach(path -> disk.flipBit(path, 20, 1));
+
+        assertThat(cluster.<LiveCallsSnapshot>awaitError(
+                        callback -> cluster.getFeed(NODE_ID).readLiveCalls(Filter.getDefaultInstance(), callback)))
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        cluster.waitUntilApplied();
+
+        assertSnapshot(cluster);
+        assertThat(cluster.getMetric(NODE_ID, "feed_copied_checkpoints")).isOne();
+    }
+
+    private static void assertSnapshot(FeedCluster cluster) {
+        LiveCallsSnapshot snapshot = cluster.awaitValue(
+                callback -> cluster.getFeed(NODE_ID).readLiveCalls(Filter.getDefaultInstance(), callback));
+        assertThat(snapshot.offset()).isEqualTo(cluster.script.getEvents().size());
+        assertThat(snapshot.calls())
+                .map(call -> call.decodeState().getCallId())
+                .containsExactlyInAnyOrderElementsOf(cluster.script.getLiveCallIds());
+    }
+}
