@@ -4,6 +4,7 @@ import io.callswitch.bench.traffic.Partition;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LaunchException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +30,19 @@ public record BenchOptions(
         @Nullable Path historyFile,
         Partition partition,
         @Nullable Instant startTime) {
+    private static final Duration MAX_START_DISTANCE = Duration.ofMinutes(60);
+
     public BenchOptions {
         if (!(scale > 0 && scale <= 100)) {
             throw new LaunchException("The scale must be above 0 and at most 100, but is " + scale + ".");
         }
         if (durationSeconds != null && !(durationSeconds >= 1 && Double.isFinite(durationSeconds))) {
             throw new LaunchException("The duration must be at least 1 second, but is " + durationSeconds + ".");
+        }
+        if (startTime != null
+                && Duration.between(Instant.now(), startTime).abs().compareTo(MAX_START_DISTANCE) > 0) {
+            throw new LaunchException("The start time must be within " + MAX_START_DISTANCE.toMinutes()
+                    + " minutes of now, " + Instant.now() + ", but is " + startTime + ".");
         }
         if (threadCount < 1 || threadCount > 256) {
             throw new LaunchException("The thread count must be from 1 to 256, but is " + threadCount + ".");
