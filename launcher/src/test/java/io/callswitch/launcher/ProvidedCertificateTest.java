@@ -26,10 +26,10 @@ class ProvidedCertificateTest {
         assertThatThrownBy(() -> initializeCluster(oneHost)).hasMessageContainingAll("gateway-1", "matching b.example");
         assertThatThrownBy(() -> initializeCluster(
                         new TlsFiles(valid.caCertificate(), valid.certificate(), oneHost.privateKey())))
-                .hasMessageContainingAll(oneHost.privateKey().toString(), "signature");
+                .hasMessageContainingAll(oneHost.privateKey().toString(), "KEY_VALUES_MISMATCH");
         assertThatThrownBy(() -> initializeCluster(
                         new TlsFiles(foreign.caCertificate(), valid.certificate(), valid.privateKey())))
-                .hasMessageContainingAll(foreign.caCertificate().toString(), "PKIX");
+                .hasMessageContainingAll(foreign.caCertificate().toString(), "does not chain");
         assertThat(root).isEmptyDirectory();
     }
 

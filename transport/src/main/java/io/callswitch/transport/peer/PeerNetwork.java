@@ -6,6 +6,7 @@ import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Network;
 import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.Failures;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.Sockets;
 import io.callswitch.transport.TlsFiles;
@@ -230,7 +231,10 @@ public final class PeerNetwork implements Network {
                                 cause instanceof SocketException || cause instanceof NativeIoException
                                         ? Level.INFO
                                         : Level.WARN)
-                        .log("Closing the peer connection with {}: {}", connection, cause.getMessage());
+                        .log(
+                                "Closing the peer connection with {}: {}",
+                                connection,
+                                Failures.getRootCauseMessage(cause));
             }
         }
 

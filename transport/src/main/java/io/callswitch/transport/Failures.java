@@ -1,0 +1,14 @@
+package io.callswitch.transport;
+
+/** Describes exceptions for logs and error messages. */
+public final class Failures {
+    private Failures() {}
+
+    /** Returns the innermost cause's message. The TLS engine wraps a certificate's fault in a message that says nothing. */
+    public static String getRootCauseMessage(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return cause == null || cause.getMessage() == null
+                ? String.valueOf(failure.getMessage())
+                : getRootCauseMessage(cause);
+    }
+}
