@@ -44,5 +44,37 @@ decides how many there are: while catching up in large reads, the same code took
 150,000 on 0.80 when live. An action costs 50 µs, spread thinly, in cycles of four or five actions. Longer cycles would
 amortize that, but their delay would be reported as the cluster's latency, so they stay at 0.5 ms.
 
-The slowest checker stage takes about 3.4 µs an event, which would allow 290,000 events/s. That is computed: no run has come
-near it. Beyond one machine, `--partitions` divides the actions and the deliveries, but each process still checks every event.
+## Page faults
+
+The heap started at half of its limit and untouched, so for the first minute every allocation touched a new page. In the profiles
+that looked like slow array allocation. Five generators with 4 cores each ran `shift-change` against 24 switch nodes:
+
+| Heap | Page faults/s of one generator | Scheduling delay p99, ms | Cores of all five |
+| --- | --- | --- | --- |
+| Growing | 9,000 | 12.5 | 6.3 |
+| **Fixed, and touched at the start** (both runs with TLS) | 1-47 | 7.8, 6.3 | 5.6, 5.5 |
+
+At 75,000 events/s the fixed heap of 2.4 GiB then cost 0.3-0.6 cores in collections, each of which marks every live call. With the
+generational mode, 4.8 GiB and 150,000 events/s, it was 0.1-0.4. The two differences were not measured separately. The generational
+mode is now the default.
+
+## Several generators
+
+Every partition applied every rule to every event, at 20 µs an event, or five cores each at 250,000 events/s.
+
+| Division of the rules about calls | Drawback |
+| --- | --- |
+| By a hash of the call id | A join needs the state of both sources |
+| By the partition that recorded the creating command | A set of call ids, kept in order ahead of the parallel parsing; nobody checks a call that nobody created |
+| **By an `interaction_id` that names the partition** | The generator chooses these ids instead of the server |
+
+An event is skipped only if its id names another partition, so none goes unchecked. Filters, request ids and the uniqueness of call
+ids need every event, but only the fields before `data`. The checker of one of five partitions fell from 0.52 to 0.35 cores at 25,000
+events/s. One of ten used 0.8-1.6 cores at 150,000, which is 5-10 µs an event.
+
+The consumer from which the feed is counted now has its own thread, and copies nothing. It takes 1.8-3.5 µs an event, and is the
+generator's only work that more threads or partitions cannot divide, apart from the checker's ordered stages.
+
+**Unverified records.** Nearly every partitioned run left some, from 3 to 1,618. The first guess was a window that was too small.
+In fact a partition stopped all its consumers together while the others still hung up calls, so a filtered consumer got events that the
+unfiltered one never read. The unfiltered one now stops last, and no run since has left any.

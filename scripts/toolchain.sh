@@ -40,14 +40,14 @@ select_jdk() {
   export JAVA_HOME=$installed_jdk
 }
 
-# Prints a load generator's JVM options. Its collector pauses would count as the cluster's latency.
+# Prints a load generator's JVM options. Its collector pauses and page faults would count as the cluster's latency.
 print_generator_options() {
-  local collector=ShenandoahGC
+  local collector="ShenandoahGC -XX:ShenandoahGCMode=generational"
   if [[ $(<"$JAVA_HOME/release") == *'IMPLEMENTOR="Oracle'* ]]; then
     collector=ZGC # Oracle's builds have no Shenandoah.
   fi
   echo "-XX:+Use$collector -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders" \
-    "-XX:InitialRAMPercentage=12 -Dio.netty.leakDetection.level=disabled"
+    "-XX:InitialRAMPercentage=15 -XX:MaxRAMPercentage=15 -XX:+AlwaysPreTouch -Dio.netty.leakDetection.level=disabled"
 }
 
 run_maven() {
