@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.replication.peer.LogMessage;
 import io.callswitch.testkit.DelayRange;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,6 +61,8 @@ class SnapshotTest {
         scenario.commitEntries(60);
         scenario.simulation.runFor(SECOND);
         scenario.dropMessages((_, _) -> scenario.simulation.getRandom().nextInt(3) == 0);
+        scenario.dropLogMessages(
+                LogMessage.class, (_, _) -> scenario.simulation.getRandom().nextInt(3) == 0);
 
         scenario.cluster.startNode("d");
         scenario.waitUntilApplied("d");
