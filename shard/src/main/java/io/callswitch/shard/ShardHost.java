@@ -131,7 +131,7 @@ public final class ShardHost implements StateMachine.Factory {
 
     private double sumReplicas(ToLongFunction<ShardState> getValue) {
         return (double) replicas.values().stream()
-                .map(ShardReplica::getState)
+                .map(ShardReplica::peekState)
                 .mapToLong(getValue)
                 .sum();
     }

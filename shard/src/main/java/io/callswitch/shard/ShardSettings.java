@@ -10,6 +10,7 @@ package io.callswitch.shard;
  * @param lockTimeoutMicros how long a request waits for a locked call, or a join for its other source
  * @param trunkTimeoutMicros how long a trunk may be silent before its legs are ended
  * @param maintenanceMicros how long bookkeeping waits for another entry before it gets its own
+ * @param applyDelayMicros how long a follower may leave a committed entry unapplied, so that it applies many together
  */
 public record ShardSettings(
         long tickMicros,
@@ -18,7 +19,7 @@ public record ShardSettings(
         long unknownTimeoutMicros,
         long lockTimeoutMicros,
         long trunkTimeoutMicros,
-        long maintenanceMicros,
+        long maintenanceMicros, long applyDelayMicros,
         Retention retention,
         Limits limits,
         Overload overload) {
@@ -32,9 +33,9 @@ public record ShardSettings(
                 1_100_000,
                 60_000_000,
                 5_000_000,
-                new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
+                1_500_000, new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
                 new Limits(64 << 20, 8192, 64 << 20, 4_000_000, 1 << 20, 64 << 20, 128 << 20),
-                new Overload(300_000, 1_500_000, 20_000));
+                new Overload(300_000, 1_500_000, 8, 20_000));
     }
 
     public ShardSettings withRetention(Retention newRetention) {
@@ -45,7 +46,7 @@ public record ShardSettings(
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
                 trunkTimeoutMicros,
-                maintenanceMicros,
+                maintenanceMicros, applyDelayMicros,
                 newRetention,
                 limits,
                 overload);
@@ -59,7 +60,7 @@ public record ShardSettings(
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
                 timeoutMicros,
-                maintenanceMicros,
+                maintenanceMicros, applyDelayMicros,
                 retention,
                 limits,
                 overload);
@@ -73,7 +74,7 @@ public record ShardSettings(
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
                 trunkTimeoutMicros,
-                maintenanceMicros,
+                maintenanceMicros, applyDelayMicros,
                 retention,
                 newLimits,
                 overload);
@@ -87,7 +88,7 @@ public record ShardSettings(
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
                 trunkTimeoutMicros,
-                maintenanceMicros,
+                maintenanceMicros, applyDelayMicros,
                 retention,
                 limits,
                 newOverload);
@@ -98,9 +99,10 @@ public record ShardSettings(
      *
      * @param maxDelayMicros the delay above which a reply is late; new calls are refused at half of it
      * @param intervalMicros how long all of an owner's replies must be late before the first refusal
+     * @param minQueuedCount the number of waiting requests below which the delay is that of a slow disk or link
      * @param warmUpRequestCount how many requests a new process accepts whatever their delay, since it runs them slowly
      */
-    public record Overload(long maxDelayMicros, long intervalMicros, int warmUpRequestCount) {}
+    public record Overload(long maxDelayMicros, long intervalMicros, int minQueuedCount, int warmUpRequestCount) {}
 
     /**
      * The lifetimes of request ids. They determine replicated state, so they must be equal on all nodes.

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class OverloadTest {
     private final TestCluster cluster = new TestCluster(
-            1, ShardSettings.createDefault().withOverload(new ShardSettings.Overload(20_000, 100_000, 0)));
+            1, ShardSettings.createDefault().withOverload(new ShardSettings.Overload(20_000, 100_000, 8, 0)));
 
     @Test
     void refusesCommandsButNotHangupsWhileRepliesStayLate() {

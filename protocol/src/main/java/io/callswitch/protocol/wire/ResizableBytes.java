@@ -19,7 +19,9 @@ public class ResizableBytes {
         return size;
     }
 
-    public final void reserveBytes(int addedBytes) {
+    protected final byte[] getArray() { return bytes; }
+
+public final void reserveBytes(int addedBytes) {
         if (size + addedBytes > bytes.length) {
             bytes = Arrays.copyOf(bytes, size + addedBytes + Math.max(SPARE_BYTES, size / 8));
         }

@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.shard.state.CallTable;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.Generations;
 import io.callswitch.replication.ReplicatedLog;
@@ -16,7 +17,10 @@ public final class ShardReplica implements StateMachine {
     private final NodeContext node;
     private final ReplicatedLog log;
     private final Listener listener;
-    private ShardState state;
+    private final DeferredEntries deferredEntries;
+/** Lacks the deferred entries, which {@link #getState} applies. */
+private ShardState state;
+
     private @Nullable ShardOwner owner;
     private long capturedEventIndex;
 
@@ -24,16 +28,22 @@ public final class ShardReplica implements StateMachine {
         this.node = node;
         this.log = log;
         this.listener = listener;
+this.deferredEntries = new DeferredEntries(node.scheduler(), node.settings().applyDelayMicros(), this::getState);
         this.state = new ShardState(log.getGroupId(), node.settings().retention());
     }
 
     public ShardState getState() {
-        return state;
+        deferredEntries.applyEntries(state);
+return state;
     }
 
-    /** Returns the applied state of a call or conference, which may be out of date. */
+    /** Returns the state without the deferred entries, for metrics, whose scrape must not pause the node. */
+public ShardState peekState() { return state; }
+
+/** Returns the applied state of a call or conference, which may be out of date. */
     public @Nullable CallRead readCall(String targetId) {
-        CallRecord call = state.getCalls().findCall(state.getCalls().resolveCallNumber(targetId));
+        CallTable calls = getState().getCalls();
+CallRecord call = calls.findCall(calls.resolveCallNumber(targetId));
         return call == null
                 ? null
                 : CallRead.newBuilder()
@@ -48,9 +58,9 @@ public final class ShardReplica implements StateMachine {
         if (owner != null) {
             owner.applyEntry(index);
         } else {
-            state.applyEntry(Generations.toPublicationIndex(term, index), WireEntry.wrapPayload(payload));
+            deferredEntries.addEntry(Generations.toPublicationIndex(term, index), payload);
         }
-        if (state.getGeneration() != generation) {
+        if (Generations.getGeneration(term) != generation && getState().getGeneration() != generation) {
             // The log lacks the lost entries, so a recovered feed must not be rebuilt from it as if it were complete.
             log.requestSnapshot();
         }
@@ -58,18 +68,19 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public Supplier<ByteString> captureSnapshot() {
-        capturedEventIndex = state.getBacklog().getLastEventIndex();
+        capturedEventIndex = getState().getBacklog().getLastEventIndex();
         return state.captureSnapshot();
     }
 
     @Override
     public void restoreSnapshot(long index, ByteString content) {
-        state = ShardState.restoreSnapshot(log.getGroupId(), node.settings().retention(), content);
+        deferredEntries.discardEntries();
+state = ShardState.restoreSnapshot(log.getGroupId(), node.settings().retention(), content);
     }
 
     @Override
     public void onLeadershipAcquired(long term) {
-        owner = new ShardOwner(node, log, state, term);
+        owner = new ShardOwner(node, log, getState(), term);
         listener.onOwnerChanged(log.getGroupId(), owner);
     }
 
@@ -91,13 +102,14 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public boolean canCompactThrough(long index) {
-        return capturedEventIndex <= state.getBacklog().getPublishedIndex();
+        return capturedEventIndex <= getState().getBacklog().getPublishedIndex();
     }
 
     @Override
     public void onRemoved() {
         onLeadershipLost();
-        listener.onReplicaRemoved(log.getGroupId());
+        deferredEntries.discardEntries();
+listener.onReplicaRemoved(log.getGroupId());
     }
 
     /** Keeps the node's index of replicas and owners. */

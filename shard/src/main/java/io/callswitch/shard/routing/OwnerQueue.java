@@ -8,8 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
  * its replies have been late for a whole interval. A stall has no replies, and then ends with timely ones.
  */
 final class OwnerQueue {
-    /** With fewer attempts, the delay is that of a slow disk or link, and a refusal would not shorten it. */
-    private static final int MIN_QUEUED_ATTEMPTS = 8;
+    
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -51,7 +50,7 @@ final class OwnerQueue {
             return false;
         }
         removeAttemptsThrough(nowMicros - attemptTimeoutMicros);
-        if (sendTimesMicros.size() < MIN_QUEUED_ATTEMPTS || nowMicros - sendTimesMicros.firstLong() <= maxDelayMicros) {
+        if (sendTimesMicros.size() < settings.minQueuedCount() || nowMicros - sendTimesMicros.firstLong() <= maxDelayMicros) {
             return false;
         }
         overloadedUntilMicros = nowMicros + settings.intervalMicros();

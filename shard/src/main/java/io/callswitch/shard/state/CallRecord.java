@@ -133,7 +133,10 @@ public final class CallRecord extends ResizableBytes {
         }
     }
 
-    void closeCall(long clockMicros) {
+    void prefetchState(Prefetcher prefetcher) { prefetcher.loadStart(getArray());
+prefetcher.keepValue(outcomes.getSizeBytes()); }
+
+void closeCall(long clockMicros) {
         closedAtMicros = clockMicros;
     }
 

@@ -1,5 +1,6 @@
 package io.callswitch.shard.state;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.shard.proto.Control;
@@ -10,10 +11,12 @@ public final class WireEntry extends WireMessage {
     static final int LAST_FIELD = ShardEntry.EVENT_BLOCK_FIELD_NUMBER;
 
     private final Control control;
+private final List<WireMessage> changes;
 
     WireEntry(WireMessage entry, Control control) {
         super(entry);
         this.control = control;
+this.changes = listMessages(ShardEntry.CHANGES_FIELD_NUMBER, CallRecord.LAST_CHANGE_FIELD);
     }
 
     public static WireEntry wrapPayload(ByteString payload) {
@@ -30,7 +33,10 @@ public final class WireEntry extends WireMessage {
         return control;
     }
 
-    public int getEventCount() {
+    /** Returns the encoded {@code CallChange} messages. */
+List<WireMessage> getChanges() { return changes; }
+
+public int getEventCount() {
         return (int) getLong(ShardEntry.EVENT_COUNT_FIELD_NUMBER);
     }
 

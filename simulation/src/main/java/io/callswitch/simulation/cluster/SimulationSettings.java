@@ -45,7 +45,7 @@ public final class SimulationSettings {
                             limits.inheritedBytes(),
                             17 * KIB,
                             18 * KIB))
-                    .withOverload(new ShardSettings.Overload(2000, 10_000, 0));
+                    .withOverload(new ShardSettings.Overload(2000, 10_000, 1, 0));
         }
         if (random.nextInt(5) == 0) {
             shard = shard.withTrunkTimeoutMicros(2 * SECOND_MICROS);
