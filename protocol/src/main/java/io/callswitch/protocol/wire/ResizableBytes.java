@@ -19,9 +19,7 @@ public class ResizableBytes {
         return size;
     }
 
-    protected final byte[] getArray() { return bytes; }
-
-public final void reserveBytes(int addedBytes) {
+    public final void reserveBytes(int addedBytes) {
         if (size + addedBytes > bytes.length) {
             bytes = Arrays.copyOf(bytes, size + addedBytes + Math.max(SPARE_BYTES, size / 8));
         }

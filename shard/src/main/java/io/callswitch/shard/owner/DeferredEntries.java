@@ -5,13 +5,13 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
-import io.callswitch.shard.state.Prefetcher;
+
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireEntry;
 /**
  * The committed entries that a follower has not applied yet. Nothing reads a follower's state between snapshots, and one
- * entry alone costs mostly cache misses, which a batch shares and overlaps.
+ * entry alone costs mostly cache misses, which a batch shares.
  */
 final class DeferredEntries {
     private static final int MAX_ENTRY_COUNT = 128;
@@ -22,7 +22,7 @@ final class DeferredEntries {
     private final Runnable applyTask;
     private final LongArrayList indexes = new LongArrayList();
     private final List<ByteString> payloads = new ArrayList<>();
-    private final Prefetcher prefetcher = new Prefetcher();
+    
     private int sizeBytes;
     private Scheduler.@Nullable Timer timer;
 
@@ -45,20 +45,10 @@ final class DeferredEntries {
     }
 
     void applyEntries(ShardState state) {
-        if (payloads.isEmpty()) {
-            return;
-        }
-        if (!Boolean.getBoolean("x.nopf")) for (int position = 0; position < payloads.size(); position++) { prefetcher.loadStart(payloads.get(position));
-        }
-        var entries = new ArrayList<WireEntry>(payloads.size());
         for (int position = 0; position < payloads.size(); position++) {
-            entries.add(WireEntry.wrapPayload(payloads.get(position)));
-        }
-        if (!Boolean.getBoolean("x.nopf")) state.getCalls().prefetchCalls(entries, prefetcher);
-        for (int position = 0; position < entries.size(); position++) {
-            state.applyEntry(indexes.getLong(position), entries.get(position));
-        }
-        discardEntries();
+state.applyEntry(indexes.getLong(position), WireEntry.wrapPayload(payloads.get(position)));
+}
+discardEntries();
     }
 
     void discardEntries() {

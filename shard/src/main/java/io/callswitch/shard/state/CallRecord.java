@@ -133,10 +133,7 @@ public final class CallRecord extends ResizableBytes {
         }
     }
 
-    void prefetchState(Prefetcher prefetcher) { prefetcher.loadStart(getArray());
-prefetcher.keepValue(outcomes.getSizeBytes()); }
-
-void closeCall(long clockMicros) {
+    void closeCall(long clockMicros) {
         closedAtMicros = clockMicros;
     }
 

@@ -1,6 +1,5 @@
 package io.callswitch.shard.state;
 
-import io.callswitch.shard.proto.CallChange;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
@@ -67,24 +66,7 @@ public final class CallTable {
         return call;
     }
 
-    /** Loads the active calls that {@code entries} change into the processor's cache, one level of references at a time. */
-public void prefetchCalls(List<WireEntry> entries, Prefetcher prefetcher) {
- long[] numbers = new long[entries.size()];
- for (int index = 0; index < numbers.length; index++) {
-  List<WireMessage> changes = entries.get(index).getChanges();
-  numbers[index] = changes.isEmpty() ? 0 : changes.getFirst().getLong(CallChange.NUMBER_FIELD_NUMBER);
- }
- var calls = new CallRecord[numbers.length];
- int callCount = 0;
- for (long number : numbers) {
-  CallRecord call = activeCalls.get(number);
-  if (call != null) { calls[callCount++] = call; }
- }
- for (int index = 0; index < callCount; index++) { calls[index].prefetchState(prefetcher); }
- for (int index = 0; index < callCount; index++) { calls[index].getOutcomes().prefetchEnd(prefetcher); }
-}
-
-ClosedCalls getClosedCalls() {
+    ClosedCalls getClosedCalls() {
         return closedCalls;
     }
 

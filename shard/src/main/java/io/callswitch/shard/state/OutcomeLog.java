@@ -54,9 +54,7 @@ public final class OutcomeLog {
         return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
     }
 
-    void prefetchEnd(Prefetcher prefetcher) { prefetcher.keepValue(size == 0 ? 0 : bytes[size - 1]); }
-
-void writeLog(WireWriter output, int field) {
+    void writeLog(WireWriter output, int field) {
         if (size > 0) {
             output.writeContent(field, encodeLog());
         }

@@ -254,7 +254,7 @@ public final class ShardState {
     }
 
     private void applyCallChanges(WireEntry entry) {
-        List<WireMessage> changes = entry.getChanges();
+        List<WireMessage> changes = entry.listMessages(ShardEntry.CHANGES_FIELD_NUMBER, CallRecord.LAST_CHANGE_FIELD);
         for (int index = 0; index < changes.size(); index++) {
             WireMessage change = changes.get(index);
             CallRecord call = change.hasField(CallChange.CREATED_FIELD_NUMBER)

@@ -1,6 +1,5 @@
 package io.callswitch.shard.state;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.shard.proto.Control;
@@ -11,12 +10,10 @@ public final class WireEntry extends WireMessage {
     static final int LAST_FIELD = ShardEntry.EVENT_BLOCK_FIELD_NUMBER;
 
     private final Control control;
-private final List<WireMessage> changes;
 
     WireEntry(WireMessage entry, Control control) {
         super(entry);
         this.control = control;
-this.changes = listMessages(ShardEntry.CHANGES_FIELD_NUMBER, CallRecord.LAST_CHANGE_FIELD);
     }
 
     public static WireEntry wrapPayload(ByteString payload) {
@@ -33,10 +30,7 @@ this.changes = listMessages(ShardEntry.CHANGES_FIELD_NUMBER, CallRecord.LAST_CHA
         return control;
     }
 
-    /** Returns the encoded {@code CallChange} messages. */
-List<WireMessage> getChanges() { return changes; }
-
-public int getEventCount() {
+    public int getEventCount() {
         return (int) getLong(ShardEntry.EVENT_COUNT_FIELD_NUMBER);
     }
 

@@ -41,8 +41,7 @@ public final class TrunkEndpoint {
     private final Network network;
     private final Replication replication;
     private final ClusterView cluster;
-    private final Scheduler scheduler;
-    private final RequestRouter router;
+    private final TrunkSignals signals;
     private final ShardSettings settings;
     private final Owners owners;
     private final Outbox<TrunkMessage.Builder> outbox;
@@ -66,15 +65,15 @@ public final class TrunkEndpoint {
         this.replication = replication;
         this.network = environment.network();
         this.cluster = cluster;
-        this.scheduler = environment.scheduler();
-        this.router = router;
+        
         this.settings = settings;
         this.owners = owners;
         this.outbox = new Outbox<>(
                 environment.scheduler(),
                 TrunkMessage::newBuilder,
                 (peerId, message) -> network.send(peerId, CHANNEL, message.build()));
-        this.announceTask =
+        this.signals = new TrunkSignals(environment.scheduler(), owners::handleAttempt, router, outbox, settings.limits().pendingRequestBytes());
+this.announceTask =
                 new CycleEndTask(environment.scheduler(), () -> trunks.values().forEach(this::sendOwnership));
         network.registerReceiver(CHANNEL, this::handleMessage);
         network.addConnectionListener(new Network.ConnectionListener() {
@@ -178,11 +177,7 @@ public final class TrunkEndpoint {
         trunk.silentMicros = 0;
         trunk.linkSilentMicros = 0;
         for (Signal signal : message.getSignalsList()) {
-            Request request = RequestRouter.addressRequest(Request.newBuilder(), signal.getCallId())
-                    .setSignal(signal)
-                    .setTrunk(trunk.name)
-                    .build();
-            owners.handleAttempt(new TrunkSignal(request, trunk.peerId, outbox, router, scheduler));
+            signals.handleSignal(trunk.name, trunk.peerId, signal);
         }
         for (DirectiveAck ack : message.getDirectiveAcksList()) {
             String ownerId = CallIds.isCallId(ack.getCallId())

@@ -1,0 +1,110 @@
+package io.callswitch.shard.trunk;
+
+import io.callswitch.shard.routing.Attempt;
+import java.util.function.Consumer;
+import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.Outbox;
+import io.callswitch.shard.proto.Reply;
+import io.callswitch.shard.proto.Request;
+import io.callswitch.shard.routing.RequestRouter;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
+import io.callswitch.protocol.proto.TrunkMessage;
+/**
+ * Runs and acknowledges the signals of a node's trunks. Trunks send to the owner, so a signal's first attempt runs on this
+ * node with no router. It is routed only if its shard or its leg has moved.
+ */
+final class TrunkSignals {
+    private static final int ATTEMPT_OVERHEAD_BYTES = 512;
+
+    private final Scheduler scheduler;
+    private final Consumer<Attempt> localOwners;
+    private final RequestRouter router;
+    private final Outbox<TrunkMessage.Builder> outbox;
+    private final long maxPendingBytes;
+    private long pendingBytes;
+
+    TrunkSignals(Scheduler scheduler, Consumer<Attempt> localOwners, RequestRouter router, Outbox<TrunkMessage.Builder> outbox, long maxPendingBytes) {
+        this.scheduler = scheduler;
+        this.localOwners = localOwners;
+        this.router = router;
+        this.outbox = outbox;
+        this.maxPendingBytes = maxPendingBytes;
+    }
+
+    /** If too many local attempts are unanswered, the signal goes to the router, which has timeouts and its own limit. */
+void handleSignal(String trunkName, String peerId, Signal signal) {
+Request request = RequestRouter.addressRequest(Request.newBuilder(), signal.getCallId()).setSignal(signal).setTrunk(trunkName).build();
+var attempt = new LocalAttempt(request, peerId);
+pendingBytes += estimateSizeBytes(signal);
+if (pendingBytes <= maxPendingBytes) { localOwners.accept(attempt); } else { attempt.sendRedirect(); }
+    }
+
+    private static int estimateSizeBytes(Signal signal) {
+        return ATTEMPT_OVERHEAD_BYTES + signal.getText().length() + signal.getUserData().length() + signal.getLegId().length() + signal.getDigit().length() + signal.getPlaybackId().length();
+    }
+
+    private final class LocalAttempt implements Attempt {
+        private final Request request;
+        private final String peerId;
+
+        LocalAttempt(Request request, String peerId) {
+            this.request = request;
+            this.peerId = peerId;
+        }
+
+        @Override
+        public Request getRequest() {
+            return request;
+        }
+
+        @Override
+        public void confirmSignal() {
+            pendingBytes -= estimateSizeBytes(request.getSignal());
+            sendConfirmation();
+        }
+
+        @Override
+        public void sendReply(Reply.Builder reply) {
+            if (reply.hasFailure()) {
+                pendingBytes -= estimateSizeBytes(request.getSignal());
+                handleFailure(reply.getFailure());
+            } else {
+                sendRedirect();
+            }
+        }
+
+        /** The router may run the signal on this node at once, which must not happen inside the owner that replies. */
+        @Override
+        public void sendRedirect() {
+            pendingBytes -= estimateSizeBytes(request.getSignal());
+            scheduler.runAtCycleEnd(() -> router.submitRequest(request.toBuilder(), reply -> {
+                if (reply.hasFailure()) {
+                    handleFailure(reply.getFailure());
+                } else {
+                    sendConfirmation();
+                }
+            }));
+        }
+
+        private void sendConfirmation() {
+            sendAck(SignalAck.newBuilder().setSignalSequence(request.getSignal().getSignalSequence()));
+        }
+
+        private void handleFailure(Failure failure) {
+            switch (Failures.toProblem(failure).code().getOutcome()) {
+                case REJECTED, EXPIRED ->
+                    sendAck(SignalAck.newBuilder().setLegUnknown(true).setCallId(request.getSignal().getCallId()));
+                // The trunk resends what is unconfirmed.
+                case REFUSED, UNKNOWN -> {}
+            }
+        }
+
+        private void sendAck(SignalAck.Builder builder) {
+            SignalAck ack = builder.setLegId(request.getSignal().getLegId()).build();
+            outbox.getBuilder(peerId, ack.getSerializedSize()).addSignalAcks(ack);
+        }
+    }
+}
