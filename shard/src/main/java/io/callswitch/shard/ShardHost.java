@@ -93,14 +93,6 @@ public final class ShardHost implements StateMachine.Factory {
         return owners.size();
     }
 
-    /** Returns the number of active calls in the local replica of {@code shard}, or 0 if there is none. */
-    public int getCallCount(int shard) {
-        ShardReplica replica = replicas.get(shard);
-        return replica == null
-                ? 0
-                : replica.getState().getCalls().getActiveCalls().size();
-    }
-
     private void registerGauges(Metrics metrics) {
         metrics.registerGauge(
                 "owned_calls", "Active calls in the shards that this node leads.", this::getOwnedCallCount);

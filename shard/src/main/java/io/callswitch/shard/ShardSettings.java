@@ -19,7 +19,8 @@ public record ShardSettings(
         long unknownTimeoutMicros,
         long lockTimeoutMicros,
         long trunkTimeoutMicros,
-        long maintenanceMicros, long applyDelayMicros,
+        long maintenanceMicros,
+        long applyDelayMicros,
         Retention retention,
         Limits limits,
         Overload overload) {
@@ -33,7 +34,8 @@ public record ShardSettings(
                 1_100_000,
                 60_000_000,
                 5_000_000,
-                1_500_000, new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
+                1_500_000,
+                new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
                 new Limits(64 << 20, 8192, 64 << 20, 4_000_000, 1 << 20, 64 << 20, 128 << 20),
                 new Overload(300_000, 1_500_000, 8, 20_000));
     }
@@ -46,7 +48,8 @@ public record ShardSettings(
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
                 trunkTimeoutMicros,
-                maintenanceMicros, applyDelayMicros,
+                maintenanceMicros,
+                applyDelayMicros,
                 newRetention,
                 limits,
                 overload);
@@ -60,7 +63,8 @@ public record ShardSettings(
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
                 timeoutMicros,
-                maintenanceMicros, applyDelayMicros,
+                maintenanceMicros,
+                applyDelayMicros,
                 retention,
                 limits,
                 overload);
@@ -74,7 +78,8 @@ public record ShardSettings(
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
                 trunkTimeoutMicros,
-                maintenanceMicros, applyDelayMicros,
+                maintenanceMicros,
+                applyDelayMicros,
                 retention,
                 newLimits,
                 overload);
@@ -88,7 +93,8 @@ public record ShardSettings(
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
                 trunkTimeoutMicros,
-                maintenanceMicros, applyDelayMicros,
+                maintenanceMicros,
+                applyDelayMicros,
                 retention,
                 limits,
                 newOverload);

@@ -163,6 +163,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         }
     }
 
+    /** Runs the tasks of {@link #runAtRoundStart} now. */
+    public void runRoundStartTasks() {
+        runAll(rounds.startTasks);
+    }
+
     /** Runs {@code task}, which resumes a socket's reads, before the next round polls the sockets. */
     void runBeforeRoundReads(Runnable task) {
         rounds.readTasks.add(task);

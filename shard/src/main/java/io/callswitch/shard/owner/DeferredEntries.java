@@ -1,14 +1,14 @@
 package io.callswitch.shard.owner;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import org.jspecify.annotations.Nullable;
-
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireEntry;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The committed entries that a follower has not applied yet. Nothing reads a follower's state between snapshots, and one
  * entry alone costs mostly cache misses, which a batch shares.
@@ -22,7 +22,7 @@ final class DeferredEntries {
     private final Runnable applyTask;
     private final LongArrayList indexes = new LongArrayList();
     private final List<ByteString> payloads = new ArrayList<>();
-    
+
     private int sizeBytes;
     private Scheduler.@Nullable Timer timer;
 
@@ -46,9 +46,9 @@ final class DeferredEntries {
 
     void applyEntries(ShardState state) {
         for (int position = 0; position < payloads.size(); position++) {
-state.applyEntry(indexes.getLong(position), WireEntry.wrapPayload(payloads.get(position)));
-}
-discardEntries();
+            state.applyEntry(indexes.getLong(position), WireEntry.wrapPayload(payloads.get(position)));
+        }
+        discardEntries();
     }
 
     void discardEntries() {

@@ -1,14 +1,13 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.shard.state.CallTable;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.Generations;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.state.CallRecord;
+import io.callswitch.shard.state.CallTable;
 import io.callswitch.shard.state.ShardState;
-import io.callswitch.shard.state.WireEntry;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +17,8 @@ public final class ShardReplica implements StateMachine {
     private final ReplicatedLog log;
     private final Listener listener;
     private final DeferredEntries deferredEntries;
-/** Lacks the deferred entries, which {@link #getState} applies. */
-private ShardState state;
+    /** Lacks the deferred entries, which {@link #getState} applies. */
+    private ShardState state;
 
     private @Nullable ShardOwner owner;
     private long capturedEventIndex;
@@ -28,22 +27,25 @@ private ShardState state;
         this.node = node;
         this.log = log;
         this.listener = listener;
-this.deferredEntries = new DeferredEntries(node.scheduler(), node.settings().applyDelayMicros(), this::getState);
+        this.deferredEntries =
+                new DeferredEntries(node.scheduler(), node.settings().applyDelayMicros(), this::getState);
         this.state = new ShardState(log.getGroupId(), node.settings().retention());
     }
 
     public ShardState getState() {
         deferredEntries.applyEntries(state);
-return state;
+        return state;
     }
 
     /** Returns the state without the deferred entries, for metrics, whose scrape must not pause the node. */
-public ShardState peekState() { return state; }
+    public ShardState peekState() {
+        return state;
+    }
 
-/** Returns the applied state of a call or conference, which may be out of date. */
+    /** Returns the applied state of a call or conference, which may be out of date. */
     public @Nullable CallRead readCall(String targetId) {
         CallTable calls = getState().getCalls();
-CallRecord call = calls.findCall(calls.resolveCallNumber(targetId));
+        CallRecord call = calls.findCall(calls.resolveCallNumber(targetId));
         return call == null
                 ? null
                 : CallRead.newBuilder()
@@ -75,7 +77,7 @@ CallRecord call = calls.findCall(calls.resolveCallNumber(targetId));
     @Override
     public void restoreSnapshot(long index, ByteString content) {
         deferredEntries.discardEntries();
-state = ShardState.restoreSnapshot(log.getGroupId(), node.settings().retention(), content);
+        state = ShardState.restoreSnapshot(log.getGroupId(), node.settings().retention(), content);
     }
 
     @Override
@@ -109,7 +111,7 @@ state = ShardState.restoreSnapshot(log.getGroupId(), node.settings().retention()
     public void onRemoved() {
         onLeadershipLost();
         deferredEntries.discardEntries();
-listener.onReplicaRemoved(log.getGroupId());
+        listener.onReplicaRemoved(log.getGroupId());
     }
 
     /** Keeps the node's index of replicas and owners. */

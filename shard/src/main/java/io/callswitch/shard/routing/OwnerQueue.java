@@ -8,7 +8,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
  * its replies have been late for a whole interval. A stall has no replies, and then ends with timely ones.
  */
 final class OwnerQueue {
-    
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -50,7 +49,8 @@ final class OwnerQueue {
             return false;
         }
         removeAttemptsThrough(nowMicros - attemptTimeoutMicros);
-        if (sendTimesMicros.size() < settings.minQueuedCount() || nowMicros - sendTimesMicros.firstLong() <= maxDelayMicros) {
+        if (sendTimesMicros.size() < settings.minQueuedCount()
+                || nowMicros - sendTimesMicros.firstLong() <= maxDelayMicros) {
             return false;
         }
         overloadedUntilMicros = nowMicros + settings.intervalMicros();

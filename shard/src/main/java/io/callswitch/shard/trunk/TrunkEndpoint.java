@@ -16,9 +16,7 @@ import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
-import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
-import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Outbox;
 import io.callswitch.shard.routing.RequestRouter;
@@ -65,15 +63,20 @@ public final class TrunkEndpoint {
         this.replication = replication;
         this.network = environment.network();
         this.cluster = cluster;
-        
+
         this.settings = settings;
         this.owners = owners;
         this.outbox = new Outbox<>(
                 environment.scheduler(),
                 TrunkMessage::newBuilder,
                 (peerId, message) -> network.send(peerId, CHANNEL, message.build()));
-        this.signals = new TrunkSignals(environment.scheduler(), owners::handleAttempt, router, outbox, settings.limits().pendingRequestBytes());
-this.announceTask =
+        this.signals = new TrunkSignals(
+                environment.scheduler(),
+                owners::handleAttempt,
+                router,
+                outbox,
+                settings.limits().pendingRequestBytes());
+        this.announceTask =
                 new CycleEndTask(environment.scheduler(), () -> trunks.values().forEach(this::sendOwnership));
         network.registerReceiver(CHANNEL, this::handleMessage);
         network.addConnectionListener(new Network.ConnectionListener() {

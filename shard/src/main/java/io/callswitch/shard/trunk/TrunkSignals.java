@@ -1,17 +1,18 @@
 package io.callswitch.shard.trunk;
 
-import io.callswitch.shard.routing.Attempt;
-import java.util.function.Consumer;
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.routing.Failures;
-import io.callswitch.shard.routing.Outbox;
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
-import io.callswitch.shard.routing.RequestRouter;
-import io.callswitch.runtime.Scheduler;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.proto.Reply;
+import io.callswitch.shard.proto.Request;
+import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.Outbox;
+import io.callswitch.shard.routing.RequestRouter;
+import java.util.function.Consumer;
+
 /**
  * Runs and acknowledges the signals of a node's trunks. Trunks send to the owner, so a signal's first attempt runs on this
  * node with no router. It is routed only if its shard or its leg has moved.
@@ -26,7 +27,12 @@ final class TrunkSignals {
     private final long maxPendingBytes;
     private long pendingBytes;
 
-    TrunkSignals(Scheduler scheduler, Consumer<Attempt> localOwners, RequestRouter router, Outbox<TrunkMessage.Builder> outbox, long maxPendingBytes) {
+    TrunkSignals(
+            Scheduler scheduler,
+            Consumer<Attempt> localOwners,
+            RequestRouter router,
+            Outbox<TrunkMessage.Builder> outbox,
+            long maxPendingBytes) {
         this.scheduler = scheduler;
         this.localOwners = localOwners;
         this.router = router;
@@ -35,15 +41,27 @@ final class TrunkSignals {
     }
 
     /** If too many local attempts are unanswered, the signal goes to the router, which has timeouts and its own limit. */
-void handleSignal(String trunkName, String peerId, Signal signal) {
-Request request = RequestRouter.addressRequest(Request.newBuilder(), signal.getCallId()).setSignal(signal).setTrunk(trunkName).build();
-var attempt = new LocalAttempt(request, peerId);
-pendingBytes += estimateSizeBytes(signal);
-if (pendingBytes <= maxPendingBytes) { localOwners.accept(attempt); } else { attempt.sendRedirect(); }
+    void handleSignal(String trunkName, String peerId, Signal signal) {
+        Request request = RequestRouter.addressRequest(Request.newBuilder(), signal.getCallId())
+                .setSignal(signal)
+                .setTrunk(trunkName)
+                .build();
+        var attempt = new LocalAttempt(request, peerId);
+        pendingBytes += estimateSizeBytes(signal);
+        if (pendingBytes <= maxPendingBytes) {
+            localOwners.accept(attempt);
+        } else {
+            attempt.sendRedirect();
+        }
     }
 
     private static int estimateSizeBytes(Signal signal) {
-        return ATTEMPT_OVERHEAD_BYTES + signal.getText().length() + signal.getUserData().length() + signal.getLegId().length() + signal.getDigit().length() + signal.getPlaybackId().length();
+        return ATTEMPT_OVERHEAD_BYTES
+                + signal.getText().length()
+                + signal.getUserData().length()
+                + signal.getLegId().length()
+                + signal.getDigit().length()
+                + signal.getPlaybackId().length();
     }
 
     private final class LocalAttempt implements Attempt {
@@ -96,7 +114,9 @@ if (pendingBytes <= maxPendingBytes) { localOwners.accept(attempt); } else { att
         private void handleFailure(Failure failure) {
             switch (Failures.toProblem(failure).code().getOutcome()) {
                 case REJECTED, EXPIRED ->
-                    sendAck(SignalAck.newBuilder().setLegUnknown(true).setCallId(request.getSignal().getCallId()));
+                    sendAck(SignalAck.newBuilder()
+                            .setLegUnknown(true)
+                            .setCallId(request.getSignal().getCallId()));
                 // The trunk resends what is unconfirmed.
                 case REFUSED, UNKNOWN -> {}
             }

@@ -179,6 +179,9 @@ public final class PeerNetwork implements Network {
         Runnable delivery = () -> registration.receiver().onMessage(senderId, message);
         if (channel.id().isPaced()) {
             scheduler.runAtRoundStart(delivery);
+            if (registration.receiver().isUrgent(message)) {
+                scheduler.runRoundStartTasks();
+            }
         } else {
             scheduler.runGuarded(delivery);
         }
