@@ -4,6 +4,7 @@ import static io.callswitch.shard.TestCluster.GATEWAY;
 import static io.callswitch.shard.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageLite;
 import io.callswitch.calls.Calls;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
@@ -105,6 +106,16 @@ class JoinTest {
 
         assertThat(findMessages(BodyCase.ABORT)).isNotEmpty();
         assertJoined(joined);
+    }
+
+    @Test
+    void leavesSentVoteUnchangedWhenItsCallChanges() {
+        runRejectedJoin();
+        MessageLite vote = findMessages(BodyCase.PREPARED).getFirst().message();
+        byte[] expected = vote.toByteArray();
+        assertSourcesUsable();
+
+        assertThat(vote.toByteArray()).isEqualTo(expected);
     }
 
     @Test

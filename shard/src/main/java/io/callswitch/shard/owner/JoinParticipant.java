@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.CallReducer;
 import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.Transition;
@@ -206,7 +207,9 @@ final class JoinParticipant {
                             senderId,
                             createMessage(transaction)
                                     .setPrepared(Prepared.newBuilder()
-                                            .setSource(source.toByteString())
+                                            // A copy, since later entries patch the call while this message may be
+                                            // queued.
+                                            .setSource(UnsafeByteOperations.unsafeWrap(source.toByteArray()))
                                             .setLastEventIndex(
                                                     state.getBacklog().getLastEventIndex())
                                             .setOutcomes(outcomes.encodeLog())));

@@ -48,8 +48,8 @@ public final class BugHooks {
                 : inquiry;
     }
 
-    public static long ignoreLastSequence(long lastSequence) {
-        return isActive(PlantedBug.RELEASE_JOIN_EARLY) ? 0 : lastSequence;
+    public static long ignoreLastEventIndex(long lastEventIndex) {
+        return isActive(PlantedBug.RELEASE_JOIN_EARLY) ? 0 : lastEventIndex;
     }
 
     /** Only followers read payloads, so the owner still knows every request id until it fails. */

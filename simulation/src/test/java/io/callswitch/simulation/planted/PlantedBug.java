@@ -37,7 +37,7 @@ public enum PlantedBug {
     RELEASE_JOIN_EARLY(
             "JOIN_BEFORE_SOURCE",
             List.of(PARTITION, CRASH),
-            Site.afterCall("feed.sequencer.HoldbackQueue", "getLastSequence", "ignoreLastSequence")),
+            Site.afterCall("feed.sequencer.HoldbackQueue", "getLastEventIndex", "ignoreLastEventIndex")),
     FORGET_REQUEST_IDS_ON_FAILOVER(
             "OUTCOME_CHANGED|DUPLICATE_RESULT",
             List.of(CRASH),
