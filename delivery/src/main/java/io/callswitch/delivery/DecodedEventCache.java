@@ -1,6 +1,7 @@
 package io.callswitch.delivery;
 
 import io.callswitch.calls.json.EventJson;
+import io.callswitch.protocol.wire.WireMessage;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,13 @@ final class DecodedEventCache {
         return event != null && event.getOffset() == offset ? event : null;
     }
 
+    /** Copies the event, because a view would keep the array of a whole read in memory after its pages are evicted. */
     FeedEvent decodeEvent(EventPage page, int index) {
-        FeedEvent event = page.decodeEvent(index, renderer);
+        byte[] copy = page.getEncodedEvent(index).toByteArray();
+        var event = new FeedEvent(
+                page.getFirstOffset() + index,
+                new WireMessage(copy, 0, copy.length, EventJson.MAX_FIELD_NUMBER),
+                renderer);
         events[Math.floorMod(event.getOffset(), CAPACITY)] = event;
         return event;
     }

@@ -42,10 +42,6 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
         return offset >= getFirstOffset() && offset <= getLastOffset();
     }
 
-    final FeedEvent decodeEvent(int index, EventJson renderer) {
-        return new FeedEvent(getFirstOffset() + index, getEncodedEvent(index), renderer);
-    }
-
     final WireMessage getEncodedEvent(int index) {
         int start = batch.getStart(index);
         return new WireMessage(batch.getArray(), start, start + batch.getLength(index), EventJson.MAX_FIELD_NUMBER);

@@ -68,7 +68,7 @@ final class RenderedPage extends EventPage {
             rendered = new ArrayList<>(getEventCount());
             var renderer = new EventJson();
             for (int index = 0; index < getEventCount(); index++) {
-                rendered.add(decodeEvent(index, renderer));
+                rendered.add(new FeedEvent(getFirstOffset() + index, getEncodedEvent(index), renderer));
                 jsonByteCount += rendered.getLast().getJson().length;
             }
             events = rendered;
