@@ -8,8 +8,10 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.TooLongFrameException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class FrameDecompressorTest {
@@ -37,6 +39,24 @@ class FrameDecompressorTest {
         byte[] frame = Zstd.compress(new byte[MessageConnection.MAX_MESSAGE_BYTES + 1]);
         assertThatThrownBy(() -> decompressor.decompressChunk(Unpooled.wrappedBuffer(frame)))
                 .hasMessageContaining("the limit is");
+    }
+
+    @Test
+    void decodesOrCleanlyRejectsMutatedFrames() {
+        byte[] frame =
+                Zstd.compress("id: 12\ndata: {\"offset\":12}\n\n".repeat(40).getBytes(UTF_8));
+        var random = new Random(1);
+        int rejectionCount = 0;
+        for (int run = 0; run < 20_000; run++) {
+            ByteBuf frames =
+                    Unpooled.copiedBuffer(frame, frame).setByte(random.nextInt(frame.length), random.nextInt());
+            try {
+                new FrameDecompressor(new ServerSentEventParser(message -> {})::parseChunk).decompressChunk(frames);
+            } catch (ZstdException | TooLongFrameException exception) {
+                rejectionCount++;
+            }
+        }
+        assertThat(rejectionCount).isBetween(2000, 18_000);
     }
 
     @Test

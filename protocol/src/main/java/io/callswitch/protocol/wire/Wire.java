@@ -44,6 +44,9 @@ public final class Wire {
 
     /** Returns the offset of the content of a length-delimited field. */
     public static int skipHeader(byte[] bytes, int fieldOffset) {
+        if (WireFormat.getTagWireType(bytes[fieldOffset]) != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+            throw createMalformedField(fieldOffset);
+        }
         return skipVarint(bytes, skipVarint(bytes, fieldOffset));
     }
 
@@ -70,6 +73,6 @@ public final class Wire {
 
     static IllegalStateException createMalformedField(int fieldOffset) {
         return new IllegalStateException("The field at offset " + fieldOffset
-                + " has an unsupported wire type, a wrong length, or a number that is out of order");
+                + " has an unexpected wire type, a wrong length, or a number that is out of order");
     }
 }

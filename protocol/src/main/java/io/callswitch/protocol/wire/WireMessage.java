@@ -77,9 +77,11 @@ public class WireMessage {
             return 0;
         }
         int valueOffset = Wire.skipVarint(bytes, offsets[field]);
-        return WireFormat.getTagWireType(bytes[offsets[field]]) == WireFormat.WIRETYPE_VARINT
-                ? Wire.readVarint(bytes, valueOffset)
-                : (long) Wire.LONGS.get(bytes, valueOffset);
+        return switch (WireFormat.getTagWireType(bytes[offsets[field]])) {
+            case WireFormat.WIRETYPE_VARINT -> Wire.readVarint(bytes, valueOffset);
+            case WireFormat.WIRETYPE_FIXED64 -> (long) Wire.LONGS.get(bytes, valueOffset);
+            default -> throw Wire.createMalformedField(offsets[field]);
+        };
     }
 
     public final String getString(int field) {

@@ -7,8 +7,10 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Leg;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 class WireEditorTest {
@@ -70,6 +72,30 @@ class WireEditorTest {
         assertThatIllegalStateException()
                 .isThrownBy(() -> WireMessage.wrapContent(encoded.substring(0, 4), 1))
                 .withMessageContaining("offset 0");
+    }
+
+    @Test
+    void readsOrCleanlyRejectsEveryFieldOfRandomBytes() {
+        List<BiFunction<WireMessage, Integer, Object>> readers = List.of(
+                WireMessage::getLong,
+                WireMessage::getString,
+                WireMessage::getContent,
+                WireMessage::listStrings,
+                (message, field) -> message.getMessage(field, 3),
+                (message, field) -> message.listMessages(field, 3));
+        var values = new ArrayList<Object>();
+        for (int run = 0; run < 100_000; run++) {
+            byte[] bytes = new byte[random.nextInt(1, 12)];
+            random.nextBytes(bytes);
+            int field = random.nextInt(1, 4);
+            bytes[0] = (byte) ((field << Wire.TAG_TYPE_BITS) | random.nextInt(8));
+            try {
+                values.add(readers.get(run % readers.size()).apply(new WireMessage(bytes, 0, bytes.length, 3), field));
+            } catch (IllegalStateException exception) {
+                assertThat(exception.getMessage()).contains("offset");
+            }
+        }
+        assertThat(values).hasSizeBetween(100, 50_000);
     }
 
     private void editLegs(WireMessage message, WireEditor editor, CallState.Builder expected) {

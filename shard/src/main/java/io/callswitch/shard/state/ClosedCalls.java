@@ -111,6 +111,10 @@ final class ClosedCalls {
         int offset = 0;
         while (offset < records.size()) {
             int start = offset + Integer.BYTES;
+            if (start > records.size() || Integer.toUnsignedLong(lengths.getInt(offset)) > records.size() - start) {
+                throw new IllegalStateException("The closed call at offset " + offset + " exceeds the snapshot's "
+                        + records.size() + " bytes of closed calls");
+            }
             offset = start + lengths.getInt(offset);
             ByteString encoded = records.substring(start, offset);
             appendRecord(

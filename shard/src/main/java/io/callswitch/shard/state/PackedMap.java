@@ -28,6 +28,10 @@ final class PackedMap {
     }
 
     static PackedMap decodeMap(SortedPairs encoded) {
+        if (encoded.getPairs().size() % ENTRY_BYTES != 0) {
+            throw new IllegalStateException("A packed map has "
+                    + encoded.getPairs().size() + " bytes, which is not a multiple of " + ENTRY_BYTES);
+        }
         return new PackedMap(ByteBuffer.wrap(encoded.getPairs().toByteArray()));
     }
 

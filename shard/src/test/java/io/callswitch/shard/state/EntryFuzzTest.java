@@ -32,9 +32,7 @@ class EntryFuzzTest implements CallContext {
                 for (int index = 0; index < entries.size(); index++) {
                     byte[] entry = entries.get(index).clone();
                     if (index == mutatedIndex) {
-                        int start = random.nextInt(entry.length);
-                        int end = Math.min(entry.length, start + (random.nextBoolean() ? 1 : random.nextInt(12)));
-                        Arrays.fill(entry, start, end, (byte) random.nextInt());
+                        mutateBytes(entry, random);
                     }
                     state.applyEntry(index + 1L, WireEntry.wrapPayload(ByteString.copyFrom(entry)));
                 }
@@ -43,6 +41,43 @@ class EntryFuzzTest implements CallContext {
             }
         }
         assertThat(rejectionCount).isBetween(5000, 45_000);
+    }
+
+    @Test
+    void restoresOrCleanlyRejectsMutatedSnapshots() {
+        ShardSettings.Retention retention = ShardSettings.createDefault().retention();
+        ByteString snapshot = createSnapshot(retention);
+        assertThat(ShardState.restoreSnapshot(0, retention, snapshot).getCalls().findCall(2))
+                .isNotNull();
+        var random = new Random(1);
+        int rejectionCount = 0;
+        for (int run = 0; run < 50_000; run++) {
+            byte[] mutated = snapshot.toByteArray();
+            mutateBytes(mutated, random);
+            try {
+                ShardState.restoreSnapshot(0, retention, ByteString.copyFrom(mutated));
+            } catch (IllegalStateException _) {
+                rejectionCount++;
+            }
+        }
+        assertThat(rejectionCount).isBetween(5000, 45_000);
+    }
+
+    private static void mutateBytes(byte[] bytes, Random random) {
+        int start = random.nextInt(bytes.length);
+        int end = Math.min(bytes.length, start + (random.nextBoolean() ? 1 : random.nextInt(12)));
+        Arrays.fill(bytes, start, end, (byte) random.nextInt());
+    }
+
+    /** The snapshot has a superseded call, its successors, their leg locations and a creation id. */
+    private ByteString createSnapshot(ShardSettings.Retention retention) {
+        var state = new ShardState(0, retention);
+        long index = 0;
+        for (byte[] entry : createEntries()) {
+            state.applyEntry(++index, WireEntry.wrapPayload(ByteString.copyFrom(entry)));
+        }
+        state.getCreations().addCreation(5, getNowMicros(), new CreationTable.Creation(6, 1));
+        return state.captureSnapshot().get();
     }
 
     private List<byte[]> createEntries() {
