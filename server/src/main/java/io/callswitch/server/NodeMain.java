@@ -1,7 +1,11 @@
 package io.callswitch.server;
 
+import com.github.luben.zstd.Zstd;
 import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.server.monitoring.Logging;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -18,13 +22,28 @@ public final class NodeMain {
      * Runs a node until the process ends.
      *
      * @throws io.callswitch.server.config.ConfigException if the configuration is invalid
-     * @throws java.io.UncheckedIOException if a port, a TLS file or the data directory is unusable
+     * @throws UncheckedIOException if a port, a TLS file or a directory is unusable
      */
     public static void runNode(List<Path> configFiles) {
         NodeConfig config = NodeConfig.read(configFiles);
         Logging.startJsonLog(config.nodeId(), config.logLevel());
+        if (config.roles().contains(NodeRole.SEQUENCER) || config.roles().contains(NodeRole.GATEWAY)) {
+            loadZstandard();
+        }
         NodeServer server = new NodeServer(config, ProcessLifecycle::haltAfterFatalError);
         server.startServing();
         ProcessLifecycle.runUntilTerminated(server::handOffAndWait);
+    }
+
+    /** The feed is compressed only at high rates, so a lazy load would stall or stop every replica at the first peak. */
+    private static void loadZstandard() {
+        try {
+            Zstd.compress(new byte[1]);
+        } catch (LinkageError error) {
+            throw new UncheckedIOException(
+                    "Cannot load Zstandard. java.io.tmpdir must be writable, have free space and not be mounted noexec: "
+                            + error.getMessage(),
+                    new IOException(error));
+        }
     }
 }

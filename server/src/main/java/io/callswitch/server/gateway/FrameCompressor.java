@@ -28,16 +28,15 @@ final class FrameCompressor {
         protected ZstdCompressCtx initialValue() {
             return new ZstdCompressCtx().setLevel(LEVEL);
         }
+
+        // The garbage collector does not free a context's native memory.
+        @Override
+        protected void onRemoval(ZstdCompressCtx context) {
+            context.close();
+        }
     };
 
     private FrameCompressor() {}
-
-    /** Extracts and links the native library, which would otherwise stall the thread of the first compressed stream. */
-    static void loadLibrary() {
-        try (var context = new ZstdCompressCtx()) {
-            context.compress(new byte[MIN_COMPRESSED_BYTES]);
-        }
-    }
 
     static int getMaxFrameBytes(int contentBytes) {
         return Math.toIntExact(Zstd.compressBound(contentBytes));

@@ -26,7 +26,6 @@ public final class GatewayRoutes {
     /** The loops of {@code gateway} must run on the schedulers that serve HTTP connections. */
     public GatewayRoutes(Gateway gateway) {
         this.gateway = gateway;
-        FrameCompressor.loadLibrary();
         gateway.getLoops().forEach(loop -> frameCaches.put(loop.getScheduler(), new FrameCache(loop.getScheduler())));
     }
 
