@@ -121,6 +121,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         FullHttpResponse response = Responses.createProblemResponse(problem);
         if (problem.code() == ErrorCode.METHOD_NOT_ALLOWED) {
             response.headers().set(HttpHeaderNames.ALLOW, dispatcher.router().getAllowedMethods(request.segments()));
+        } else if (WebSocketUpgrade.isRequested(request)) {
+            response.headers().set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, WebSocketUpgrade.VERSION);
         }
         sendResponse(request, response);
     }

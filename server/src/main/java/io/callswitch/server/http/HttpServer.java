@@ -32,6 +32,9 @@ public final class HttpServer {
     private static final int MAX_HEADER_BYTES = 16 * 1024;
     private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS = new WriteBufferWaterMark(64 * 1024, 128 * 1024);
 
+    /** More than fit in one read, after which reading stops. At Netty's default of 128, it closes the connection. */
+    private static final int MAX_PIPELINED_REQUESTS = 8192;
+
     /** Linux also applies it to a live client that does not read, so it exceeds the pauses that consumers may take. */
     static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofMinutes(3);
 
@@ -85,7 +88,11 @@ public final class HttpServer {
         var decoderConfig = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES);
-        pipeline.addLast(timeouts, new HttpServerCodec(decoderConfig), new RequestAggregator());
+        pipeline.addLast(
+                new ReadRequestFilter(),
+                timeouts,
+                new HttpServerCodec(decoderConfig, MAX_PIPELINED_REQUESTS),
+                new RequestAggregator());
         if (!options.corsOrigins().isEmpty()) {
             pipeline.addLast(new CorsHandler(corsConfig));
         }

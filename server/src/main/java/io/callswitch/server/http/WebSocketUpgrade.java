@@ -14,6 +14,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 
 /** The WebSocket opening handshake. */
 final class WebSocketUpgrade {
+    static final String VERSION = "13";
+
     /** Above the request limit, so that a slightly oversized command gets a 413 reply and not a closed connection. */
     private static final int MAX_MESSAGE_BYTES = 4 * HttpServer.MAX_REQUEST_BYTES;
 
@@ -31,7 +33,7 @@ final class WebSocketUpgrade {
     static void validateHeaders(HttpHeaders headers) {
         if (!headers.containsValue(HttpHeaderNames.CONNECTION, HttpHeaderValues.UPGRADE, true)
                 || !headers.contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)
-                || !"13".equals(headers.get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+                || !VERSION.equals(headers.get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
             throw new ProblemException(
                     ErrorCode.INVALID_REQUEST,
                     "A WebSocket upgrade needs Connection: Upgrade, Sec-WebSocket-Key and Sec-WebSocket-Version: 13.");

@@ -19,10 +19,15 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -44,6 +49,13 @@ class HttpServerTest {
     private static final String ADMIN = "Authorization: Bearer admin\r\n";
     private static final String READER = "Authorization: Bearer reader\r\n";
     private static final String CLOSE = "Connection: close\r\n";
+    private static final String UPGRADE =
+            "Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Key: a2V5\r\nSec-WebSocket-Version: ";
+    private static final int SOCKET_READ_BYTES = 64 << 10;
+
+    /** Several times what the kernel buffers for a socket that is not read. */
+    private static final int MAX_UNREAD_BYTES = 64 << 20;
+
     private static final int MAX_REQUESTS_PER_SECOND = 1000;
 
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
@@ -74,6 +86,11 @@ class HttpServerTest {
                 exchange -> exchange.respondJson(
                         200, exchange.getPathParameter("name").getBytes(UTF_8)));
         router.addRoute(HttpMethod.GET, "/v1/stream", Scope.EVENTS, EchoStream::new);
+        router.addRoute(
+                HttpMethod.GET,
+                "/v1/paused",
+                Scope.EVENTS,
+                exchange -> new EchoStream(exchange).pauseAfterNextMessage());
         var options = new HttpServer.Options(null, List.of("https://crm.example"), Duration.ofSeconds(1), 100);
         port = new HttpServer(options, List.of(scheduler), router, new AccessControl(tokens, tickets, quotas))
                 .listen(new HostPort("127.0.0.1", 0));
@@ -114,6 +131,17 @@ class HttpServerTest {
         String requests = formatRequest("POST /v1/echo", ADMIN, slowBody)
                 + formatRequest("POST /v1/echo", ADMIN + CLOSE, "{\"n\":2}");
         assertThat(readResponse(openSocket(requests))).containsSubsequence(slowBody, "{\"n\":2}");
+    }
+
+    @Test
+    void answersAThousandPipelinedRequests() throws IOException {
+        String requests = formatRequest("POST /v1/echo", ADMIN, "{}").repeat(999)
+                + formatRequest("GET /v1/names/b", ADMIN + CLOSE, "");
+        assertThat(readResponse(openSocket(requests))
+                        .lines()
+                        .filter(line -> line.endsWith("200 OK"))
+                        .count())
+                .isEqualTo(1000);
     }
 
     @Test
@@ -236,6 +264,53 @@ class HttpServerTest {
         }
     }
 
+    @Test
+    void stopsReadingPipelinedRequestsInTheMiddleOfABody() throws IOException {
+        String head = "POST /v1/echo HTTP/1.1\r\nContent-Length: %d\r\n\r\n";
+        int bodyBytes = SOCKET_READ_BYTES - head.formatted(SOCKET_READ_BYTES).length();
+        ByteBuffer request = ByteBuffer.allocate(SOCKET_READ_BYTES)
+                .put(head.formatted(bodyBytes).getBytes(UTF_8));
+        try (Socket socket = openSocket(formatRequest("POST /v1/echo", ADMIN, "{\"delay\":60000000}"))) {
+            assertThat(writeUntilBlocked(socket.getChannel(), request)).isLessThan(MAX_UNREAD_BYTES);
+        }
+    }
+
+    @Test
+    void stopsReadingAWebSocketBetweenTheFragmentsOfAMessage() throws IOException {
+        // An empty text fragment and a final one that fills the buffer, both with the masking key 0.
+        ByteBuffer message =
+                ByteBuffer.allocate(SOCKET_READ_BYTES).putShort((short) 0x0180).putInt(0);
+        message.putShort((short) 0x80FE).putShort((short) (message.remaining() - Short.BYTES - Integer.BYTES));
+        try (Socket socket = openSocket(formatRequest("GET /v1/paused", READER + UPGRADE + "13\r\n", ""))) {
+            assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 101");
+            assertThat(writeUntilBlocked(socket.getChannel(), message)).isLessThan(MAX_UNREAD_BYTES);
+        }
+    }
+
+    @Test
+    void namesTheSupportedWebSocketVersionInARefusal() throws IOException {
+        assertThat(sendRequest("GET /v1/stream", READER + UPGRADE + "8\r\n", ""))
+                .startsWith("HTTP/1.1 400")
+                .contains("sec-websocket-version: 13\r\n");
+    }
+
+    /** Repeats the whole of {@code message}, and returns the bytes written, which stop soon after {@code MAX_UNREAD_BYTES}. */
+    private static long writeUntilBlocked(SocketChannel channel, ByteBuffer message) throws IOException {
+        long writtenBytes = 0;
+        try (Selector selector = Selector.open()) {
+            channel.configureBlocking(false).register(selector, SelectionKey.OP_WRITE);
+            // Each write ends in the middle of a message.
+            ByteBuffer window = ByteBuffer.allocate(2 * message.capacity())
+                    .put(message.clear())
+                    .put(message.clear());
+            window.position(0).limit(3 * message.capacity() / 2);
+            while (writtenBytes < MAX_UNREAD_BYTES && selector.select(_ -> {}, 500) > 0) {
+                writtenBytes += channel.write(window.hasRemaining() ? window : window.position(message.capacity() / 2));
+            }
+        }
+        return writtenBytes;
+    }
+
     private String sendRequest(String target, String headers, String body) throws IOException {
         return readResponse(openSocket(formatRequest(target, headers + CLOSE, body)));
     }
@@ -245,7 +320,8 @@ class HttpServerTest {
     }
 
     private Socket openSocket(String request) throws IOException {
-        var socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        Socket socket = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+                .socket();
         socket.getOutputStream().write(request.getBytes(UTF_8));
         return socket;
     }
@@ -258,6 +334,7 @@ class HttpServerTest {
 
     private final class EchoStream implements StreamListener {
         private final StreamConnection connection;
+        private boolean pausing;
 
         EchoStream(Exchange exchange) {
             if (exchange.isWebSocketUpgrade()) {
@@ -270,8 +347,13 @@ class HttpServerTest {
             openStreamCount.incrementAndGet();
         }
 
+        void pauseAfterNextMessage() {
+            pausing = true;
+        }
+
         @Override
         public void onTextMessage(byte[] message) {
+            connection.setReading(!pausing);
             ByteBuf frame = connection.getAllocator().buffer();
             WebSocketFrames.writeTextHeader(frame, message.length);
             connection.write(frame.writeBytes(message));
