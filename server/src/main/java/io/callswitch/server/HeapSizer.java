@@ -22,6 +22,7 @@ final class HeapSizer {
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private long previousAllocatedBytes = threads.getTotalThreadAllocatedBytes();
     private long previousNanos = System.nanoTime();
+    private long retainedBytes;
     private long softMaxBytes;
 
     private HeapSizer() {}
@@ -32,10 +33,12 @@ final class HeapSizer {
         if (sizer.options.getVMOption("UseZGC").getValue().equals("true")
                 && ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                         .noneMatch(argument -> argument.startsWith("-XX:SoftMaxHeapSize"))) {
-            sizer.resizeHeap();
+            sizer.resizeHeap(/* afterMajorCycle= */ true);
             for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
                 if (collector.getName().endsWith("Cycles")) {
-                    ((NotificationEmitter) collector).addNotificationListener((_, _) -> sizer.resizeHeap(), null, null);
+                    boolean major = collector.getName().contains("Major");
+                    ((NotificationEmitter) collector)
+                            .addNotificationListener((_, _) -> sizer.resizeHeap(major), null, null);
                 }
             }
         }
@@ -49,18 +52,24 @@ final class HeapSizer {
                         BURST_HEADROOM_BYTES + retainedBytes);
     }
 
-    private synchronized void resizeHeap() {
+    private synchronized void resizeHeap(boolean afterMajorCycle) {
         long allocatedBytes = threads.getTotalThreadAllocatedBytes();
         long nowNanos = System.nanoTime();
         double bytesPerSecond = (allocatedBytes - previousAllocatedBytes) * 1e9 / (nowNanos - previousNanos);
         previousAllocatedBytes = allocatedBytes;
         previousNanos = nowNanos;
         var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
-        long heapBytes = Math.clamp(computeHeapBytes(heap.getUsed(), bytesPerSecond), heap.getInit(), heap.getMax());
+        // A minor cycle leaves the old generation's garbage, which must not count as retained.
+        retainedBytes = afterMajorCycle ? heap.getUsed() : Math.min(retainedBytes, heap.getUsed());
+        long heapBytes = Math.clamp(computeHeapBytes(retainedBytes, bytesPerSecond), heap.getInit(), heap.getMax());
         // Memory that is released and then touched again costs page faults, so small decreases are ignored.
         if (heapBytes > softMaxBytes || heapBytes < softMaxBytes * 2 / 3) {
             softMaxBytes = heapBytes;
             options.setVMOption("SoftMaxHeapSize", Long.toString(heapBytes));
+        }
+        if (heap.getUsed() > (retainedBytes + softMaxBytes) / 2) {
+            // Under ZGC this is a concurrent major cycle, and blocks only the notification thread.
+            System.gc();
         }
     }
 }
