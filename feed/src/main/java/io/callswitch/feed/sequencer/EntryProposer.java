@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class EntryProposer {
     private static final int MAX_ENTRY_BYTES = 192 << 10;
     private static final int MAX_QUEUED_BYTES = 32 << 20;
+    private static final int MAX_COMPRESSING_ENTRIES = 32;
     private static final long RATE_WINDOW_MICROS = 100_000;
 
     private static final long MICROS_PER_SECOND = 1_000_000;
@@ -42,15 +43,13 @@ public final class EntryProposer {
     private final ArrayDeque<OperationBatch> operationBatches = new ArrayDeque<>();
     private final Map<String, BatchIdentity> lastBatchesByNode = new HashMap<>();
     private final Set<RecoveryStep> recoverySteps = new LinkedHashSet<>();
+    private final ArrayDeque<ByteString> payloads = new ArrayDeque<>();
     private @Nullable Retention retention;
     private long queuedBytes;
     private long windowStartMicros;
     private long windowBytes;
     private boolean rateHigh;
-    private boolean compressing;
-
-    /** The next payload to propose. */
-    private @Nullable ByteString payload;
+    private int compressingCount;
 
     public EntryProposer(
             Scheduler scheduler,
@@ -103,7 +102,7 @@ public final class EntryProposer {
 
     /** Proposes the input that waited for room in the log or the event store. */
     public void resumeProposals() {
-        if (payload != null || hasInput()) {
+        if (!payloads.isEmpty() || hasInput()) {
             proposal.requestRun();
         }
     }
@@ -113,28 +112,32 @@ public final class EntryProposer {
     }
 
     private void proposeEntries() {
-        while (!compressing
-                && (payload != null || hasInput())
+        while ((!payloads.isEmpty() || canTakeEntry())
                 && log.getTerm() == term
                 && log.canPropose()
                 && canStoreEvents.getAsBoolean()) {
-            if (payload != null) {
-                log.propose(payload);
-                payload = null;
-            } else if (isRateHigh()) {
+            if (!payloads.isEmpty()) {
+                log.propose(payloads.remove());
+            } else if (isRateHigh() || compressingCount > 0) {
                 compressEntry(takeEntry().build());
             } else {
-                payload = FeedEntries.encodeEntry(takeEntry());
+                log.propose(FeedEntries.encodeEntry(takeEntry()));
             }
         }
     }
 
-    /** Input that arrives meanwhile forms the next entry. */
+    /** Input that arrives during a compression waits for its end, unless it fills an entry. */
+    private boolean canTakeEntry() {
+        return compressingCount == 0
+                ? hasInput()
+                : compressingCount < MAX_COMPRESSING_ENTRIES && queuedBytes >= MAX_ENTRY_BYTES;
+    }
+
     private void compressEntry(FeedEntry entry) {
-        compressing = true;
-        compressor.submit(() -> FeedEntries.encodeCompressed(entry), compressed -> {
-            compressing = false;
-            payload = compressed;
+        compressingCount++;
+        compressor.submit(() -> FeedEntries.encodeCompressed(entry), payload -> {
+            compressingCount--;
+            payloads.add(payload);
             proposal.requestRun();
         });
     }

@@ -8,6 +8,8 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -28,9 +30,7 @@ final class HoldbackQueue {
     private final Int2IntOpenHashMap heldCallCountsByShard = new Int2IntOpenHashMap();
     private final Map<Long, ByteString> heldEventsByArrival = new LinkedHashMap<>();
     private final Map<String, SortedSet<String>> joinTargetsBySource = new HashMap<>();
-    private final TreeSet<IndexWait> indexWaits = new TreeSet<>(Comparator.comparingInt(IndexWait::shard)
-            .thenComparingLong(IndexWait::index)
-            .thenComparing(IndexWait::joinTargetId));
+    private final Int2ObjectMap<TreeSet<IndexWait>> indexWaitsByShard = new Int2ObjectOpenHashMap<>();
     private final ArrayDeque<String> callsToRecheck = new ArrayDeque<>();
     private final IntToLongFunction lastIndexOfShard;
     private final LostSources lostSources;
@@ -63,17 +63,16 @@ final class HoldbackQueue {
 
     /** Appends to {@code released} the events that waited for {@code shard} to be taken through {@code index}. */
     void onEntryTaken(int shard, long index, EventBlockBuilder released) {
-        if (!indexWaits.isEmpty()) {
-            var endedWaits = indexWaits.subSet(new IndexWait(shard, 0, ""), new IndexWait(shard, index + 1, ""));
-            endedWaits.forEach(wait -> callsToRecheck.add(wait.joinTargetId()));
-            endedWaits.clear();
-            recheckCalls(released);
+        TreeSet<IndexWait> waits = indexWaitsByShard.get(shard);
+        while (waits != null && !waits.isEmpty() && waits.first().index() <= index) {
+            callsToRecheck.add(waits.removeFirst().joinTargetId());
         }
+        recheckCalls(released);
     }
 
     /** Appends to {@code released} the events that no longer wait, after a truncation. */
     void recheckJoins(EventBlockBuilder released) {
-        indexWaits.forEach(wait -> callsToRecheck.add(wait.joinTargetId()));
+        callsToRecheck.addAll(new TreeSet<>(heldCalls.keySet()));
         recheckCalls(released);
     }
 
@@ -126,7 +125,7 @@ final class HoldbackQueue {
                 .computeIfAbsent(source.getCallId(), _ -> new TreeSet<>())
                 .add(joinTargetId);
         if (!isTaken(source)) {
-            indexWaits.add(new IndexWait(source, joinTargetId));
+            getIndexWaits(source).add(new IndexWait(source.getLastEventIndex(), joinTargetId));
         }
     }
 
@@ -135,7 +134,12 @@ final class HoldbackQueue {
             targetIds.remove(joinTargetId);
             return targetIds.isEmpty() ? null : targetIds;
         });
-        indexWaits.remove(new IndexWait(source, joinTargetId));
+        getIndexWaits(source).remove(new IndexWait(source.getLastEventIndex(), joinTargetId));
+    }
+
+    private SortedSet<IndexWait> getIndexWaits(RelatedCall source) {
+        return indexWaitsByShard.computeIfAbsent(
+                CallIds.parseShard(source.getCallId()), _ -> new TreeSet<>(IndexWait.ORDER));
     }
 
     private void recheckCalls(EventBlockBuilder released) {
@@ -190,10 +194,9 @@ final class HoldbackQueue {
 
     private record HeldEvent(long arrivalNumber, EventHeader header, ByteString event) {}
 
-    private record IndexWait(int shard, long index, String joinTargetId) {
-        IndexWait(RelatedCall source, String joinTargetId) {
-            this(CallIds.parseShard(source.getCallId()), source.getLastEventIndex(), joinTargetId);
-        }
+    private record IndexWait(long index, String joinTargetId) {
+        static final Comparator<IndexWait> ORDER =
+                Comparator.comparingLong(IndexWait::index).thenComparing(IndexWait::joinTargetId);
     }
 
     private static final class HeldCall {
