@@ -2,6 +2,7 @@ package io.callswitch.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
@@ -17,6 +18,29 @@ class SubscriptionsTest {
                     86_400_000_000L, 1 << 30, 25, 4096, 256, 2048, 2048, 3, 4, 5_000_000, 2_000_000, 2048, 16));
     private final SubscriptionClient voter = new SubscriptionClient(cluster, "gateway-2");
     private final SubscriptionClient learner = new SubscriptionClient(cluster, "gateway-4");
+
+    @Test
+    void sendsAcknowledgmentsOfOneIntervalInOneBatch() {
+        var feeds = new FeedCluster(1, FeedCluster.SMALL_SETTINGS);
+        var first = new SubscriptionClient(feeds, "gateway-4", new SubscriptionKey("billing", "first"));
+        var second = new SubscriptionClient(feeds, "gateway-4", new SubscriptionKey("billing", "second"));
+        long firstEpoch = first.openConnection();
+        long secondEpoch = second.openConnection();
+        new SubscriptionClient(feeds, "gateway-4", new SubscriptionKey("routing", "third")).openConnection();
+        List<Integer> batchSizes = new ArrayList<>();
+        feeds.simulation.getNetwork().addInterceptor(envelope -> {
+            if (envelope.message() instanceof FeedMessage message) {
+                batchSizes.add(message.getOperationBatch().getOperationsCount());
+            }
+            return true;
+        });
+
+        first.acknowledge(firstEpoch, 0).accept(_ -> {});
+        feeds.simulation.runFor(500);
+        feeds.awaitValue(second.acknowledge(secondEpoch, 0));
+
+        assertThat(batchSizes).containsExactly(2);
+    }
 
     @Test
     void putIsIdempotentAndRefusesAnotherFilter() {

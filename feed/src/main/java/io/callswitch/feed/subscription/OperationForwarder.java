@@ -10,7 +10,9 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationForwarder {
     private static final long RESEND_INTERVAL_MICROS = 50_000;
+    private static final long ACKNOWLEDGMENT_INTERVAL_MICROS = 20_000;
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_QUEUED_BYTES = 16 << 20;
     private static final int MAX_QUEUED_OPERATIONS = 65_536;
@@ -33,7 +36,10 @@ public final class OperationForwarder {
     private final Consumer<OperationBatch> sendToLeader;
     private final CycleEndTask batchStart;
     private final ArrayDeque<Request> queue = new ArrayDeque<>();
+    private final Set<String> lastBatchNames = new HashSet<>();
     private long queuedBytes;
+    private boolean batchDue;
+    private boolean batchScheduled;
     private @Nullable SentBatch sentBatch;
     private long timeoutCount;
 
@@ -66,7 +72,12 @@ public final class OperationForwarder {
         }
         queue.add(new Request(operation, isCancelled, callback));
         queuedBytes += operation.getSerializedSize();
-        batchStart.requestRun();
+        // A subscription in consecutive batches probably waits for each acknowledgment before it continues.
+        if (!operation.hasAcknowledge() || lastBatchNames.contains(operation.getName())) {
+            requestBatch();
+        } else if (!batchScheduled) {
+            scheduleBatch();
+        }
     }
 
     /** Handles an applied batch of this node, which may be one that timed out or that an earlier process sent. */
@@ -110,10 +121,25 @@ public final class OperationForwarder {
         queuedRequests.forEach(request -> request.callback().accept(Result.ofError(ErrorCode.UNAVAILABLE, reason)));
     }
 
+    private void requestBatch() {
+        batchDue = !queue.isEmpty();
+        batchStart.requestRun();
+    }
+
+    /** Aligned to the wall clock, so that the acknowledgments of all gateways share a commit. */
+    private void scheduleBatch() {
+        batchScheduled = true;
+        scheduler.schedule(Math.floorMod(-scheduler.getWallMicros(), ACKNOWLEDGMENT_INTERVAL_MICROS), () -> {
+            batchScheduled = false;
+            requestBatch();
+        });
+    }
+
     private void startBatch() {
-        if (sentBatch != null) {
+        if (sentBatch != null || !batchDue) {
             return;
         }
+        lastBatchNames.clear();
         List<Request> requests = new ArrayList<>();
         int batchBytes = 0;
         while (batchBytes < MAX_BATCH_BYTES && !queue.isEmpty()) {
@@ -125,9 +151,11 @@ public final class OperationForwarder {
                                 ErrorCode.UNAVAILABLE, "The connection closed before the operation was sent"));
             } else {
                 requests.add(request);
+                lastBatchNames.add(request.operation().getName());
                 batchBytes += request.operation().getSerializedSize();
             }
         }
+        batchDue = !queue.isEmpty();
         if (!requests.isEmpty()) {
             long batchId = scheduler.getRandom().nextLong();
             sentBatch = new SentBatch(batchId, requests);
