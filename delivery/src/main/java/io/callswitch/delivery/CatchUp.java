@@ -15,6 +15,11 @@ final class CatchUp {
     /** JSON is about twice as large, so catch-up may read at about three times the feed's rate. */
     private static final int JSON_BYTES_PER_LIVE_BYTE = 6;
 
+    /** This many live socket writes take about as long as one budget of catch-up. */
+    private static final int LIVE_WRITES_PER_BUDGET = 24;
+
+    private static final int MAX_BUDGETS_PER_CYCLE = 10;
+
     private final LoopContext context;
     private final LiveFanOut fanOut;
     private final PageLoader renderedLoader;
@@ -23,6 +28,7 @@ final class CatchUp {
     private final DecodedEventCache decodedEvents = new DecodedEventCache();
     private final Deque<BacklogReader> readyReaders = new ArrayDeque<>();
     private long previousLiveBytes;
+    private long previousWriteCount;
 
     /** Workers apply the latest reader's encoder. A reader with another one encodes on the loop. */
     private List<PageEncoder> expectedEncoders = List.of();
@@ -69,10 +75,14 @@ final class CatchUp {
     /** A busy loop has few cycles with large rounds, where a fixed budget would read more slowly than the feed grows. */
     private ScanBudget createBudget() {
         DeliverySettings settings = context.settings();
-        long liveBytes = Math.min(fanOut.getSentBytes() - previousLiveBytes, settings.roundBytes());
-        previousLiveBytes = fanOut.getSentBytes();
-        return new ScanBudget(
-                settings, 1 + (int) (liveBytes * JSON_BYTES_PER_LIVE_BYTE / settings.catchUpJsonBytesPerCycle()));
+        long liveBytes = fanOut.getSentBytes() - previousLiveBytes;
+        long writeCount = fanOut.getTotalWriteCount() - previousWriteCount;
+        previousLiveBytes += liveBytes;
+        previousWriteCount += writeCount;
+        long multiplier = 1
+                + writeCount / LIVE_WRITES_PER_BUDGET
+                + liveBytes * JSON_BYTES_PER_LIVE_BYTE / settings.catchUpJsonBytesPerCycle();
+        return new ScanBudget(settings, (int) Math.min(multiplier, MAX_BUDGETS_PER_CYCLE));
     }
 
     private List<BacklogReader> findReadyReaders(PageLoader loader) {

@@ -41,6 +41,7 @@ final class LiveFanOut {
     private volatile List<PageEncoder> latestEncoders = List.of();
     private long pendingBytes;
     private long sentBytes;
+    private long totalWriteCount;
     private long offset;
     private volatile long nextRoundMicros;
     private Scheduler.Timer deadlineTimer = () -> {};
@@ -57,6 +58,10 @@ final class LiveFanOut {
     /** Returns the last offset of the latest round. */
     long getOffset() {
         return offset;
+    }
+
+    long getTotalWriteCount() {
+        return totalWriteCount;
     }
 
     /** Returns the encoded size of the events of all rounds so far. */
@@ -187,6 +192,7 @@ final class LiveFanOut {
             }
         }
         fullStreams.forEach(EventStream::startCatchUp);
+        totalWriteCount += writeCount;
         delayNextRound(nowMicros, writeCount);
         context.metrics().rounds.increment();
     }
