@@ -23,6 +23,7 @@ final class EventDispatcher implements FeedListener {
     private final Queue<Worker> workers = new ArrayDeque<>();
     private final int largePageBytes;
     private final Feed feed;
+    private final DeliveryMetrics metrics;
     private final List<DeliveryLoop> loops;
     private final int maxPageBytes;
     private final CycleEndTask dispatchTask;
@@ -31,7 +32,9 @@ final class EventDispatcher implements FeedListener {
     private long byteCount;
     private long lastOffset;
 
-    EventDispatcher(Scheduler core, Feed feed, List<DeliveryLoop> loops, DeliverySettings settings) {
+    EventDispatcher(
+            Scheduler core, Feed feed, List<DeliveryLoop> loops, DeliverySettings settings, DeliveryMetrics metrics) {
+        this.metrics = metrics;
         this.core = core;
         largePageBytes = settings.getLargePageBytes();
         this.feed = feed;
@@ -84,7 +87,7 @@ final class EventDispatcher implements FeedListener {
                         .toList();
         var page = new RenderedPage(
                 EventBatch.concatenateBatches(batches.getFirst().firstOffset(), batches), encoders);
-        if (!encoders.isEmpty() && preparingCount < MAX_PREPARING_PAGES) {
+        if (byteCount >= largePageBytes && metrics.liveStreams.sum() > 0 && preparingCount < MAX_PREPARING_PAGES) {
             Worker worker = workers.size() < WORKER_COUNT ? core.createWorker("render") : workers.remove();
             workers.add(worker);
             preparingCount++;

@@ -37,7 +37,7 @@ public final class Gateway {
                 .toList();
         queries = new CallQueries(core, feed, settings);
         feed.addListener(registry);
-        feed.addListener(new EventDispatcher(core, feed, loops, settings));
+        feed.addListener(new EventDispatcher(core, feed, loops, settings, metrics));
     }
 
     public List<DeliveryLoop> getLoops() {

@@ -7,10 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A page whose events are all decoded and rendered once, by the first thread that needs them. Thread-safe. */
 final class RenderedPage extends EventPage {
+    /** Not a monitor, because a contended one keeps its object alive in young collections; see journal/json-rendering.md. */
+    private final Lock lock = new ReentrantLock();
+
     private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();
     private final Map<PageEncoder, byte[]> bytesByEncoder = new ConcurrentHashMap<>();
     private final List<PageEncoder> expectedEncoders;
@@ -25,17 +31,21 @@ final class RenderedPage extends EventPage {
 
     List<FeedEvent> getEvents() {
         List<FeedEvent> rendered = events;
-        return rendered != null ? rendered : renderEvents();
+        return rendered != null ? rendered : callLocked(this::renderEvents);
     }
 
     @Override
     void prepare() {
+        getEvents();
         expectedEncoders.forEach(this::encodeOnce);
     }
 
     /** The caller must not modify the result. */
     byte[] encodeOnce(PageEncoder encoder) {
-        return bytesByEncoder.computeIfAbsent(encoder, _ -> encoder.encodeEvents(getEvents()));
+        byte[] bytes = bytesByEncoder.get(encoder);
+        return bytes != null
+                ? bytes
+                : callLocked(() -> bytesByEncoder.computeIfAbsent(encoder, _ -> encoder.encodeEvents(getEvents())));
     }
 
     /** Must be called after {@link #getEvents}. */
@@ -62,7 +72,16 @@ final class RenderedPage extends EventPage {
                 .toArray();
     }
 
-    private synchronized List<FeedEvent> renderEvents() {
+    private <T> T callLocked(Supplier<T> task) {
+        lock.lock();
+        try {
+            return task.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private List<FeedEvent> renderEvents() {
         List<FeedEvent> rendered = events;
         if (rendered == null) {
             rendered = new ArrayList<>(getEventCount());
