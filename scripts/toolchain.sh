@@ -47,7 +47,7 @@ print_generator_options() {
     collector=ZGC # Oracle's builds have no Shenandoah.
   fi
   echo "-XX:+Use$collector -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders" \
-    "-XX:InitialRAMPercentage=15 -XX:MaxRAMPercentage=15 -XX:+AlwaysPreTouch -Dio.netty.leakDetection.level=disabled"
+    "-XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=5g -XX:+AlwaysPreTouch -Dio.netty.leakDetection.level=disabled"
 }
 
 run_maven() {
