@@ -18,6 +18,7 @@ were not available. The RFCs, the JDK, LZ4 and BoringSSL were not reread. Each f
 | A view read a field of the wrong wire type as a wrong value, or threw an index error | The accessors did not check the type | They do | `WireEditorTest.readsOrCleanlyRejectsEveryFieldOfRandomBytes` |
 | A malformed shard snapshot threw an index error | Unchecked lengths, and no fuzz test | Checks in `ClosedCalls` and `PackedMap` | `EntryFuzzTest.restoresOrCleanlyRejectsMutatedSnapshots` |
 | A refused WebSocket version had no `Sec-WebSocket-Version` header | RFC 6455 requires it | Added | `HttpServerTest.namesTheSupportedWebSocketVersionInARefusal` |
+| A WebSocket text message with invalid UTF-8 went to the JSON parser | RFC 6455 requires failing the connection | One pass over each whole message, and close status 1007 | `HttpServerTest` |
 | An ended delivery thread, as in the warm-up, leaked its compression context | zstd-jni has no finalizer or cleaner | Closed with the thread | None |
 
 ## Suspicions that were wrong
@@ -46,8 +47,6 @@ violations. The server's and transport's tests pass with it too, but are too sho
 
 ## Left as it is
 
-- A WebSocket text message with invalid UTF-8 goes to the JSON parser, and does not close the connection with status
-  1007. A validator would be a second pass over every command.
 - The Java SDK has no `ReadRequestFilter`. Gateways never fragment a message, so only a proxy that does would weaken
   the SDK's backpressure.
 - A render worker's compression context is not closed with its thread. A node has at most three such workers, and two

@@ -1,5 +1,6 @@
 package io.callswitch.server.http;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.runtime.Scheduler;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -35,11 +36,19 @@ final class StreamInputHandler extends SimpleChannelInboundHandler<Object> {
             return;
         }
         switch (message) {
-            case TextWebSocketFrame text -> listener.onTextMessage(ByteBufUtil.getBytes(text.content()));
+            case TextWebSocketFrame text -> handleText(ByteBufUtil.getBytes(text.content()));
             case PingWebSocketFrame ping -> answerPing(context, ByteBufUtil.getBytes(ping.content()));
             case CloseWebSocketFrame _ -> connection.close();
             case BinaryWebSocketFrame _ -> connection.closeWithStatus(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
             default -> {}
+        }
+    }
+
+    private void handleText(byte[] text) {
+        if (UnsafeByteOperations.unsafeWrap(text).isValidUtf8()) {
+            listener.onTextMessage(text);
+        } else {
+            connection.closeWithStatus(WebSocketCloseStatus.INVALID_PAYLOAD_DATA);
         }
     }
 

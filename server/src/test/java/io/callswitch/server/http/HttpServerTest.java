@@ -30,6 +30,7 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
@@ -284,6 +285,26 @@ class HttpServerTest {
         try (Socket socket = openSocket(formatRequest("GET /v1/paused", READER + UPGRADE + "13\r\n", ""))) {
             assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 101");
             assertThat(writeUntilBlocked(socket.getChannel(), message)).isLessThan(MAX_UNREAD_BYTES);
+        }
+    }
+
+    @Test
+    void closesAWebSocketWithStatus1007AfterInvalidUtf8() throws IOException {
+        // A truncated sequence, an overlong encoding and a surrogate.
+        for (String invalidText : List.of("61e282", "e080af", "eda080")) {
+            try (Socket socket = openSocket(formatRequest("GET /v1/stream", READER + UPGRADE + "13\r\n", ""))) {
+                assertThat(socket.getInputStream().readNBytes(12))
+                        .asString(UTF_8)
+                        .isEqualTo("HTTP/1.1 101");
+                // U+00E9 is split between two fragments, which is valid. Every masking key is 0.
+                String frames = "018100000000c3" + "808100000000a9" + "818300000000" + invalidText;
+                socket.getOutputStream().write(HexFormat.of().parseHex(frames));
+                socket.setSoTimeout(30_000);
+
+                assertThat(HexFormat.of().formatHex(socket.getInputStream().readAllBytes()))
+                        .as("the echo of U+00E9, then a close frame with status 0x03ef")
+                        .containsPattern("8102c3a988..03ef");
+            }
         }
     }
 
