@@ -16,7 +16,9 @@ import io.callswitch.transport.Sockets;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -42,7 +44,7 @@ final class WarmUp {
     /** Returns whether the warm-up succeeded. A failure costs only latency, so it is logged and the node continues. */
     static boolean tryWarmUp(NodeConfig realConfig, Path parentDirectory) {
         try {
-            Path directory = Files.createTempDirectory(parentDirectory, "callswitch-warm-up-");
+            Path directory = createDirectory(realConfig, parentDirectory);
             try {
                 runCluster(createConfig(realConfig, directory));
             } finally {
@@ -53,6 +55,22 @@ final class WarmUp {
             logFailure(exception);
             return false;
         }
+    }
+
+    /** Also deletes the directories of this node's earlier processes that ended during their warm-up. */
+    static Path createDirectory(NodeConfig realConfig, Path parentDirectory) throws IOException {
+        String prefix = "callswitch-warm-up-%08x-%s@"
+                .formatted(realConfig.cluster().id().hashCode(), realConfig.nodeId());
+        Path directory = Files.createTempDirectory(parentDirectory, prefix);
+        try (DirectoryStream<Path> siblings = Files.newDirectoryStream(parentDirectory, prefix + "*")) {
+            for (Path sibling : siblings) {
+                if (!sibling.equals(directory)
+                        && Files.getOwner(sibling, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(directory))) {
+                    FileOperations.deleteRecursively(sibling);
+                }
+            }
+        }
+        return directory;
     }
 
     private static void runCluster(NodeConfig config) {

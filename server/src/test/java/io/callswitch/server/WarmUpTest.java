@@ -29,6 +29,17 @@ class WarmUpTest {
     }
 
     @Test
+    void deletesOnlyThisNodesDirectoryOfAnInterruptedWarmUp() throws IOException {
+        NodeConfig config = createConfig("switch");
+        Files.createFile(WarmUp.createDirectory(config, temporaryDirectory).resolve("identity"));
+        Path otherNodeDirectory = WarmUp.createDirectory(createConfig("gateway"), temporaryDirectory);
+
+        assertThat(WarmUp.tryWarmUp(config, temporaryDirectory)).isTrue();
+
+        assertThat(temporaryDirectory.toFile().listFiles()).containsExactly(otherNodeDirectory.toFile());
+    }
+
+    @Test
     void reportsAnUnusableTemporaryDirectoryWithoutThrowing() throws IOException {
         assertThat(WarmUp.tryWarmUp(createConfig("switch"), temporaryDirectory.resolve("missing")))
                 .isFalse();
@@ -36,8 +47,8 @@ class WarmUpTest {
 
     private NodeConfig createConfig(String role) throws IOException {
         String yaml =
-                "{node_id: node-1, roles: [%s], data_dir: data, cluster: {id: test, secret: %s, trunk_secret: %s, shard_count: 4}}"
-                        .formatted(role, "a".repeat(32), "b".repeat(32));
+                "{node_id: %s-1, roles: [%s], data_dir: data, cluster: {id: test, secret: %s, trunk_secret: %s, shard_count: 4}}"
+                        .formatted(role, role, "a".repeat(32), "b".repeat(32));
         return NodeConfig.read(List.of(Files.writeString(nodeDirectory.resolve("node.yaml"), yaml)));
     }
 }
