@@ -23,7 +23,11 @@ import java.util.List;
 public final class Controller implements ClusterView {
     static final Channel<ControllerMessage> CHANNEL = new Channel<>(Channel.Id.CONTROLLER, ControllerMessage.parser());
 
+    private static final Availability HEALTHY = Availability.newBuilder().setOnline(true).setReady(true).build();
     private static final long HANDOFF_INTERVAL_MICROS = 10_000;
+    /** How often a healthy node that has nothing to move visits all its groups. */
+    private static final int SETTLED_SCAN_TICKS = 5;
+
     /** After this time, a draining node stops serving and hands off its remaining groups at once. */
     private static final long HANDOFF_TIMEOUT_MICROS = 1_500_000;
 
@@ -51,6 +55,7 @@ public final class Controller implements ClusterView {
     private List<String> peerGatewayIds = List.of();
 
     private boolean refusingStreams;
+    private long nextGroupScanMicros = Long.MIN_VALUE;
 
     public Controller(
             Environment environment,
@@ -248,6 +253,7 @@ public final class Controller implements ClusterView {
                 : List.of();
         connectPeers(topology);
         reconciler.setTopology(topology);
+        nextGroupScanMicros = Long.MIN_VALUE;
         updateAvailability(environment.scheduler().getMonotonicMicros());
         changeListeners.forEach(Runnable::run);
     }
@@ -276,12 +282,13 @@ public final class Controller implements ClusterView {
     private void updateAvailability(long nowMicros) {
         Topology topology = replica.getTopology();
         Availability previous = availability;
+        boolean settled = nowMicros < nextGroupScanMicros;
         availability = Availability.newBuilder()
                 .setDraining(stopping || (!nodes.isEmpty() && Topologies.isDrained(topology, environment.nodeId())))
                 .setSlowDisk(disk.isSlow(nowMicros))
                 .setFeedUnreachable(replication.getLeaderId(Groups.FEED) == null)
                 .setOnline(SwitchMajority.isMajorityReachable(topology, replication::isReachable))
-                .setReady(!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas())
+                .setReady(settled || (!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas()))
                 .build();
         if (isDraining() && !previous.getDraining() && !handingOff) {
             handingOff = true;
@@ -297,7 +304,11 @@ public final class Controller implements ClusterView {
             changeListeners.forEach(Runnable::run);
         }
         peers.announceAvailability(availability, peerGatewayIds, nowMicros);
-        reconciler.reconcileGroups(availability, handingOff, nowMicros);
+        if (!settled || !availability.equals(HEALTHY)) {
+            boolean moving = reconciler.reconcileGroups(availability, handingOff, nowMicros);
+            int delayTicks = moving || !availability.equals(HEALTHY) ? 0 : SETTLED_SCAN_TICKS;
+            nextGroupScanMicros = nowMicros + delayTicks * settings.tickMicros();
+        }
     }
 
     private void scheduleHandoff(long deadlineMicros) {

@@ -46,8 +46,11 @@ final class GroupReconciler {
         }
     }
 
-    /** While {@code handingOff}, the node still serves its shards, so they can move a few at a time. */
-    void reconcileGroups(Availability availability, boolean handingOff, long nowMicros) {
+    /**
+     * Returns whether members or leaderships are moving to their placement. While {@code handingOff},
+     * the node still serves its shards, so they can move a few at a time.
+     */
+    boolean reconcileGroups(Availability availability, boolean handingOff, long nowMicros) {
         if (!availability.getFeedUnreachable()) {
             feedReachedMicros = nowMicros;
         }
@@ -84,6 +87,7 @@ final class GroupReconciler {
                 transferCount++;
             }
         }
+ return moveCount + transferCount > 0;
     }
 
     /**

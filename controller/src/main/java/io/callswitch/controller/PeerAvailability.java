@@ -44,13 +44,7 @@ final class PeerAvailability {
                 .removeIf(observation -> nowMicros - observation.lastMicros
                         > EXPIRY_INTERVAL_COUNT * settings.availabilityIntervalMicros());
         Set<String> peerIds = new LinkedHashSet<>(gatewayIds);
-        for (ReplicatedLog log : replication.getLogs()) {
-            for (ReplicatedLog.MemberStatus member : log.getMembers()) {
-                if (member.voter() && !member.nodeId().equals(environment.nodeId())) {
-                    peerIds.add(member.nodeId());
-                }
-            }
-        }
+        peerIds.addAll(replication.getPeerVoterIds());
         ControllerMessage message =
                 ControllerMessage.newBuilder().setAvailability(availability).build();
         peerIds.forEach(nodeId -> environment.network().send(nodeId, Controller.CHANNEL, message));

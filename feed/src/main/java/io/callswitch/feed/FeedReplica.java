@@ -185,6 +185,9 @@ public final class FeedReplica implements Feed {
     private void updateStatus() {
         ReplicatedLog log = machine.getLog();
         if (log != null) {
+            if (log.isIsolated()) {
+ availability.reset();
+ }
             availability.update(
                     log.isCaughtUp()
                             && !machine.getState().isBehindGenerationOf(log.getTerm())

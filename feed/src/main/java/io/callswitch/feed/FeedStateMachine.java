@@ -208,6 +208,11 @@ final class FeedStateMachine implements StateMachine {
     }
 
     @Override
+    public boolean hasTimeCriticalLearners() {
+        return true;
+    }
+
+    @Override
     public boolean needsImmediateCommits() {
         return true;
     }

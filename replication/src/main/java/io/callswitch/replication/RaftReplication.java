@@ -1,5 +1,6 @@
 package io.callswitch.replication;
 
+import java.util.List;
 import io.callswitch.replication.group.ReplicaHost;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
@@ -56,6 +57,11 @@ public final class RaftReplication implements Replication {
     public boolean isReachable(String nodeId) {
         Peer peer = exchange.getPeers().findPeer(nodeId);
         return peer != null ? peer.isReachable() : nodeId.equals(environment.nodeId());
+    }
+
+    @Override
+    public List<String> getPeerVoterIds() {
+        return exchange.getLiveness().getVoterIds();
     }
 
     @Override

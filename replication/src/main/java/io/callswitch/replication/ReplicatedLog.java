@@ -64,6 +64,9 @@ public interface ReplicatedLog {
     /** Returns whether this replica is a voter or a desired learner, has caught up with a leader, and can sync. */
     boolean isCaughtUp();
 
+    /** Returns whether this replica reaches neither a leader nor a majority of the voters. */
+    boolean isIsolated();
+
     /**
      * One member of the group.
      *

@@ -1,5 +1,6 @@
 package io.callswitch.replication;
 
+import java.util.List;
 import java.util.Collection;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ public interface Replication {
 
     /** Returns whether this node and {@code nodeId} have recently heard from each other. True for the local node. */
     boolean isReachable(String nodeId);
+
+    /** Returns the other nodes that vote in any local group. */
+    List<String> getPeerVoterIds();
 
     /** While true, this node campaigns later than its peers, so it wins only where no other replica can. */
     void setAvoidLeadership(boolean avoidLeadership);

@@ -10,7 +10,7 @@ public record ReplicationSettings(Timing timing, Flow flow, Snapshots snapshots)
 
     public static ReplicationSettings createDefault() {
         return new ReplicationSettings(
-                new Timing(100_000, 6, 5, 10, 30_000, 3_000_000, 1_500_000),
+                new Timing(100_000, 5, 5, 10, 30_000, 3_000_000, 1_500_000),
                 new Flow(256 * KIB, 8 * MIB, 16 * MIB, 64 * MIB),
                 new Snapshots(128 * MIB, 32 * MIB, 10_000, 256 * KIB, 32 * MIB));
     }
@@ -27,7 +27,7 @@ public record ReplicationSettings(Timing timing, Flow flow, Snapshots snapshots)
      * Failure detection and elections.
      *
      * @param tickMicros the interval of heartbeats between the voters of a group; the same on every node
-     * @param failureTicks the silence after which such a peer is unreachable
+     * @param failureTicks the silence after which such a peer is unreachable, unless it was recently late
      * @param slowHeartbeatTicks the least interval of heartbeats between all other nodes
      * @param witnessTicks how long a starting node waits for witnesses beyond the required majorities
      * @param campaignStepMicros the delay between the campaigns of voters that are adjacent in order of preference

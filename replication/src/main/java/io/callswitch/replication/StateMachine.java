@@ -59,6 +59,11 @@ public interface StateMachine {
         return false;
     }
 
+    /** Returns whether a learner must notice its isolation as quickly as a voter. The result must be constant. */
+    default boolean hasTimeCriticalLearners() {
+        return false;
+    }
+
     /** Called when this node stops being a member. No other method is called afterwards. */
     default void onRemoved() {}
 

@@ -60,6 +60,31 @@ class ElectionTest {
     }
 
     @Test
+    void extendsTimeoutOfLeaderThatWasRecentlyLate() {
+        for (long pauseMicros : List.of(300_000L, 600_000L)) {
+            scenario.getMachine("a").pause();
+            scenario.simulation.runFor(pauseMicros);
+            scenario.getMachine("a").resume();
+            scenario.simulation.runFor(SECOND);
+        }
+        assertThat(scenario.getCount("elections")).isEqualTo(1);
+
+        scenario.simulation.runFor(10 * SECOND);
+        scenario.getMachine("a").pause();
+        scenario.simulation.runFor(600_000);
+
+        assertThat(scenario.getCount("elections")).isEqualTo(2);
+    }
+
+    @Test
+    void onlyReplicaWithNoLeaderAndNoMajorityIsIsolated() {
+        scenario.network.partition(List.of("a"), List.of("b", "c", "d"));
+        scenario.simulation.runFor(510_000);
+
+        assertThat(scenario.cluster.getNodeIds()).filteredOn(nodeId -> scenario.getLog(nodeId).isIsolated()).containsExactly("a");
+    }
+
+    @Test
     void holdsNoElectionAfterAllNodesPause() {
         scenario.cluster
                 .getNodeIds()

@@ -19,7 +19,9 @@ final class SegmentFile implements AutoCloseable {
         if (file == null || segmentNumber != Locations.getSegmentNumber(location)) {
             close();
             segmentNumber = Locations.getSegmentNumber(location);
-            file = DataDirectory.openExistingFile(disk, DataDirectory.getSegmentPath(segmentNumber));
+            String path = DataDirectory.getSegmentPath(segmentNumber);
+DataDirectory.checkExists(disk, path);
+file = disk.openSynchronousFile(path);
         }
         return file;
     }

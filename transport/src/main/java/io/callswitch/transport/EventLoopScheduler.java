@@ -144,6 +144,16 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         return () -> future.cancel(false);
     }
 
+    /** {@inheritDoc} Runs are aligned on the wall clock, so timers and peers' heartbeats share wake-ups. */
+    @Override
+    public void scheduleRepeating(long intervalMicros, Runnable task) {
+        long minDelayMicros = intervalMicros / 2;
+        schedule(minDelayMicros + Math.floorMod(-getWallMicros() - minDelayMicros, intervalMicros), () -> {
+            task.run();
+            scheduleRepeating(intervalMicros, task);
+        });
+    }
+
     @Override
     public void runAtCycleEnd(Runnable task) {
         cycleEndTasks.add(task);

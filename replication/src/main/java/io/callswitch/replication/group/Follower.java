@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Follower {
     private static final int QUERY_INTERVAL_TICKS = 3;
 
-    /** Entries that nobody waits for are applied in groups of this size, which share their cache misses. */
-    private static final int APPLY_BATCH_ENTRIES = 12;
+    /** Entries that nobody waits for are applied together, to share cache misses: at the next tick, or at this count. */
+    private static final int APPLY_BATCH_ENTRIES = 64;
 
     final AppendRelay relay;
     private final Replica replica;

@@ -244,6 +244,9 @@ final class Replica implements ReplicatedLog {
         if (!node.storage.isBacklogged()) {
             log.saveCommitIndex();
         }
+        if (getAppliedIndex() < log.getCommitIndex()) {
+ work.requestFlush();
+ }
         releaseCachedEntries();
         boolean compacting = compactor.onTick();
         boolean relaying = follower.relay.onTick();
@@ -351,6 +354,11 @@ final class Replica implements ReplicatedLog {
                         member.getVoter(),
                         leader != null && leader.isCaughtUp(member)))
                 .toList();
+    }
+
+    @Override
+    public boolean isIsolated() {
+        return leader == null && !follower.hasLeader() && !log.getMembers().hasMajority(node::isReachable);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.callswitch.replication.group;
 
+import io.callswitch.replication.peer.Liveness;
 import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
@@ -46,13 +47,13 @@ public final class ReplicaHost implements PeerExchange.Listener {
         factory = stateMachineFactory;
         exchange.getRestarts().loadTable();
         List<GroupVoters> voters = new ArrayList<>();
-        List<List<GroupMember>> members = new ArrayList<>();
+        List<Liveness.Group> members = new ArrayList<>();
         for (int groupId : getStoredGroupIds(node.storage)) {
             RaftLog log = loadLog(groupId);
             if (recovery.isCurrent(groupId, log.getTerm())) {
                 voters.add(log.describeVotersAt(log.getMembersIndex()));
                 committedVotersAtStart.add(log.describeVotersAt(log.getCommitIndex()));
-                members.add(log.getMembers().getAll());
+                members.add(new Liveness.Group(log.getMembers().getAll(), /* hasTimeCriticalLearners= */ false));
             }
         }
         exchange.getLiveness().setGroupMembers(members);
@@ -242,7 +243,7 @@ public final class ReplicaHost implements PeerExchange.Listener {
     private void publishMembers() {
         exchange.getLiveness()
                 .setGroupMembers(replicas.stream()
-                        .map(replica -> replica.log.getMembers().getAll())
+                        .map(replica -> new Liveness.Group(replica.log.getMembers().getAll(), replica.getStateMachine().hasTimeCriticalLearners()))
                         .toList());
     }
 }

@@ -8,12 +8,14 @@ import java.util.Queue;
 /** Runs the deferred work of the replicas that have any, so that an idle replica costs nothing. */
 final class ReplicaScheduler {
     private static final long RETRY_MICROS = 2_000;
+    private static final int REPLICAS_PER_SLICE = 12;
 
     private final Scheduler scheduler;
     private final CycleEndTask flushTask;
     private final Queue<Registration> flushQueue = new ArrayDeque<>();
     private final Queue<Registration> retryQueue = new ArrayDeque<>();
     private final Queue<Registration> tickQueue = new ArrayDeque<>();
+    private int dueTickCount;
 
     /** One replica's membership in the queues. */
     final class Registration {
@@ -69,7 +71,25 @@ final class ReplicaScheduler {
     }
 
     void onTick() {
-        for (int remaining = tickQueue.size(); remaining > 0; remaining--) {
+        boolean sliceScheduled = dueTickCount > 0;
+        tickReplicas(dueTickCount);
+        dueTickCount = tickQueue.size();
+        if (!sliceScheduled) {
+            tickSlice();
+        }
+    }
+
+    /** Spreads a tick over several rounds, so that it delays none of them much. */
+    private void tickSlice() {
+        tickReplicas(Math.min(dueTickCount, REPLICAS_PER_SLICE));
+        if (dueTickCount > 0) {
+            scheduler.runAtRoundEnd(this::tickSlice);
+        }
+    }
+
+    private void tickReplicas(int replicaCount) {
+        dueTickCount -= replicaCount;
+        for (int i = 0; i < replicaCount; i++) {
             Registration registration = tickQueue.remove();
             registration.ticksRequested = false;
             if (registration.replica.onTick()) {

@@ -24,6 +24,11 @@ public final class Liveness implements Network.ConnectionListener {
 
     private static final int MISSED_HEARTBEAT_LIMIT = 3;
 
+    /** A peer that was late but did not fail is probably overloaded, and an election would add to its load. */
+    private static final int TIMEOUT_EXTENSION_TICKS = 3;
+
+    private static final int EXTENSION_DURATION_TICKS = 100;
+
     private final String localNodeId;
     private final Timing timing;
     private final PeerTable peers;
@@ -34,6 +39,9 @@ public final class Liveness implements Network.ConnectionListener {
     private long sequence;
     private int slowIntervalTicks;
     private long timeoutCount;
+
+    /** A local group. Time-critical learners exchange heartbeats with the voters as often as those do. */
+    public record Group(List<GroupMember> members, boolean hasTimeCriticalLearners) {}
 
     Liveness(
             Environment environment,
@@ -65,23 +73,30 @@ public final class Liveness implements Network.ConnectionListener {
     }
 
     /** Sets the members of each local group. */
-    public void setGroupMembers(List<List<GroupMember>> groups) {
+    public void setGroupMembers(List<Group> groups) {
         for (Peer peer : peers.getPeers()) {
-            peer.fellowVoter = false;
-            peer.memberStorageIds.clear();
+            peer.needsFastHeartbeats = false;
+            peer.voter = false;
+peer.memberStorageIds.clear();
         }
-        for (List<GroupMember> members : groups) {
+        for (Group group : groups) {
+List<GroupMember> members = group.members();
             boolean localVoter = members.stream()
                     .anyMatch(member -> member.getVoter() && member.getNodeId().equals(localNodeId));
             for (GroupMember member : members) {
                 if (!member.getNodeId().equals(localNodeId)) {
                     Peer peer = peers.getOrAddPeer(member.getNodeId());
                     peer.memberStorageIds.add(member.getStorageId());
-                    peer.fellowVoter |= localVoter && member.getVoter();
+peer.voter |= member.getVoter();
+                    peer.needsFastHeartbeats |= group.hasTimeCriticalLearners() ? localVoter || member.getVoter() : localVoter && member.getVoter();
                 }
             }
         }
         peers.getPeers().forEach(this::updateInterval);
+    }
+
+    public List<String> getVoterIds() {
+        return peers.getPeers().stream().filter(peer -> peer.voter).map(Peer::getNodeId).toList();
     }
 
     /** Returns whether a reachable peer has a group that lists this node under an earlier storage id. */
@@ -108,6 +123,10 @@ public final class Liveness implements Network.ConnectionListener {
     void onTick() {
         for (Peer peer : peers.getPeers()) {
             int timeoutTicks = Math.max(timing.failureTicks(), MISSED_HEARTBEAT_LIMIT * peer.intervalTicks + 1);
+            if (peer.extendedTimeoutTicks > 0) {
+                peer.extendedTimeoutTicks--;
+                timeoutTicks += TIMEOUT_EXTENSION_TICKS;
+            }
             if (peer.heard && ++peer.silentTicks >= timeoutTicks) {
                 timeoutCount++;
                 LOGGER.warn(
@@ -122,6 +141,13 @@ public final class Liveness implements Network.ConnectionListener {
                 outbox.sendHeartbeat(peer);
             }
         }
+    }
+
+    void onBatchReceived(Peer peer) {
+        if (peer.heard && peer.silentTicks > peer.intervalTicks + 1) {
+            peer.extendedTimeoutTicks = EXTENSION_DURATION_TICKS;
+        }
+        peer.silentTicks = 0;
     }
 
     Heartbeat.Builder createHeartbeat(Peer peer) {
@@ -155,6 +181,7 @@ public final class Liveness implements Network.ConnectionListener {
             directory.replaceAnnouncement(peer, Announcement.getDefaultInstance());
         }
         if (!peer.heard) {
+peer.silentTicks = 0;
             outbox.sendHeartbeat(peer);
         }
         peer.heard = true;
@@ -199,7 +226,7 @@ public final class Liveness implements Network.ConnectionListener {
     }
 
     private int getRequiredIntervalTicks(Peer peer) {
-        if (peer.fellowVoter) {
+        if (peer.needsFastHeartbeats) {
             return 1;
         }
         return peer.clusterNode || !peer.memberStorageIds.isEmpty() ? slowIntervalTicks : 0;

@@ -27,7 +27,8 @@ public final class Peer {
 
     // What this node needs of the peer.
     boolean clusterNode;
-    boolean fellowVoter;
+    boolean voter;
+    boolean needsFastHeartbeats;
     final LongSet memberStorageIds = new LongArraySet();
 
     // Failure detection.
@@ -35,6 +36,7 @@ public final class Peer {
     boolean reachable;
     int intervalTicks;
     int silentTicks;
+    int extendedTimeoutTicks;
     int ticksUntilHeartbeat;
     int sessionNumber;
 

@@ -167,7 +167,7 @@ public final class PeerExchange {
         if (batch.getStorageId() != peer.storageId) {
             return;
         }
-        peer.silentTicks = 0;
+        liveness.onBatchReceived(peer);
         if (addressed && isStarted()) {
             for (int i = 0; i < logMessages.size(); i++) {
                 listener.onLogMessage(peer, logMessages.get(i));

@@ -1,5 +1,7 @@
 package io.callswitch.transport.disk;
 
+import static java.nio.file.StandardOpenOption.DSYNC;
+import java.util.Set;
 import static io.callswitch.transport.disk.FileOperations.callUnchecked;
 import static io.callswitch.transport.disk.FileOperations.runUnchecked;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -11,10 +13,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** A {@link DiskFile} on a {@link FileChannel}. */
-record ChannelFile(Path path, FileChannel channel) implements DiskFile {
-    static ChannelFile open(Path path) {
-        return new ChannelFile(path, callUnchecked("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
+/** A {@link DiskFile} on a {@link FileChannel}. A {@code synchronous} one has {@code O_DSYNC}. */
+record ChannelFile(Path path, FileChannel channel, boolean synchronous) implements DiskFile {
+    static ChannelFile open(Path path, boolean synchronous) {
+ var options = synchronous ? Set.of(CREATE, READ, WRITE, DSYNC) : Set.of(CREATE, READ, WRITE);
+        return new ChannelFile(path, callUnchecked("open", path, () -> FileChannel.open(path, options)), synchronous);
     }
 
     @Override
@@ -52,10 +55,10 @@ record ChannelFile(Path path, FileChannel channel) implements DiskFile {
         runUnchecked("truncate", path, () -> channel.truncate(size));
     }
 
-    /** Calls {@code fdatasync}, which also saves the size. */
+    /** Calls {@code fdatasync}, which also saves the size. With {@code O_DSYNC}, each write has done the same. */
     @Override
     public void sync() {
-        runUnchecked("sync", path, () -> channel.force(false));
+        if (!synchronous) { runUnchecked("sync", path, () -> channel.force(false)); }
     }
 
     @Override

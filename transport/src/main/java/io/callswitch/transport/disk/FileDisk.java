@@ -73,7 +73,12 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public DiskFile openFile(String path) {
-        return ChannelFile.open(root.resolve(path));
+        return ChannelFile.open(root.resolve(path), /* synchronous= */ false);
+    }
+
+    @Override
+    public DiskFile openSynchronousFile(String path) {
+        return ChannelFile.open(root.resolve(path), /* synchronous= */ !Boolean.getBoolean("x.nodsync"));
     }
 
     @Override
