@@ -37,12 +37,12 @@ final class BenchmarkNode {
     private static final Duration MEASUREMENT = Duration.ofSeconds(8);
     private static final ByteString PAYLOAD = ByteString.copyFrom(new byte[150]);
 
-    private final Scheduler scheduler;
+    private final EventLoopScheduler scheduler;
     private final List<TimingStateMachine> leaders = new ArrayList<>();
     private final Histogram latencyMicros = new Histogram(3);
     private double nextProposalMicros;
 
-    private BenchmarkNode(Scheduler scheduler) {
+    private BenchmarkNode(EventLoopScheduler scheduler) {
         this.scheduler = scheduler;
     }
 
@@ -123,7 +123,12 @@ final class BenchmarkNode {
             leader.log.propose(PAYLOAD);
             nextProposalMicros += scheduler.getRandom().nextExponential() * 1e6 * REPLICA_COUNT / ENTRIES_PER_SECOND;
         }
+        if (ROUND_INTERVAL_MICROS == 0 || nextProposalMicros - nowMicros > ROUND_INTERVAL_MICROS) {
         scheduler.schedule(Math.max(100, (long) nextProposalMicros - nowMicros), this::proposeDueEntries);
+} else {
+// Like a client's socket, the generator wakes nothing between rounds.
+scheduler.runAtRoundEnd(() -> scheduler.runAtRoundStart(this::proposeDueEntries));
+}
     }
 
     /** Records the time from each proposal's scheduled time until it is applied. */
