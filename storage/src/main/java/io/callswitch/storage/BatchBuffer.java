@@ -7,64 +7,55 @@ import io.callswitch.storage.proto.LogEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
-/** The reusable bytes of one batch: a header, entry records and metadata. */
+/** The content of one batch. The scheduler collects it by reference, and the worker copies and checksums it. */
 final class BatchBuffer {
-    private static final int INITIAL_BYTES = 1024;
-    private static final int MAX_RETAINED_BYTES = 2 * 1024 * 1024;
+    private final List<PendingEntry> entries = new ArrayList<>();
+    private BatchMetadata metadata = BatchMetadata.getDefaultInstance();
+    private int size = BatchHeader.BYTES;
 
-    private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BYTES).position(BatchHeader.BYTES);
-    private int metadataBytes;
+    private record PendingEntry(int groupId, long index, LogEntry entry) {}
 
+    /** Appends {@code message} to the heap buffer {@code target}. */
     static void putMessage(ByteBuffer target, MessageLite message) {
+        int length = message.getSerializedSize();
         try {
-            int end = target.position() + message.getSerializedSize();
-            CodedOutputStream output = CodedOutputStream.newInstance(target);
-            message.writeTo(output);
-            output.flush();
-            target.position(end);
+            message.writeTo(
+                    CodedOutputStream.newInstance(target.array(), target.arrayOffset() + target.position(), length));
         } catch (IOException cause) {
             throw new UncheckedIOException(cause);
         }
+        target.position(target.position() + length);
     }
 
     int getSize() {
-        return buffer.position();
+        return size;
     }
 
     void addEntry(int groupId, long index, LogEntry entry) {
-        reserveBytes(EntryRecord.computeRecordBytes(entry));
-        EntryRecord.encode(buffer, groupId, index, entry);
+        entries.add(new PendingEntry(groupId, index, entry));
+        size += EntryRecord.computeRecordBytes(entry);
     }
 
     /** Ends the body. */
-    void addMetadata(BatchMetadata metadata) {
-        metadataBytes = metadata.getSerializedSize();
-        reserveBytes(metadataBytes);
-        putMessage(buffer, metadata);
+    void addMetadata(BatchMetadata batchMetadata) {
+        metadata = batchMetadata;
+        size += metadata.getSerializedSize();
     }
 
-    /** Fills in the header and returns the whole batch. */
-    ByteBuffer finishBatch(long storageId, long location, long batchNumber, long syncedBatchNumber) {
-        int bodyBytes = getSize() - BatchHeader.BYTES;
-        int bodyChecksum = DiskIo.computeChecksum(buffer, BatchHeader.BYTES, bodyBytes);
-        new BatchHeader(batchNumber, syncedBatchNumber, bodyBytes - metadataBytes, metadataBytes, bodyChecksum)
-                .encode(buffer, location, storageId);
-        return buffer.slice(0, getSize());
-    }
-
-    void clear() {
-        if (buffer.capacity() > MAX_RETAINED_BYTES) {
-            buffer = ByteBuffer.allocate(INITIAL_BYTES);
+    /** Encodes the whole batch into {@code target}, which has room for it, and returns its bytes. */
+    ByteBuffer encodeBatch(ByteBuffer target, long storageId, long location, long batchNumber, long syncedBatchNumber) {
+        target.clear().position(BatchHeader.BYTES);
+        for (PendingEntry pending : entries) {
+            EntryRecord.encode(target, pending.groupId(), pending.index(), pending.entry());
         }
-        buffer.position(BatchHeader.BYTES);
-        metadataBytes = 0;
-    }
-
-    private void reserveBytes(int byteCount) {
-        if (buffer.remaining() < byteCount) {
-            int capacity = Math.max(buffer.capacity() * 2, getSize() + byteCount);
-            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
-        }
+        int entryBytes = target.position() - BatchHeader.BYTES;
+        putMessage(target, metadata);
+        int bodyChecksum = DiskIo.computeChecksum(target, BatchHeader.BYTES, size - BatchHeader.BYTES);
+        new BatchHeader(batchNumber, syncedBatchNumber, entryBytes, metadata.getSerializedSize(), bodyChecksum)
+                .encode(target, location, storageId);
+        return target.flip();
     }
 }

@@ -1,5 +1,6 @@
 package io.callswitch.storage;
 
+import java.nio.ByteBuffer;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 /** Group commit: one batch fills while the worker writes and syncs the previous one. */
 final class WalWriter {
     private static final long NO_LOCATION = -1;
+    private static final int MAX_RETAINED_BYTES = 2 * 1024 * 1024;
     /** A segment ends once less than this fraction is free. A larger last batch extends the file. */
     private static final int RESERVE_DIVISOR = 16;
     /** Bounds the share of checkpoints in the log, so that copying forward always reduces garbage. */
@@ -27,9 +29,13 @@ final class WalWriter {
     private final SegmentFile segmentFile;
     private final CycleEndTask flushTask;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+    /** Confined to the worker. */
+    private ByteBuffer encodingBuffer = ByteBuffer.allocate(0);
+
     private Runnable syncListener = () -> {};
     private BatchBuffer openBatch = new BatchBuffer();
-    private BatchBuffer syncingBatch = new BatchBuffer();
+    private int syncingBytes;
     private Position syncedPosition = new Position(0, 0);
     private long syncedLocation;
     /** The start of the open batch, or {@link #NO_LOCATION} if there is none. */
@@ -100,7 +106,7 @@ final class WalWriter {
     }
 
     boolean isBacklogged() {
-        return openBatch.getSize() + syncingBatch.getSize() >= settings.maxUnsyncedBytes();
+        return openBatch.getSize() + syncingBytes >= settings.maxUnsyncedBytes();
     }
 
     void checkActive() {
@@ -176,9 +182,9 @@ final class WalWriter {
         BatchBuffer batch = openBatch;
         batch.addMetadata(takeMetadata());
         segments.addWrittenBytes(batch.getSize());
-        openBatch = syncingBatch;
+        openBatch = new BatchBuffer();
         openLocation = NO_LOCATION;
-        syncingBatch = batch;
+        syncingBytes = batch.getSize();
         syncRequested = false;
         syncing = true;
         syncStartMicros = scheduler.getMonotonicMicros();
@@ -196,10 +202,13 @@ final class WalWriter {
 
     /** Runs on the worker, and returns the location after the batch. */
     private long writeBatch(BatchBuffer batch, long location, long syncedBatchNumber) {
+        if (encodingBuffer.capacity() < batch.getSize() || encodingBuffer.capacity() > MAX_RETAINED_BYTES) {
+            encodingBuffer = ByteBuffer.allocate(batch.getSize() + batch.getSize() / 2);
+        }
         DiskFile file = segmentFile.openSegment(location);
         file.write(
                 Locations.getOffset(location),
-                batch.finishBatch(storageId, location, syncedBatchNumber + 1, syncedBatchNumber));
+                batch.encodeBatch(encodingBuffer, storageId, location, syncedBatchNumber + 1, syncedBatchNumber));
         file.sync();
         return location + batch.getSize();
     }
@@ -207,8 +216,8 @@ final class WalWriter {
     private void handleSyncCompletion(long endLocation) {
         syncCount++;
         syncMicros += getSyncDelayMicros();
-        writtenBytes += syncingBatch.getSize();
-        syncingBatch.clear();
+        writtenBytes += syncingBytes;
+        syncingBytes = 0;
         syncing = false;
         syncedLocation = endLocation;
         syncedPosition = new Position(bootCount, syncedPosition.batchNumber() + 1);
