@@ -23,7 +23,8 @@ import java.util.List;
 public final class Controller implements ClusterView {
     static final Channel<ControllerMessage> CHANNEL = new Channel<>(Channel.Id.CONTROLLER, ControllerMessage.parser());
 
-    private static final Availability HEALTHY = Availability.newBuilder().setOnline(true).setReady(true).build();
+    private static final Availability HEALTHY =
+            Availability.newBuilder().setOnline(true).setReady(true).build();
     private static final long HANDOFF_INTERVAL_MICROS = 10_000;
     /** How often a healthy node that has nothing to move visits all its groups. */
     private static final int SETTLED_SCAN_TICKS = 5;

@@ -87,7 +87,7 @@ final class GroupReconciler {
                 transferCount++;
             }
         }
- return moveCount + transferCount > 0;
+        return moveCount + transferCount > 0;
     }
 
     /**

@@ -3,7 +3,6 @@ package io.callswitch.controller;
 import io.callswitch.controller.proto.Availability;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.protocol.Groups;
-import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import java.util.HashMap;

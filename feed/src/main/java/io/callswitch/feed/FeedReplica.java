@@ -186,8 +186,8 @@ public final class FeedReplica implements Feed {
         ReplicatedLog log = machine.getLog();
         if (log != null) {
             if (log.isIsolated()) {
- availability.reset();
- }
+                availability.reset();
+            }
             availability.update(
                     log.isCaughtUp()
                             && !machine.getState().isBehindGenerationOf(log.getTerm())

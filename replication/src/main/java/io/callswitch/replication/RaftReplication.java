@@ -1,12 +1,12 @@
 package io.callswitch.replication;
 
-import java.util.List;
 import io.callswitch.replication.group.ReplicaHost;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.runtime.Environment;
 import io.callswitch.storage.Storage;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

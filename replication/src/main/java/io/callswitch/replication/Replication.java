@@ -1,7 +1,7 @@
 package io.callswitch.replication;
 
-import java.util.List;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,6 @@ package io.callswitch.replication;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.runtime.Environment;
-import io.callswitch.runtime.Scheduler;
 import io.callswitch.storage.Storage;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.storage.WalStorage;
@@ -124,11 +123,11 @@ final class BenchmarkNode {
             nextProposalMicros += scheduler.getRandom().nextExponential() * 1e6 * REPLICA_COUNT / ENTRIES_PER_SECOND;
         }
         if (ROUND_INTERVAL_MICROS == 0 || nextProposalMicros - nowMicros > ROUND_INTERVAL_MICROS) {
-        scheduler.schedule(Math.max(100, (long) nextProposalMicros - nowMicros), this::proposeDueEntries);
-} else {
-// Like a client's socket, the generator wakes nothing between rounds.
-scheduler.runAtRoundEnd(() -> scheduler.runAtRoundStart(this::proposeDueEntries));
-}
+            scheduler.schedule(Math.max(100, (long) nextProposalMicros - nowMicros), this::proposeDueEntries);
+        } else {
+            // Like a client's socket, the generator wakes nothing between rounds.
+            scheduler.runAtRoundEnd(() -> scheduler.runAtRoundStart(this::proposeDueEntries));
+        }
     }
 
     /** Records the time from each proposal's scheduled time until it is applied. */

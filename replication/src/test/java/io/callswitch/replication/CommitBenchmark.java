@@ -32,7 +32,11 @@ class CommitBenchmark {
 
     private static Process startNode(Path directory, int index) throws IOException {
         List<String> command = new ArrayList<>(List.of(
-                System.getProperty("java.home") + "/bin/java", "-Xms512m", "-Xmx512m", "-XX:+AlwaysPreTouch", "--enable-native-access=ALL-UNNAMED"));
+                System.getProperty("java.home") + "/bin/java",
+                "-Xms512m",
+                "-Xmx512m",
+                "-XX:+AlwaysPreTouch",
+                "--enable-native-access=ALL-UNNAMED"));
         System.getProperties().stringPropertyNames().stream()
                 .filter(name -> name.startsWith("replication."))
                 .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));

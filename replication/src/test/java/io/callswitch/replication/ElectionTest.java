@@ -81,7 +81,9 @@ class ElectionTest {
         scenario.network.partition(List.of("a"), List.of("b", "c", "d"));
         scenario.simulation.runFor(510_000);
 
-        assertThat(scenario.cluster.getNodeIds()).filteredOn(nodeId -> scenario.getLog(nodeId).isIsolated()).containsExactly("a");
+        assertThat(scenario.cluster.getNodeIds())
+                .filteredOn(nodeId -> scenario.getLog(nodeId).isIsolated())
+                .containsExactly("a");
     }
 
     @Test

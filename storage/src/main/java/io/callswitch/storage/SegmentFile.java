@@ -20,8 +20,8 @@ final class SegmentFile implements AutoCloseable {
             close();
             segmentNumber = Locations.getSegmentNumber(location);
             String path = DataDirectory.getSegmentPath(segmentNumber);
-DataDirectory.checkExists(disk, path);
-file = disk.openSynchronousFile(path);
+            DataDirectory.checkExists(disk, path);
+            file = disk.openSynchronousFile(path);
         }
         return file;
     }

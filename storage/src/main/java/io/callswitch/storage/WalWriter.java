@@ -1,6 +1,5 @@
 package io.callswitch.storage;
 
-import java.nio.ByteBuffer;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
@@ -10,6 +9,7 @@ import io.callswitch.runtime.Worker;
 import io.callswitch.storage.Storage.Position;
 import io.callswitch.storage.proto.BatchMetadata;
 import io.callswitch.storage.proto.LogEntry;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
 /** Group commit: one batch fills while the worker writes and syncs the previous one. */

@@ -1,9 +1,5 @@
 package io.callswitch.transport;
 
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
-import io.netty.channel.uring.IoUringIoHandler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -21,6 +17,10 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.uring.IoUringChannelOption;
+import io.netty.channel.uring.IoUringIoHandler;
+import io.netty.channel.uring.IoUringServerSocketChannel;
+import io.netty.channel.uring.IoUringSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -37,12 +37,16 @@ public final class Sockets {
     private Sockets() {}
 
     static IoHandlerFactory createIoHandlerFactory() {
-        return USE_IO_URING ? IoUringIoHandler.newFactory() : USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return USE_IO_URING
+                ? IoUringIoHandler.newFactory()
+                : USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     /** Returns the class of the client sockets that an {@link EventLoopScheduler} can serve. */
     public static Class<? extends Channel> getChannelClass() {
-        return USE_IO_URING ? IoUringSocketChannel.class : USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+        return USE_IO_URING
+                ? IoUringSocketChannel.class
+                : USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
     }
 
     public static Bootstrap createClientBootstrap(EventLoopScheduler scheduler, Consumer<Channel> initializer) {
@@ -55,7 +59,10 @@ public final class Sockets {
     public static ServerBootstrap createServerBootstrap(EventLoopScheduler scheduler, Consumer<Channel> initializer) {
         return new ServerBootstrap()
                 .group(scheduler.getEventLoop())
-                .channel(USE_IO_URING ? IoUringServerSocketChannel.class : USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(
+                        USE_IO_URING
+                                ? IoUringServerSocketChannel.class
+                                : USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 // Otherwise the epoll transport accepts one connection per cycle; see journal/catch-up.md.
                 .option(
@@ -79,8 +86,8 @@ public final class Sockets {
     /** Makes the kernel close {@code channel} when sent data stays unacknowledged for {@code timeout}. Linux only. */
     public static void setUnacknowledgedTimeout(Channel channel, Duration timeout) {
         if (USE_IO_URING) {
-channel.config().setOption(IoUringChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
-} else if (USE_EPOLL) {
+            channel.config().setOption(IoUringChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
+        } else if (USE_EPOLL) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
         }
     }

@@ -42,7 +42,8 @@ final class NodeContext {
         this.peers = exchange.getPeers();
         this.outbox = exchange.getOutbox();
         this.directory = exchange.getDirectory();
-        this.replicaScheduler = new ReplicaScheduler(scheduler);
+        this.replicaScheduler =
+                new ReplicaScheduler(scheduler, settings.timing().tickMicros());
         this.rounds = new RoundScheduler(scheduler, storage);
         this.snapshotJobs = new JobQueue(scheduler, 1, settings.snapshots().spacingMicros());
         this.snapshotTransfers = new JobQueue(scheduler, MAX_SNAPSHOT_TRANSFERS, 0);

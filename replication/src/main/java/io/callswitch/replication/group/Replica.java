@@ -245,8 +245,8 @@ final class Replica implements ReplicatedLog {
             log.saveCommitIndex();
         }
         if (getAppliedIndex() < log.getCommitIndex()) {
- work.requestFlush();
- }
+            work.requestFlush();
+        }
         releaseCachedEntries();
         boolean compacting = compactor.onTick();
         boolean relaying = follower.relay.onTick();

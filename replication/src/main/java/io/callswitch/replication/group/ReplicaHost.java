@@ -1,14 +1,13 @@
 package io.callswitch.replication.group;
 
-import io.callswitch.replication.peer.Liveness;
 import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.peer.Liveness;
 import io.callswitch.replication.peer.LogMessage;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
-import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.GroupRestart;
 import io.callswitch.replication.proto.GroupVoters;
@@ -243,7 +242,9 @@ public final class ReplicaHost implements PeerExchange.Listener {
     private void publishMembers() {
         exchange.getLiveness()
                 .setGroupMembers(replicas.stream()
-                        .map(replica -> new Liveness.Group(replica.log.getMembers().getAll(), replica.getStateMachine().hasTimeCriticalLearners()))
+                        .map(replica -> new Liveness.Group(
+                                replica.log.getMembers().getAll(),
+                                replica.getStateMachine().hasTimeCriticalLearners()))
                         .toList());
     }
 }

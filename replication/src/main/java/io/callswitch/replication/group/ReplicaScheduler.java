@@ -8,9 +8,11 @@ import java.util.Queue;
 /** Runs the deferred work of the replicas that have any, so that an idle replica costs nothing. */
 final class ReplicaScheduler {
     private static final long RETRY_MICROS = 2_000;
-    private static final int REPLICAS_PER_SLICE = 12;
+    private static final int SLICES_PER_TICK = 32;
+    private static final int MIN_REPLICAS_PER_SLICE = 6;
 
     private final Scheduler scheduler;
+    private final long sliceIntervalMicros;
     private final CycleEndTask flushTask;
     private final Queue<Registration> flushQueue = new ArrayDeque<>();
     private final Queue<Registration> retryQueue = new ArrayDeque<>();
@@ -57,7 +59,9 @@ final class ReplicaScheduler {
         }
     }
 
-    ReplicaScheduler(Scheduler scheduler) {
+    ReplicaScheduler(Scheduler scheduler, long tickMicros) {
+        // The rest of the tick is slack for late timers.
+        this.sliceIntervalMicros = tickMicros * 3 / 4 / SLICES_PER_TICK;
         this.scheduler = scheduler;
         this.flushTask = new CycleEndTask(scheduler, this::flushReplicas);
     }
@@ -79,12 +83,13 @@ final class ReplicaScheduler {
         }
     }
 
-    /** Spreads a tick over several rounds, so that it delays none of them much. */
+    /** Spreads a tick over its interval, so that it delays no entry much. */
     private void tickSlice() {
-        tickReplicas(Math.min(dueTickCount, REPLICAS_PER_SLICE));
-        if (dueTickCount > 0) {
-            scheduler.runAtRoundEnd(this::tickSlice);
+        int sliceSize = Math.max(MIN_REPLICAS_PER_SLICE, Math.ceilDiv(tickQueue.size(), SLICES_PER_TICK));
+        if (dueTickCount > sliceSize) {
+            scheduler.schedule(sliceIntervalMicros, this::tickSlice);
         }
+        tickReplicas(Math.min(dueTickCount, sliceSize));
     }
 
     private void tickReplicas(int replicaCount) {

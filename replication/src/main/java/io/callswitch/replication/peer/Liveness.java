@@ -77,18 +77,20 @@ public final class Liveness implements Network.ConnectionListener {
         for (Peer peer : peers.getPeers()) {
             peer.needsFastHeartbeats = false;
             peer.voter = false;
-peer.memberStorageIds.clear();
+            peer.memberStorageIds.clear();
         }
         for (Group group : groups) {
-List<GroupMember> members = group.members();
+            List<GroupMember> members = group.members();
             boolean localVoter = members.stream()
                     .anyMatch(member -> member.getVoter() && member.getNodeId().equals(localNodeId));
             for (GroupMember member : members) {
                 if (!member.getNodeId().equals(localNodeId)) {
                     Peer peer = peers.getOrAddPeer(member.getNodeId());
                     peer.memberStorageIds.add(member.getStorageId());
-peer.voter |= member.getVoter();
-                    peer.needsFastHeartbeats |= group.hasTimeCriticalLearners() ? localVoter || member.getVoter() : localVoter && member.getVoter();
+                    peer.voter |= member.getVoter();
+                    peer.needsFastHeartbeats |= group.hasTimeCriticalLearners()
+                            ? localVoter || member.getVoter()
+                            : localVoter && member.getVoter();
                 }
             }
         }
@@ -96,7 +98,10 @@ peer.voter |= member.getVoter();
     }
 
     public List<String> getVoterIds() {
-        return peers.getPeers().stream().filter(peer -> peer.voter).map(Peer::getNodeId).toList();
+        return peers.getPeers().stream()
+                .filter(peer -> peer.voter)
+                .map(Peer::getNodeId)
+                .toList();
     }
 
     /** Returns whether a reachable peer has a group that lists this node under an earlier storage id. */
@@ -181,7 +186,7 @@ peer.voter |= member.getVoter();
             directory.replaceAnnouncement(peer, Announcement.getDefaultInstance());
         }
         if (!peer.heard) {
-peer.silentTicks = 0;
+            peer.silentTicks = 0;
             outbox.sendHeartbeat(peer);
         }
         peer.heard = true;

@@ -1,10 +1,9 @@
 package io.callswitch.transport.disk;
 
-import static java.nio.file.StandardOpenOption.DSYNC;
-import java.util.Set;
 import static io.callswitch.transport.disk.FileOperations.callUnchecked;
 import static io.callswitch.transport.disk.FileOperations.runUnchecked;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,11 +11,12 @@ import io.callswitch.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Set;
 
 /** A {@link DiskFile} on a {@link FileChannel}. A {@code synchronous} one has {@code O_DSYNC}. */
 record ChannelFile(Path path, FileChannel channel, boolean synchronous) implements DiskFile {
     static ChannelFile open(Path path, boolean synchronous) {
- var options = synchronous ? Set.of(CREATE, READ, WRITE, DSYNC) : Set.of(CREATE, READ, WRITE);
+        var options = synchronous ? Set.of(CREATE, READ, WRITE, DSYNC) : Set.of(CREATE, READ, WRITE);
         return new ChannelFile(path, callUnchecked("open", path, () -> FileChannel.open(path, options)), synchronous);
     }
 
@@ -58,7 +58,9 @@ record ChannelFile(Path path, FileChannel channel, boolean synchronous) implemen
     /** Calls {@code fdatasync}, which also saves the size. With {@code O_DSYNC}, each write has done the same. */
     @Override
     public void sync() {
-        if (!synchronous) { runUnchecked("sync", path, () -> channel.force(false)); }
+        if (!synchronous) {
+            runUnchecked("sync", path, () -> channel.force(false));
+        }
     }
 
     @Override
