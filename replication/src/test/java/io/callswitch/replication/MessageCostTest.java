@@ -27,6 +27,19 @@ class MessageCostTest {
     }
 
     @Test
+    void busyLeaderWithOneFollowerSyncsItsDeferredEntriesInTheNextRound() {
+        Scenario scenario = startGroups(0, 1);
+        scenario.getMachine("c").pause();
+
+        for (int i = 0; i < 20; i++) {
+            long index = scenario.getStateMachine("a", 0).proposePayload(scenario.createPayload());
+            scenario.simulation.runFor(8_000);
+
+            assertThat(scenario.getStateMachine("a", 0).lastIndex).isEqualTo(index);
+        }
+    }
+
+    @Test
     void sendsCommitIndexAtOnceIfStateMachineNeedsIt() {
         Scenario scenario = startGroups(-1, 0);
 

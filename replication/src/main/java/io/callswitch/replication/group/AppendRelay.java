@@ -12,6 +12,8 @@ import java.util.function.Predicate;
  * in every log, so a learner may take them from any replica that follows the leader of its term.
  */
 final class AppendRelay {
+    private static final int SILENT_LEARNER_TICKS = 20;
+
     private final Replica replica;
     private final List<Replicator> replicators = new ArrayList<>();
 
@@ -45,7 +47,8 @@ final class AppendRelay {
 
     /** Returns whether a learner has not confirmed everything. */
     boolean onTick() {
-        removeReplicators(replicator -> !replicator.isReachable());
+        // A learner that needs a snapshot gets no message from a relay, so it would not repeat a lost cancellation.
+        removeReplicators(replicator -> !replicator.isReachable() || (replicator.needsSnapshot() && replicator.getSilentTicks() >= SILENT_LEARNER_TICKS));
         boolean busy = false;
         for (Replicator replicator : replicators) {
             busy |= replicator.onTick();

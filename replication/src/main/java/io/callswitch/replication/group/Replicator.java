@@ -37,6 +37,7 @@ final class Replicator {
 
     private boolean voter;
     private int sessionNumber;
+    private int silentTicks;
     private int generation = 1;
     private long sentIndex;
     private long matchIndex;
@@ -121,6 +122,14 @@ final class Replicator {
                 && matchIndex >= Math.max(index, creationIndex);
     }
 
+    int getSilentTicks() {
+        return silentTicks;
+    }
+
+    boolean needsSnapshot() {
+        return sentIndex < log.getSnapshotIndex();
+    }
+
     boolean hasUnsentMessages() {
         return probeRequested || (!relayed && sentIndex < getSendLimit()) || sessionNumber != peer.getSessionNumber();
     }
@@ -154,7 +163,7 @@ final class Replicator {
             // An earlier source has brought the learner further than this relay.
             return;
         }
-        if (sentIndex < log.getSnapshotIndex()) {
+        if (needsSnapshot()) {
             if (snapshotSender == null && leader != null) {
                 snapshotSender = new SnapshotSender(replica, this);
             }
@@ -174,6 +183,7 @@ final class Replicator {
 
     void handleReply(AppendReply reply) {
         confirmedReadRound = Math.max(confirmedReadRound, reply.readRound());
+        silentTicks = 0;
         long index = reply.index();
         if (reply.rejected()) {
             if (reply.generation() == generation) {
@@ -208,6 +218,7 @@ final class Replicator {
     boolean onTick() {
         boolean quiet = !sentSinceTick;
         sentSinceTick = false;
+        silentTicks++;
         if (!isReachable()) {
             return false;
         }
