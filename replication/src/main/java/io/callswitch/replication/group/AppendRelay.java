@@ -48,7 +48,8 @@ final class AppendRelay {
     /** Returns whether a learner has not confirmed everything. */
     boolean onTick() {
         // A learner that needs a snapshot gets no message from a relay, so it would not repeat a lost cancellation.
-        removeReplicators(replicator -> !replicator.isReachable() || (replicator.needsSnapshot() && replicator.getSilentTicks() >= SILENT_LEARNER_TICKS));
+        removeReplicators(replicator -> !replicator.isReachable()
+                || (replicator.needsSnapshot() && replicator.getSilentTicks() >= SILENT_LEARNER_TICKS));
         boolean busy = false;
         for (Replicator replicator : replicators) {
             busy |= replicator.onTick();
