@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
@@ -45,6 +46,11 @@ final class WebSocketUpgrade {
         var message = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, request.method(), request.rawPath());
         message.headers().set(request.headers());
         new WebSocketServerHandshaker13(request.rawPath(), null, DECODER_CONFIG).handshake(channel, message);
+        // Netty removes the HTTP encoder only once the socket has taken the response, and frames may precede that.
+        HttpServerCodec codec = channel.pipeline().get(HttpServerCodec.class);
+        if (codec != null) {
+            codec.removeOutboundHandler();
+        }
         channel.pipeline().addLast(new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
     }
 }
