@@ -179,6 +179,8 @@ class SubscriptionsTest {
         cluster.awaitValue(voter.put());
         cluster.awaitValue(voter.connect("old", 1));
         cluster.awaitValue(voter.connect("old", 2));
+        // A connect is conditional on the epoch that its node has applied.
+        cluster.awaitValue(learner.get());
         long epoch = cluster.awaitValue(learner.connect("new", 1)).consumerEpoch();
         assertThat(cluster.awaitError(voter.connect("old", 3))).isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
         assertThat(cluster.awaitValue(voter.get()).consumerEpoch()).isEqualTo(epoch);

@@ -47,9 +47,9 @@ final class AppendRelay {
 
     /** Returns whether a learner has not confirmed everything. */
     boolean onTick() {
-        // A learner that needs a snapshot gets no message from a relay, so it would not repeat a lost cancellation.
-        removeReplicators(replicator -> !replicator.isReachable()
-                || (replicator.needsSnapshot() && replicator.getSilentTicks() >= SILENT_LEARNER_TICKS));
+        // A learner acknowledges on every tick. Its cancellation can be lost, and a removed one sends none.
+        removeReplicators(
+                replicator -> !replicator.isReachable() || replicator.getSilentTicks() >= SILENT_LEARNER_TICKS);
         boolean busy = false;
         for (Replicator replicator : replicators) {
             busy |= replicator.onTick();

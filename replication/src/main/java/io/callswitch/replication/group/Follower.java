@@ -80,9 +80,11 @@ final class Follower {
         replica.work.requestFlush();
     }
 
-    /** Starts an election if the leader's node is unreachable or no longer announces its leadership. */
+    /** Starts an election if the leader's node is unreachable or no longer announces its leadership of this term. */
     void checkLeader() {
-        if (session != null && !session.leader.leadsGroup(replica.getGroupId(), log.getTerm())) {
+        if (session != null
+                && (!session.leader.leadsGroup(replica.getGroupId(), log.getTerm())
+                        || session.leader.leadsGroup(replica.getGroupId(), log.getTerm() + 1))) {
             forgetLeader();
             replica.election.scheduleCampaign();
         }

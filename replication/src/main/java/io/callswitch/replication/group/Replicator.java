@@ -126,10 +126,6 @@ final class Replicator {
         return silentTicks;
     }
 
-    boolean needsSnapshot() {
-        return sentIndex < log.getSnapshotIndex();
-    }
-
     boolean hasUnsentMessages() {
         return probeRequested || (!relayed && sentIndex < getSendLimit()) || sessionNumber != peer.getSessionNumber();
     }
@@ -163,7 +159,7 @@ final class Replicator {
             // An earlier source has brought the learner further than this relay.
             return;
         }
-        if (needsSnapshot()) {
+        if (sentIndex < log.getSnapshotIndex()) {
             if (snapshotSender == null && leader != null) {
                 snapshotSender = new SnapshotSender(replica, this);
             }
