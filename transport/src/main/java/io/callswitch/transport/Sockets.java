@@ -17,10 +17,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -32,21 +28,15 @@ public final class Sockets {
 
     private static final boolean USE_EPOLL = Epoll.isAvailable();
 
-    private static final boolean USE_IO_URING = Boolean.getBoolean("callswitch.ioUring");
-
     private Sockets() {}
 
     static IoHandlerFactory createIoHandlerFactory() {
-        return USE_IO_URING
-                ? IoUringIoHandler.newFactory()
-                : USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return USE_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     /** Returns the class of the client sockets that an {@link EventLoopScheduler} can serve. */
     public static Class<? extends Channel> getChannelClass() {
-        return USE_IO_URING
-                ? IoUringSocketChannel.class
-                : USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+        return USE_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
     }
 
     public static Bootstrap createClientBootstrap(EventLoopScheduler scheduler, Consumer<Channel> initializer) {
@@ -59,10 +49,7 @@ public final class Sockets {
     public static ServerBootstrap createServerBootstrap(EventLoopScheduler scheduler, Consumer<Channel> initializer) {
         return new ServerBootstrap()
                 .group(scheduler.getEventLoop())
-                .channel(
-                        USE_IO_URING
-                                ? IoUringServerSocketChannel.class
-                                : USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 // Otherwise the epoll transport accepts one connection per cycle; see journal/catch-up.md.
                 .option(
@@ -85,9 +72,7 @@ public final class Sockets {
 
     /** Makes the kernel close {@code channel} when sent data stays unacknowledged for {@code timeout}. Linux only. */
     public static void setUnacknowledgedTimeout(Channel channel, Duration timeout) {
-        if (USE_IO_URING) {
-            channel.config().setOption(IoUringChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
-        } else if (USE_EPOLL) {
+        if (USE_EPOLL) {
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, (int) timeout.toMillis());
         }
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** One term of leadership: appends entries, decides when they are committed and drives the followers' replicators. */
 final class Leader {
     /** With immediate commits, the least interval between releases of entries while earlier ones are uncommitted. */
-    private static final long PIPELINE_INTERVAL_MICROS = Long.getLong("x.pipe", 1_000);
+    private static final long PIPELINE_INTERVAL_MICROS = 1_000;
 
     final LeadershipTransfer transfer;
     final MembershipChanger membership;

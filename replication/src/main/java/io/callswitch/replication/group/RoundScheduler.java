@@ -11,7 +11,6 @@ import java.util.List;
  * journal/latency-breakdown.md}.
  */
 final class RoundScheduler {
-    private static final boolean EAGER = Boolean.getBoolean("x.eager");
     /** After this long without a round, no other leader's entries are expected either. */
     private static final long IDLE_MICROS = 10_000;
 
@@ -32,7 +31,7 @@ final class RoundScheduler {
     /** Adds {@code leader} to the next round. {@code needsLocalSync} is true if its followers alone are no majority. */
     void addLeader(Leader leader, boolean needsLocalSync) {
         waitingLeaders.add(leader);
-        syncNeeded |= needsLocalSync || EAGER;
+        syncNeeded |= needsLocalSync;
         requestRound();
     }
 

@@ -71,7 +71,7 @@ public record NodeConfig(
                 "quotas",
                 new Quotas(10_000, 10_000),
                 "threads",
-                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), 0, 0, 2000),
+                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), 0, 0, 1000),
                 "log_level",
                 Level.INFO,
                 "settings",

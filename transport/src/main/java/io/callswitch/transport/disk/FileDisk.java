@@ -78,7 +78,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public DiskFile openSynchronousFile(String path) {
-        return ChannelFile.open(root.resolve(path), /* synchronous= */ !Boolean.getBoolean("x.nodsync"));
+        return ChannelFile.open(root.resolve(path), /* synchronous= */ true);
     }
 
     @Override
