@@ -126,8 +126,15 @@ class CommandLineTest {
         await().atMost(TIMEOUT)
                 .until(() -> getNodeStatus("extra-1").get("owned_shard_count").asInt() > 0);
 
+        byte[] fileBeforeRemoval = Files.readAllBytes(clusterFile);
         runJsonCommand("remove-node", "extra-1");
         assertThat(runCommand("status").output()).doesNotContain("extra-1").contains("of which 0 offline");
+
+        // An interrupted command leaves the file in this state.
+        Files.write(clusterFile, fileBeforeRemoval);
+        assertThat(clusterFile).content().contains("extra-1");
+        runCommand("remove-node", "extra-1");
+        assertThat(clusterFile).content().doesNotContain("extra-1");
     }
 
     @Test

@@ -3,7 +3,9 @@ package io.callswitch.cli.cluster;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.model.CallswitchException;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -32,10 +34,21 @@ public final class RemoveNodeCommand implements Runnable {
         try (CallswitchClient client = connection.createClient(TIMEOUT)) {
             JsonNode result = output.waitWithProgress(
                     client.getAdministration().removeNode(nodeId), () -> StatusCommand.describeNode(client, nodeId));
-            if (connection.usesClusterFile()) {
-                connection.readCluster().write(connection.getClusterFile());
-            }
+            updateClusterFile();
             output.printResult(result, nodeId + " is removed. Stop its process and delete its directory.");
+        } catch (CompletionException exception) {
+            // A removal continues after its command is interrupted, and then only the cluster file lists the node.
+            if (exception.getCause() instanceof CallswitchException cause
+                    && cause.getCode().equals("node_not_found")) {
+                updateClusterFile();
+            }
+            throw exception;
+        }
+    }
+
+    private void updateClusterFile() {
+        if (connection.usesClusterFile()) {
+            connection.readCluster().write(connection.getClusterFile());
         }
     }
 }
