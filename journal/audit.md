@@ -19,7 +19,8 @@ was written from the public contract alone, without reading the checker, the loa
 | `cluster.json`, signals to `up`, drains, `offline`, sensitive digits in files and logs | `contract/operations.ts` |
 | CLI options and errors, the fields of `bench --json`, `check`, `simulate`; surrogates, extreme numbers and times | By hand, once |
 | 40,000 calls and 25,000 events/s on 24 switch nodes; a drain within 60 s | The runs below |
-| Not checked | The real 15-minute and 24-hour lifetimes, backlog quotas, `recover`, adding and removing nodes, tickets, and the latency, CPU and memory goals |
+| The real 15-minute lifetime, quotas, `recover`, adding and removing nodes, tickets, revocation, compression | [The second audit](#the-second-audit) |
+| Not checked | The real 24-hour lifetimes, `recover` under load, and the latency, CPU and memory goals |
 
 ## Runs
 
@@ -100,3 +101,59 @@ Neither change gained anything measurable, so the shedding was removed.
 - A drain waited 16 to 19 s when the node's partner was down for 6 s of it. With healthy partners it took under 0.6 s.
 - Two owners that cannot reach each other refuse joins between their calls until the link returns.
 - A bill uses a trunk's `occurred_at` unchanged, so a wrong trunk clock can put `ended_at` before `created_at`.
+
+## The second audit
+
+It ran while the call engine, replication, the feed and delivery were rewritten to work on encoded data. Its author wrote none of
+that code, nor the first audit. [Guarantees](../docs/guarantees.md#tests) now maps each promise to its tests.
+
+### Review of the recorder
+
+Commit 4f9993b, the fix after run 4, is as strict as what it replaced. It changes no rule or timeout. Its new end condition can
+only fail safely: a recording that ends early leaves confirmed events missing, which the checker reports.
+
+The recorder had three older gaps, all closed in commit 2c243b2:
+
+- A retry that got 410 `request_expired` counted as "not final", so an outcome that expired early was no violation.
+- Every duplicate followed its original at once, so no retry spanned a snapshot, a rebuild or a power loss.
+- Its calls lasted under a second, and only their sequences were read. A replica that patched a call's state wrongly would pass.
+
+### Can the new tests fail?
+
+One build had eight planted bugs. Seven failed their own tests: a ticket that ignores its filter, revocation that closes nothing, no
+rate quota, one connection too many, no hard backlog quota, a compressed stream that omits an event, and outcomes that expire after
+8 s. The eighth, a wrong reason after `recover`, proved nothing, because the early expiry failed that test first. The rule
+`call_state` was shown to fail only on a planted history.
+
+### Runs
+
+6 switch nodes, 3 sequencers and 3 gateways on separate 2-core machines, with TLS and all 300 consumers, 10 of them unfiltered.
+*Overlapping* is the network, process and power faults above within 4 minutes, with 5% loss, plus `add-node` and `remove-node`.
+*Random* has crashes, stops, pauses, drains and empty disks, and power losses of whole roles.
+
+| Run | Commit | Load | Faults | Events | Joins | The audit's actions | Violations | Longest delivery |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | 37c1322 | `shift-change` 0.2 | Overlapping | | | | No verdict; 0 in `bench` | 35 s |
+| 9 | 1d1f076 | `every-command` 0.3 | Random | 935,304 | 21,373 | 99,031 | 0 | 41 s |
+| 10 | 2c243b2 | `shift-change` 0.2 | Overlapping | 1,571,689 | 41,993 | 120,904 | 0 | 30 s |
+| 11 | 574ee17 | `every-command` 0.3 | Random | 1,081,402 | 24,825 | 121,096 | 0 | 55 s |
+| 12 | dc46aa4 | `shift-change` 0.2 | Overlapping | 1,541,152 | 41,637 | 136,709 | 0 | 22 s |
+
+Run 8's recorder crashed on its own mistake: it decompressed a gateway's `retry` response, which has no `Content-Encoding`. Both SDKs
+check that header. Run 9 had small segments, and run 10 a low threshold for relays. Run 11 had both, with 60 s of retention, frequent
+snapshots, a 200 kB holdback queue, and low thresholds for feed compression and overload refusals.
+
+With default settings, on commit 37c1322, outcomes survived 14 minutes and a restart of every node, and were 410 after 16.
+
+### Findings
+
+No fault lost, repeated or reordered an event, and reading the rewritten code found no safety fault.
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| Run 12 | The node that served `remove-node` stopped. The removal finished, but `cluster.json` kept the node, and a repeat failed before updating it. | The repeat updates the file |
+| Review | `SnapshotTest` no longer dropped appends or their replies, once those had their own message type | It drops them again, and passes |
+| Review | `RelayTest` allowed 1 s instead of 450 ms to route around a paused relay. At the old bound, a learner is 6 entries behind. | Reported |
+
+After the last power loss of run 12, all 300 consumers connected to the first gateway that returned. Half of them were behind for 20 s,
+while its two cores were over 90% busy. A drain still takes 14 to 17 s if the node's partner crashes, because it waits for that partner.
