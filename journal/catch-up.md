@@ -63,3 +63,41 @@ The checked workloads at `--scale 0.2`, once each, all with 0 violations:
 - The conflict check, and moving a cursor over filtered-out offsets after a per-call acknowledgment, are the same search, run as a catch-up reader.
   A window of sent events in each stream would be cheaper, but would not work for an acknowledgment that is posted to another gateway.
 - A gateway does not advance an idle cursor by itself, which would cost an entry per subscription and interval. Consumers acknowledge heartbeats.
+
+## Encoded pages
+
+On 4-core gateways a reader never caught up at the peak. Two causes were in this module. A reader with a full socket was dropped before it
+could request pages, so it read ahead only after a miss. And the budget of a cycle was no larger than a live round, so on a saturated thread the
+reader only kept pace with the feed.
+
+The harness is that of [rendering](json-rendering.md), whose mock feed reads from memory. The slow reader is 90 s behind; the storm is 150 streams,
+0.3 s behind, beside 100 live ones. Times are in seconds, from one run each; a second figure is a second storm in the same process. Changes are
+cumulative.
+
+| Change | Slow, 2 threads, plain | Storm | Slow, 1 thread, compressed | Storm |
+| --- | --- | --- | --- | --- |
+| Before | 6.7 | 4.8 | 12.8 | All behind after 10 |
+| Rendering from encoded events, steady read-ahead, a budget that grows with the live bytes | 3.5 | 1.2 | 9.5 | 12 behind after 10 |
+| Workers frame and compress each page once; a filtered reader writes once a turn | 2.4 | 0.44, 0.34 | 4.7 | 1.5, 1.2 |
+| [More frequent live rounds](fan-out.md#rounds-that-start-with-a-commit) | | | 5.0 | 2.3, 3.0 |
+| 32 accepts per cycle; two runs | | | 4.8 | 1.7, 2.1; 1.9, 0.62 |
+| The budget also grows with the live writes | | | 5.0 | 1.4, 0.54 |
+
+During the slow reader's catch-up, the live streams' p99 from commit to read now rises from 4.5 ms to 7-9, where it rose from 6-8 to 26-29. The
+last two rows speed up a storm at the live streams' expense: their p99 during it went from about 20 ms to 40-120.
+
+**One accept per cycle.** In a real storm, a busy gateway opened only about 100 streams a second. Netty's epoll listener has a limit of 16 reads
+per cycle, but a test showed that it stops after one unless its allocator ignores the estimate of remaining data.
+
+**Read size.** Pages shrank to 112 KiB, so that an encoded page is a small object for ZGC. That also shrank the reads, which the mock feed hid.
+In a real cluster at `--scale 0.5`, five short replays from disk ran at 67-166 MB/s with 4 pages a read, and at 114-185 with 10.
+
+The checked workloads at `--scale 0.5`, once each, on one nearly saturated 8-core machine with the generator, before the last table row and the
+larger reads. All had 0 violations.
+
+| Workload | Result |
+| --- | --- |
+| `reconnect-storm` | All reconnected in 1.2 s; stall 1.8 s |
+| `slow-consumer` | Caught up in 7.1 s; the others' p99 63 ms |
+| `desktops` | p99 150 ms, while commands alone took 104 |
+| `broadcast` | p99 49 ms |

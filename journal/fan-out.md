@@ -44,3 +44,25 @@ Single runs with the budget at 30,000:
 | 100 unfiltered streams at 5,000 events/s | 2.1 | 7.2 | 0.36 |
 
 On an idle machine, a much lower budget did save CPU, and the default is now 10,000; see [gateway CPU](gateway-cpu.md).
+
+## Rounds that start with a commit
+
+The harness of [rendering](json-rendering.md), with 100 streams at 25,000 events/s and a commit every 2 ms. Latency runs from the commit to an
+unfiltered reader. One run each, three at a time.
+
+| Pacing | Threads | Writes/s | Cores | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| A timer of 5 ms (`7402211`) | 2 | 11,000 | 0.39 | 3.5 | 6.7 |
+| The first commit after 9.4 ms | 2 | 7,200 | 0.29 | 5.6 | 11.7 |
+| The first commit after 5 ms | 2 | 9,700 | 0.36 | 3.2 | 6.9 |
+| The first commit after 3.1 ms | 2 | 11,800 | 0.43 | 2.6 | 5.5 |
+| The same | 1 | 12,000 | 0.31 | 2.6 | 4.2 |
+| The same, or sooner within 20,000 writes/s | 1 | 13,400 | 0.29 | 2.0 | 3.5 |
+| **Within 30,000 writes/s, which here is every commit** | 1 | 16,600 | 0.33 | 0.4 | 1.0 |
+| Every commit | 2 | 16,400 | 0.51 | 0.5 | 2.3 |
+
+A timer makes even the newest commit wait, so starting with a commit is better at an equal write rate. Each further millisecond costs about
+0.03 core a gateway, and the consumers pay for more reads. A second thread costs 0.1 core.
+
+A first budget of 20,000 was meant to give a write after every commit at this load. It does not: a longer round has more writes, which lengthens
+the next one. In a whole cluster at `--scale 0.5`, one run each, the p50 and p99 were 12.3 and 53 ms with it, and 14.5 and 61 ms with 6,000.

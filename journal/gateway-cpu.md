@@ -1,5 +1,7 @@
 # A gateway's CPU and memory
 
+This describes the first design. [Rendering](json-rendering.md) has the later figures of delivery.
+
 ## Problem and method
 
 The target was 0.7 core for three gateways at 25,000 events/s, with a p99 under 14 ms and under 1 GiB each. **Only the memory target was met.**

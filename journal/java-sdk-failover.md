@@ -48,3 +48,11 @@ traces of cancelled attempts.
 
 Retries now share a token bucket that successes refill, a socket counts as half-open only after 10 s with no message, and an
 attempt is a plain object rather than a future. The overloaded run was not repeated to the end, so this gain is not measured.
+
+## Leaving a paused gateway sooner
+
+The silence check ran on a fixed period, so it took 600-800 ms to leave. It now starts its probe 200 ms after the last read, and waits 300 ms. A
+stream that is returning to its initial gateway also reacts to the probe, instead of waiting 3 s for `ready`.
+
+With the feed's leader paused on one 8-core machine, the stall was 1.10 s at `--scale 0.2` and 1.12 s at 0.3, one run each. **The goal of 800 ms
+is missed.** After leaving, the streams needed 200-400 ms for the election and their connects, and up to 200 ms more to catch up.

@@ -34,3 +34,15 @@ are now rendered and compressed once per gateway, and workers start on them as s
 | --- | --- | --- |
 | On the delivery threads | 1.24; 4.3 | 3.1, and all streams fell behind; 103 |
 | **Shared pages and workers** | 1.34; 2.0 | 2.2; 4.9 |
+
+## Pages that survived young collections
+
+With 96 switch nodes at 150,000 events/s, gateways grew past 6 GB, and ZGC's minor collections took 2 s. Major collections did free the memory.
+
+The first guess was a promoted node of a linked queue or map that still pointed to newer ones. That was wrong: those classes clear their links, and
+the growth remained with no page cache. It was a varying fraction of the pages, which pointed to their lock. A contended `synchronized` block
+inflates a monitor, whose weak reference to its object is not cleared by a young collection. With a `ReentrantLock`, the young generation's live
+size at 25,000 events/s stayed at 7 MB, where it had grown by up to 25 MB a second.
+
+At 250,000 events/s with 19 streams on three threads, and with workers now rendering for filtered streams too, minor collections fell from
+170-200 ms to 16-28, the p99 from 17.5 to 2.4 ms and delivery's CPU from 1.75 to 1.29 cores. One run each.

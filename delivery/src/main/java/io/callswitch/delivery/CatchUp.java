@@ -10,7 +10,7 @@ import java.util.List;
  * waits for at most that much work, however many readers there are. A reader whose consumer is slow is not here at all.
  */
 final class CatchUp {
-    private static final int RENDERED_CACHE_PAGES = 20;
+    private static final int RENDERED_CACHE_READS = 5;
 
     /** JSON is about twice as large, so catch-up may read at about three times the feed's rate. */
     private static final int JSON_BYTES_PER_LIVE_BYTE = 6;
@@ -37,7 +37,7 @@ final class CatchUp {
         this.context = context;
         this.fanOut = fanOut;
         DeliverySettings settings = context.settings();
-        var renderedCache = new PageCache((long) RENDERED_CACHE_PAGES * settings.pageBytes());
+        var renderedCache = new PageCache((long) RENDERED_CACHE_READS * settings.pagesPerRead() * settings.pageBytes());
         var compactCache = new PageCache(context.divideLimit(settings.pageCacheBytes()));
         renderedLoader = new PageLoader(
                 context, fanOut, renderedCache, batch -> new RenderedPage(batch, expectedEncoders), this::addReader);

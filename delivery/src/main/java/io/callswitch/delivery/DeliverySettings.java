@@ -13,7 +13,8 @@ import io.callswitch.feed.FeedSettings;
  * @param roundBytes the size of the live events that one round sends
  * @param maxPendingBytes the live events that may wait for a round; past it a loop's streams catch up from the feed
  * @param recentBytes the size of the latest events that stay decoded
- * @param pageBytes the size of one catch-up read
+ * @param pageBytes the size of one catch-up page
+ * @param pagesPerRead the pages of one read ahead. A read crosses four threads and must finish before the next starts.
  * @param pageCacheBytes the size of a gateway's cached pages for filtered catch-up
  * @param catchUpEventsPerCycle the events that a loop's catch-up readers match in one cycle, together
  * @param catchUpJsonBytesPerCycle the JSON that they send in one cycle, together
@@ -30,6 +31,7 @@ public record DeliverySettings(
         int maxPendingBytes,
         int recentBytes,
         int pageBytes,
+        int pagesPerRead,
         int pageCacheBytes,
         int catchUpEventsPerCycle,
         int catchUpJsonBytesPerCycle,
@@ -44,12 +46,13 @@ public record DeliverySettings(
         return new DeliverySettings(
                 /* maxStreams= */ 20_000,
                 /* maxStartingStreams= */ 2048,
-                /* writesPerSecond= */ 20_000,
+                /* writesPerSecond= */ 30_000,
                 /* maxRoundIntervalMicros= */ 5000,
                 /* roundBytes= */ 384 << 10,
                 /* maxPendingBytes= */ 16 << 20,
                 /* recentBytes= */ 1 << 20,
                 /* pageBytes= */ 112 << 10,
+                /* pagesPerRead= */ 10,
                 /* pageCacheBytes= */ 32 << 20,
                 /* catchUpEventsPerCycle= */ 4096,
                 /* catchUpJsonBytesPerCycle= */ 256 << 10,
@@ -68,6 +71,7 @@ public record DeliverySettings(
                 /* maxPendingBytes= */ 8 << 10,
                 /* recentBytes= */ 2 << 10,
                 /* pageBytes= */ 1 << 10,
+                /* pagesPerRead= */ 4,
                 /* pageCacheBytes= */ 32 << 10,
                 /* catchUpEventsPerCycle= */ 16,
                 /* catchUpJsonBytesPerCycle= */ 2 << 10,

@@ -24,15 +24,9 @@ import org.jspecify.annotations.Nullable;
  * stay cached for a short time, so that consumers that reconnect together share their common backlog.
  */
 final class PageLoader {
-    private static final int MAX_CONCURRENT_LOADS = 8;
     private static final int WORKER_COUNT = 2;
     private static final int MIN_DISTANCE_EVENTS = 256;
     private static final long CACHE_IDLE_MICROS = 2_000_000;
-
-    private static final int READ_AHEAD_PAGES = 7;
-
-    /** A read crosses four threads and must finish before the next can start, so one page a read is too slow. */
-    private static final int PAGES_PER_READ_AHEAD = 4;
 
     private final LoopContext context;
     private final LiveFanOut fanOut;
@@ -51,24 +45,26 @@ final class PageLoader {
     private @Nullable BacklogReader priorityReader;
 
     /** The pages that are being read or prepared, for the priority reader and for the others. */
-    private final Lane priorityLane = new Lane(PAGES_PER_READ_AHEAD, READ_AHEAD_PAGES);
+    private final Lane priorityLane;
 
-    private final Lane sharedLane = new Lane(PAGES_PER_READ_AHEAD / 2, 0);
+    private final Lane sharedLane;
 
     private static final class Lane {
 
         final int pagesPerRead;
         final int readAheadPages;
+        final int maxLoadCount;
         int loadCount;
 
-        Lane(int pagesPerRead, int readAheadPages) {
+        Lane(int pagesPerRead, int readAheadPages, int maxLoadCount) {
 
             this.pagesPerRead = pagesPerRead;
             this.readAheadPages = readAheadPages;
+            this.maxLoadCount = maxLoadCount;
         }
 
         boolean hasCapacity() {
-            return loadCount < MAX_CONCURRENT_LOADS;
+            return loadCount < maxLoadCount;
         }
     }
 
@@ -81,6 +77,10 @@ final class PageLoader {
         this.context = context;
         this.fanOut = fanOut;
         this.cache = cache;
+        int pagesPerRead = context.settings().pagesPerRead();
+        int maxLoadCount = 2 * pagesPerRead;
+        priorityLane = new Lane(pagesPerRead, maxLoadCount - 1, maxLoadCount);
+        sharedLane = new Lane(Math.ceilDiv(pagesPerRead, 2), 0, maxLoadCount);
         this.pageFactory = pageFactory;
         this.onReaderReady = onReaderReady;
     }

@@ -62,6 +62,7 @@ class LoadTest {
                         /* maxPendingBytes= */ Integer.MAX_VALUE,
                         /* recentBytes= */ Integer.MAX_VALUE,
                         SETTINGS.pageBytes(),
+                        SETTINGS.pagesPerRead(),
                         SETTINGS.pageCacheBytes(),
                         SETTINGS.catchUpEventsPerCycle(),
                         SETTINGS.catchUpJsonBytesPerCycle(),
