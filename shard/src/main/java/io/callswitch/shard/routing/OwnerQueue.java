@@ -1,65 +1,69 @@
 package io.callswitch.shard.routing;
 
 import io.callswitch.shard.ShardSettings;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 
 /**
- * Estimates the queueing delay at one owner node from this node's attempts. The owner counts as overloaded once all of
- * its replies have been late for a whole interval. A stall has no replies, and then ends with timely ones.
+ * This node's unanswered requests at one owner node. The owner counts as overloaded once most of its replies have been
+ * late in each window of an interval. A stall has no replies and so no windows, and then ends with timely ones.
  */
 final class OwnerQueue {
-
-    private static final long NEVER = Long.MAX_VALUE;
+    private static final int WINDOWS_PER_INTERVAL = 3;
 
     final String nodeId;
 
     private final ShardSettings.Overload settings;
-    private final long attemptTimeoutMicros;
-    /** When the attempts after the newest answered one were sent. An earlier one waits for something else, as a lock. */
-    private final LongArrayFIFOQueue sendTimesMicros = new LongArrayFIFOQueue();
-
-    private long lateSinceMicros = NEVER;
+    private int requestCount;
+    private long windowStartMicros;
+    private int windowReplyCount;
+    private int windowLateCount;
+    private int lateWindowCount;
+    private double repliesPerMicrosecond;
     private long overloadedUntilMicros = Long.MIN_VALUE;
 
-    OwnerQueue(String nodeId, ShardSettings settings) {
+    OwnerQueue(String nodeId, ShardSettings.Overload settings) {
         this.nodeId = nodeId;
-        this.settings = settings.overload();
-        this.attemptTimeoutMicros = settings.unknownTimeoutMicros();
+        this.settings = settings;
     }
 
-    void recordAttempt(long nowMicros) {
-        removeAttemptsThrough(nowMicros - attemptTimeoutMicros);
-        sendTimesMicros.enqueue(nowMicros);
+    void addRequest() {
+        requestCount++;
     }
 
-    void recordReply(long sentAtMicros, long nowMicros) {
-        removeAttemptsThrough(sentAtMicros);
-        if (nowMicros - sentAtMicros < settings.maxDelayMicros() || sendTimesMicros.isEmpty()) {
-            lateSinceMicros = NEVER;
-        } else if (lateSinceMicros == NEVER) {
-            lateSinceMicros = nowMicros;
-        } else if (nowMicros - lateSinceMicros >= settings.intervalMicros()) {
-            overloadedUntilMicros = nowMicros + settings.intervalMicros();
+    void removeRequest() {
+        requestCount--;
+    }
+
+    /** Removes an answered request. */
+    void completeRequest(long sentAtMicros, long nowMicros) {
+        removeRequest();
+        if (windowReplyCount++ == 0) {
+            windowStartMicros = nowMicros;
+        }
+        if (nowMicros - sentAtMicros >= settings.maxDelayMicros()) {
+            windowLateCount++;
+        }
+        if (nowMicros - windowStartMicros >= settings.intervalMicros() / WINDOWS_PER_INTERVAL) {
+            closeWindow(nowMicros);
         }
     }
 
-    /** Returns whether the owner is overloaded and a new attempt would wait over {@code maxDelayMicros}. */
-    boolean refusesAttempt(long maxDelayMicros, long nowMicros) {
-        if (nowMicros >= overloadedUntilMicros) {
-            return false;
-        }
-        removeAttemptsThrough(nowMicros - attemptTimeoutMicros);
-        if (sendTimesMicros.size() < settings.minQueuedCount()
-                || nowMicros - sendTimesMicros.firstLong() <= maxDelayMicros) {
+    /** Returns whether the owner is overloaded and, at its recent rate, has over {@code maxDelayMicros} of requests. */
+    boolean refusesRequest(long maxDelayMicros, long nowMicros) {
+        if (nowMicros >= overloadedUntilMicros
+                || requestCount < Math.max(settings.minQueuedCount(), repliesPerMicrosecond * maxDelayMicros)) {
             return false;
         }
         overloadedUntilMicros = nowMicros + settings.intervalMicros();
         return true;
     }
 
-    private void removeAttemptsThrough(long sentAtMicros) {
-        while (!sendTimesMicros.isEmpty() && sendTimesMicros.firstLong() <= sentAtMicros) {
-            sendTimesMicros.dequeueLong();
+    private void closeWindow(long nowMicros) {
+        repliesPerMicrosecond = (double) windowReplyCount / (nowMicros - windowStartMicros);
+        lateWindowCount = 2 * windowLateCount > windowReplyCount ? lateWindowCount + 1 : 0;
+        if (lateWindowCount >= WINDOWS_PER_INTERVAL) {
+            overloadedUntilMicros = nowMicros + settings.intervalMicros();
         }
+        windowReplyCount = 0;
+        windowLateCount = 0;
     }
 }

@@ -139,7 +139,7 @@ public final class RequestRouter {
         }
         long maxDelayMicros =
                 settings.overload().maxDelayMicros() / (Commands.isCreation(request.getCommand()) ? 2 : 1);
-        if (!route.owner.refusesAttempt(maxDelayMicros, nowMicros)) {
+        if (!route.owner.refusesRequest(maxDelayMicros, nowMicros)) {
             return null;
         }
         shedCount++;
@@ -173,9 +173,12 @@ public final class RequestRouter {
     private void sendAttempt(PendingRequest pending, OwnerQueue owner) {
         long nowMicros = scheduler.getMonotonicMicros();
         if (!owner.equals(pending.queue)) {
+            if (pending.queue != null) {
+                pending.queue.removeRequest();
+            }
             pending.queue = owner;
             pending.sentAtMicros = nowMicros;
-            owner.recordAttempt(nowMicros);
+            owner.addRequest();
         }
         pending.nodeId = owner.nodeId;
         pending.uncertainAttemptCount++;
@@ -196,9 +199,7 @@ public final class RequestRouter {
         if (pending == null) {
             return;
         }
-        if (pending.queue != null) {
-            pending.queue.recordReply(pending.sentAtMicros, scheduler.getMonotonicMicros());
-        }
+
         switch (reply.getBodyCase()) {
             case REDIRECT_NODE_ID -> {
                 redirectCount++;
@@ -230,7 +231,8 @@ public final class RequestRouter {
         }
         route.probeTimer.cancel();
         route.probeTimer = null;
-        OwnerQueue owner = queuesByNodeId.computeIfAbsent(senderId, nodeId -> new OwnerQueue(nodeId, settings));
+        OwnerQueue owner =
+                queuesByNodeId.computeIfAbsent(senderId, nodeId -> new OwnerQueue(nodeId, settings.overload()));
         route.owner = owner;
         for (PendingRequest pending : route.requests.values()) {
             if (!senderId.equals(pending.nodeId)) {
@@ -286,6 +288,9 @@ public final class RequestRouter {
     private void completeRequest(Route route, PendingRequest pending, Reply reply) {
         route.requests.remove(pending.request.getNumber());
         pendingBytes -= pending.sizeBytes;
+        if (pending.queue != null) {
+            pending.queue.completeRequest(pending.sentAtMicros, scheduler.getMonotonicMicros());
+        }
         pending.callback.accept(reply);
     }
 

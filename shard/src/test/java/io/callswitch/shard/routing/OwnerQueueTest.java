@@ -7,10 +7,10 @@ import java.util.ArrayDeque;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** Sends 10 requests a millisecond to a first-in, first-out owner. */
+/** Sends 10 requests a millisecond to a first-in, first-out owner. A few repeated ones get their reply at once. */
 class OwnerQueueTest {
     private final ShardSettings settings = ShardSettings.createDefault();
-    private final OwnerQueue queue = new OwnerQueue("switch-1", settings);
+    private final OwnerQueue queue = new OwnerQueue("switch-1", settings.overload());
     private final ArrayDeque<Long> sendTimesMicros = new ArrayDeque<>();
     private long nowMicros;
     private long maxDelayMicros;
@@ -29,7 +29,7 @@ class OwnerQueueTest {
     void boundsDelayAtTwiceTheCapacityAndKeepsOwnerBusy() {
         runFor(10_000, _ -> 5);
         runFor(20_000, _ -> 5);
-        assertThat(maxDelayMicros).isLessThanOrEqualTo(2 * settings.overload().maxDelayMicros() + 10_000);
+        assertThat(maxDelayMicros).isLessThanOrEqualTo(settings.overload().maxDelayMicros() + 20_000);
         assertThat(replyCount).isGreaterThan(99_000);
 
         runFor(1000, _ -> 20);
@@ -44,18 +44,22 @@ class OwnerQueueTest {
         for (long millis = 0; millis < durationMillis; millis++) {
             for (int index = 0; index < 10; index++) {
                 nowMicros += 100;
-                if (queue.refusesAttempt(settings.overload().maxDelayMicros(), nowMicros)) {
+                if (queue.refusesRequest(settings.overload().maxDelayMicros(), nowMicros)) {
                     refusalCount++;
                 } else {
-                    queue.recordAttempt(nowMicros);
+                    queue.addRequest();
                     sendTimesMicros.add(nowMicros);
                 }
+            }
+            if (millis % 10 == 0) {
+                queue.addRequest();
+                queue.completeRequest(nowMicros, nowMicros);
             }
             for (long count = repliesPerMillisecond.applyAsLong(millis);
                     count > 0 && !sendTimesMicros.isEmpty();
                     count--) {
                 maxDelayMicros = Math.max(maxDelayMicros, nowMicros - sendTimesMicros.getFirst());
-                queue.recordReply(sendTimesMicros.remove(), nowMicros);
+                queue.completeRequest(sendTimesMicros.remove(), nowMicros);
                 replyCount++;
             }
         }
