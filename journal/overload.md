@@ -37,8 +37,24 @@ over only 8 MiB. So cache misses probably explain the gap, and a profile with no
 After the second change, `rolling-drain` had no election and a 529 ms stall. That run also had 24 cores instead of 16 and a quieter
 host, so neither change's own gain is known.
 
+## Refusing by queueing delay
+
+The 64 MiB of unanswered requests are seconds of work. To overload a cluster at scale 0.7, all three switch nodes were stopped for
+30 ms of every 38, for 15 s. The counts are one entry node's, in one run each.
+
+| Rule | Refusals | Replies after 1 s | After 2 s | Resends |
+| --- | --- | --- | --- | --- |
+| None | 0 | 24,598 | 13,274 | 10,190 |
+| All of an owner's replies are late for 1.5 s; then refuse by the oldest request's age | 0 | 21,148 | 9,134 | 9,840 |
+| **Most are late for 1.5 s; then refuse by queue length over reply rate** | 21,291 | 3,776 | 544 | 2,351 |
+
+The first rule passed its test, which modeled a first-in, first-out owner. A real owner answers a repeated command at once, and
+its shards commit at different speeds. In the last run, leadership also moved between the nodes, as it does for a slow disk.
+The clients retry, so an action's latency from its scheduled time reached 12-14 s under every rule.
+
+Slowing only one node caused no refusal: its shards moved to the others after about 2 s.
+
 ## Not tried
 
-- Refusing requests by their queueing delay. The 64 MiB of unanswered requests are seconds of work.
 - Fewer shards on a small cluster, or one log entry for several shards.
 - io_uring, and gateways that merge the shards directly.

@@ -75,3 +75,5 @@ It keeps growing until closed calls expire after 15 minutes, which no run lasted
 | G1, 96 MiB heap, native heap trimmed | 238 |
 | ZGC with `HeapSizer` | 347-406, of which 218-274 is heap. Servers 2.5 cores, p99 17 ms |
 | ZGC with `SoftMaxHeapSize=96m` and `ZUncommitDelay=5`, on the gateway too | 216-221, but the servers take 6.5 cores and the p99 is 100 ms |
+
+[encoded-calls.md](encoded-calls.md) continues this work.
