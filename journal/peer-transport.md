@@ -22,8 +22,8 @@ Two schedulers echoed 25,000 small messages a second over loopback, three altern
 | 500 µs | 2,000 | 0.17-0.21 | 0.74 ms |
 | 1,000 µs | 1,000 | 0.10-0.11 | 1.5 ms |
 
-A cycle costs about 40 µs of CPU, and each hop waits half an interval. The default of 500 µs has not yet been compared with the
-others on a whole cluster.
+A cycle costs about 40 µs of CPU, and each hop waits half an interval. Nodes have since replaced this with rounds; see
+`latency-breakdown.md`.
 
 ## Codec buffers
 

@@ -27,3 +27,45 @@ was shared, so the library figures, which were taken earlier, are only a rough c
 
 Four times the rate costs 8% more CPU, so cycles dominate and entries do not. The two equal runs differ by a factor of three, so
 the comparison at 100,000 a second, which this loses, has to be repeated on a quiet machine.
+
+## Beside MicroRaft and a log with no Raft
+
+The earlier library figures came from a faster machine, so both were rebuilt as throwaway programs on this project's sockets and files.
+They use one thread that syncs before it sends replies; MicroRaft 0.9's `flush` does nothing. All four alternated on an otherwise idle
+8-core virtual machine with a noisy host, with 48 groups. A cell has three runs, of the worst node.
+
+| Entries/s | System | p50, ms | p99, ms | Cores |
+| --- | --- | --- | --- | --- |
+| 25,000 | MicroRaft, adapted | 3.3, 2.9, 3.1 | 10.7, 9.0, 9.7 | 1.4-1.5 |
+| | This core, immediate | 1.5, 1.3, 2.5 | 7.9, 7.4, 7.9 | 2.4-2.5 |
+| | This core, 1 ms rounds | 2.7, 1.9, 3.5 | 8.9, 6.5, 10.3 | 2.0-2.1 |
+| | No Raft | 1.1, 1.2, 3.7 | 5.6, 5.7, 15.9 | 1.0-1.3 |
+| 100,000 | MicroRaft, adapted | 3.7, 4.8, 9.2 | 17.3, 14.1, 26.5 | 1.3-1.5 |
+| | This core, immediate | 2.1, 3.1, 2.1 | 9.4, 11.0, 7.9 | 2.7-2.8 |
+| | This core, 1 ms rounds | 1.8, 4.8, 1.4 | 7.9, 17.1, 4.1 | 2.1-2.3 |
+| | No Raft | 1.8, 1.8, 1.1 | 13.1, 9.0, 2.9 | 1.2-1.4 |
+
+With immediate commit, this core beat MicroRaft's latency in all six runs, on up to twice the CPU. It did not reach the 3.8 ms that
+MicroRaft had on the faster machine. The other two have no sync thread, checksums or snapshot files. Syncing on the core thread
+was not adopted, because a slow disk would then stop heartbeats and commands.
+
+## Cost per entry
+
+100,000 entries/s in 192 groups with 2 ms rounds, alternately. Each row after the first differs from it in one way.
+
+| Variant | Cores | p99, ms |
+| --- | --- | --- |
+| `9368609` | 1.77, 1.83, 2.07 | 4.5, 4.9, 11.9 |
+| The core thread copies and checksums the log batch, as before | 2.09, 1.81, 1.92 | 10.0, 5.2, 8.0 |
+| The leader syncs its own entries at once | 1.89, 1.94, 1.97 | 5.0, 5.4, 7.4 |
+| `fdatasync` instead of `O_DSYNC` | 1.72, 1.90, 2.09 | 4.8, 6.3, 10.1 |
+
+No difference exceeds the noise. The first stays because it moves copying off the busiest thread. `O_DSYNC` stays because it won alone: a write
+of 24 KiB took 556, 409 and 351 µs against 857, 545 and 419. Adding `O_DIRECT` gave 573, 636 and 300, and catch-up needs the page cache.
+
+Appends and replies are also flat headers beside aliased payloads (`3961e64`). **That gained nothing measurable here**: 2.43 cores against 2.39 and
+2.52, with a generator that still had its timer. The guess had been that objects per entry dominate. But at 25,000 entries/s, the sync took 25% of
+the profile, its two hand-offs 19%, sockets 17% and parsing 3%. On a switch node's core thread, parsing peer frames fell from 5.3% to 4.6%.
+
+One acknowledgment per batch, and one encoding for the wire and the disk, were therefore not built. Different peers hold different groups,
+so they cannot share a batch's bytes either.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.callswitch.replication.ReplicatedLog.MemberStatus;
 import io.callswitch.testkit.Envelope;
+import io.callswitch.testkit.MessageInterceptor;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,26 @@ class MembershipTest {
         scenario.network.heal();
 
         assertThat(scenario.getStateMachine(scenario.waitForLeader()).lastIndex).isEqualTo(index);
+    }
+
+    @Test
+    void dropsRemovedReplicaWhoseLeaderWasElectedAgain() {
+        scenario.simulation.runFor(SECOND);
+        var filter = scenario.dropMessages((_, message) -> message.hasRemoval());
+        scenario.getLog("a").setDesiredMembers(VOTERS, List.of());
+        scenario.simulation.runFor(SECOND);
+        MessageInterceptor loss = envelope -> !envelope.receiverId().equals("d");
+        scenario.network.addInterceptor(loss);
+        scenario.getLog("a").transferLeadership("b");
+        scenario.waitUntil(() -> scenario.getLog("b").isLeader());
+        scenario.getLog("b").transferLeadership("a");
+        scenario.waitUntil(() -> scenario.getLog("a").isLeader());
+
+        scenario.network.removeInterceptor(loss);
+        scenario.network.removeInterceptor(filter);
+        scenario.simulation.runFor(5 * SECOND);
+
+        assertThat(scenario.getLog("d")).isNull();
     }
 
     @Test

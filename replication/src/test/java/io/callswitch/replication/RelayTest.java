@@ -85,6 +85,18 @@ class RelayTest {
     }
 
     @Test
+    void relayStopsProbingARemovedLearner() {
+        scenario.getLog("a").setDesiredMembers(VOTERS, List.of());
+        proposeEntries(100);
+        scenario.simulation.runFor(10 * SECOND);
+        long relayedCount = scenario.getCount("appends_relayed");
+
+        scenario.simulation.runFor(SECOND);
+
+        assertThat(scenario.getCount("appends_relayed")).isEqualTo(relayedCount);
+    }
+
+    @Test
     void stopsRelayingWhenTrafficDrops() {
         scenario.simulation.runFor(6 * SECOND);
         long relayedCount = scenario.getCount("appends_relayed");
