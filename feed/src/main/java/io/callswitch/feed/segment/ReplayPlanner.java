@@ -21,13 +21,13 @@ public final class ReplayPlanner {
     /** Expired segments wait for a checkpoint only while they are less than one part in this many of the store. */
     private static final int STORED_TO_EXPIRED_BYTES_RATIO = 8;
 
-    private final SegmentLog log;
+    private final SegmentRun run;
     private final SegmentDirectory directory;
     private final CallCheckpoints checkpoints;
     private final FeedSettings settings;
 
-    ReplayPlanner(SegmentLog log, SegmentDirectory directory, CallCheckpoints checkpoints, FeedSettings settings) {
-        this.log = log;
+    ReplayPlanner(SegmentRun run, SegmentDirectory directory, CallCheckpoints checkpoints, FeedSettings settings) {
+        this.run = run;
         this.directory = directory;
         this.checkpoints = checkpoints;
         this.settings = settings;
@@ -37,21 +37,21 @@ public final class ReplayPlanner {
     public long findDueOffset() {
         long expiredBytes = 0;
         long expiredOffset = 0;
-        for (SealedSegment segment : log.getSealedSegments().values()) {
-            if (segment.getLastOffset() > log.getFloorOffset()) {
+        for (SealedSegment segment : run.getSealedSegments().values()) {
+            if (segment.getLastOffset() > run.getFloorOffset()) {
                 break;
             }
             expiredBytes += segment.getSize();
             expiredOffset = segment.getLastOffset();
         }
-        if (expiredBytes * STORED_TO_EXPIRED_BYTES_RATIO >= log.getSegmentBytes()) {
+        if (expiredBytes * STORED_TO_EXPIRED_BYTES_RATIO >= run.getSegmentBytes()) {
             return expiredOffset;
         }
-        long latestOffset = checkpoints.findFloor(log.getLastOffset() + 1);
+        long latestOffset = checkpoints.findFloor(run.getLastOffset() + 1);
         long remainingBytes = settings.segmentsPerCheckpoint()
                 * Math.max(settings.segmentBytes(), CHECKPOINTS_PER_SEGMENT * checkpoints.getSize(latestOffset));
         for (SealedSegment segment :
-                log.getSealedSegments().tailMap(latestOffset).values()) {
+                run.getSealedSegments().tailMap(latestOffset).values()) {
             remainingBytes -= segment.getSize();
             if (remainingBytes <= 0) {
                 return segment.getLastOffset();
@@ -63,10 +63,10 @@ public final class ReplayPlanner {
     /** Opens the files that lead to {@code lastOffset} from {@code current}, or from a checkpoint if that is nearer. */
     public Replay planReplay(@Nullable Position current, long lastOffset) {
         long checkpointOffset = checkpoints.findFloor(lastOffset + 1);
-        if (checkpointOffset < log.getFirstOffset()) {
+        if (checkpointOffset < run.getFirstOffset()) {
             throw discardFirstCheckpoint();
         }
-        var end = new Position(log.getVersion(), lastOffset);
+        var end = new Position(run.getVersion(), lastOffset);
         if (current != null
                 && current.logVersion() == end.logVersion()
                 && current.offset() >= checkpointOffset - 1
@@ -83,27 +83,27 @@ public final class ReplayPlanner {
 
     /** Installs the file that {@link Projection#writeCheckpoint} wrote after {@code replay}. */
     public void installCheckpoint(Replay replay) {
-        if (replay.end.logVersion() == log.getVersion()) {
+        if (replay.end.logVersion() == run.getVersion()) {
             checkpoints.installComputed(replay.end.offset() + 1);
-            log.deleteExpiredSegments();
+            run.deleteExpiredSegments();
         }
     }
 
     /** Removes the damaged data that {@code replay} has met. */
     public void handleDamage(Replay replay, Projection.Damage damage) {
-        if (replay.end.logVersion() != log.getVersion()) {
+        if (replay.end.logVersion() != run.getVersion()) {
             return;
         }
         if (damage.inCheckpoint()) {
             discardCheckpoint(damage.cause());
         } else {
-            log.cutAtDamage(damage.cause());
+            run.cutAtDamage(damage.cause());
         }
     }
 
     /** Returns all that another replica needs to continue from the start of the oldest segment. */
     public Checkpoint readFirstCheckpoint() {
-        long firstOffset = log.getFirstOffset();
+        long firstOffset = run.getFirstOffset();
         ByteString calls =
                 checkpoints.findFloor(firstOffset) == firstOffset ? checkpoints.readVerified(firstOffset) : null;
         if (calls == null) {
@@ -116,7 +116,7 @@ public final class ReplayPlanner {
 
     private List<Replay.Part> openParts(long afterOffset, long lastOffset) {
         List<Replay.Part> parts = new ArrayList<>();
-        for (Segment segment : log.getSegmentsAfter(afterOffset)) {
+        for (Segment segment : run.getSegmentsAfter(afterOffset)) {
             long partEnd = Math.min(lastOffset, segment.getLastOffset());
             if (partEnd > afterOffset && partEnd >= segment.getFirstOffset()) {
                 parts.add(new Replay.Part(
@@ -131,16 +131,16 @@ public final class ReplayPlanner {
     }
 
     private ProblemException discardFirstCheckpoint() {
-        discardCheckpoint(new CorruptSegmentException(log.getFirstOffset(), 0));
+        discardCheckpoint(new CorruptSegmentException(run.getFirstOffset(), 0));
         return new ProblemException(
                 ErrorCode.UNAVAILABLE, "The event store found a corrupt checkpoint and is copying it again");
     }
 
     private void discardCheckpoint(CorruptSegmentException damage) {
-        log.recordDamage(damage);
+        run.recordDamage(damage);
 
-        if (damage.getFirstOffset() == log.getFirstOffset()) {
-            log.detachAllSegments();
+        if (damage.getFirstOffset() == run.getFirstOffset()) {
+            run.detachAllSegments();
         }
         checkpoints.quarantineFile(damage.getFirstOffset(), directory);
     }

@@ -9,45 +9,31 @@ import io.callswitch.feed.proto.FeedRestart;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
-import io.callswitch.protocol.ProblemException;
 import io.callswitch.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A gap-free run of segments, recovered from disk at first use. Damage ends the run early: the segments after it stay
- * on disk, detached, and join the run again once the missing events have been appended.
- */
+/** Appends, reads, copies, expires and truncates the events of a {@link SegmentRun}. */
 public final class SegmentLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentLog.class);
 
     private final SegmentDirectory directory;
     private final SegmentTransfer transfer;
     private final CallCheckpoints checkpoints;
+    private final SegmentRun run;
     private final ReplayPlanner planner;
     private final FeedSettings settings;
-    private final TreeMap<Long, SealedSegment> sealedByFirstOffset = new TreeMap<>();
-    private @Nullable ActiveSegment active;
-
-    /** The first offset of the first detached segment, or {@code Long.MAX_VALUE}. */
-    private long detachedOffset = Long.MAX_VALUE;
-
-    private long sealedBytes;
-    private long damageCount;
-    private long floorOffset;
-    private long version;
 
     public SegmentLog(Disk disk, FeedSettings settings) {
         directory = new SegmentDirectory(disk);
         transfer = new SegmentTransfer(directory);
         checkpoints = new CallCheckpoints(disk);
-        planner = new ReplayPlanner(this, directory, checkpoints, settings);
+        run = new SegmentRun(directory, checkpoints, settings);
+        planner = new ReplayPlanner(run, directory, checkpoints, settings);
         this.settings = settings;
     }
 
@@ -57,21 +43,20 @@ public final class SegmentLog {
     }
 
     public long getFirstOffset() {
-        long activeFirstOffset = getActive().getFirstOffset();
-        return sealedByFirstOffset.isEmpty() ? activeFirstOffset : sealedByFirstOffset.firstKey();
+        return run.getFirstOffset();
     }
 
     public long getLastOffset() {
-        return getActive().getLastOffset();
+        return run.getLastOffset();
     }
 
     public Status getStatus() {
         long sizeFloorOffset = getFirstOffset() - 1;
-        long storedBytes = getSegmentBytes() + checkpoints.getTotalBytes();
+        long storedBytes = run.getSegmentBytes() + checkpoints.getTotalBytes();
         long retainedBytes = storedBytes;
         long maxBytes =
                 Math.min(settings.maxStoredBytes(), directory.getTotalBytes() / 100 * settings.maxDiskPercent());
-        for (SealedSegment segment : sealedByFirstOffset.values()) {
+        for (SealedSegment segment : run.getSealedSegments().values()) {
             if (retainedBytes <= maxBytes) {
                 break;
             }
@@ -80,13 +65,13 @@ public final class SegmentLog {
         }
         return new Status(
                 getLastOffset(),
-                getActive().getSyncedOffset(),
+                run.getActive().getSyncedOffset(),
                 getLastOffset() - getFirstOffset() + 1,
                 storedBytes,
                 maxBytes,
                 directory.getFreeBytes(),
                 sizeFloorOffset,
-                damageCount,
+                run.getDamageCount(),
                 planner.findDueOffset() > 0);
     }
 
@@ -98,13 +83,13 @@ public final class SegmentLog {
         for (EventBatch batch : batches) {
             while (batch.firstOffset() <= lastOffset + 1 && lastOffset < batch.getLastOffset()) {
                 EventBatch part = batch.sliceAfter(lastOffset)
-                        .sliceThrough(detachedOffset - 1)
+                        .sliceThrough(run.getDetachedOffset() - 1)
                         .slicePrefix(settings.blockBytes() - blockBytes);
                 parts.add(part);
                 blockBytes += part.countBytes();
                 lastOffset = part.getLastOffset();
-                if (blockBytes >= settings.blockBytes() || lastOffset + 1 == detachedOffset) {
-                    appendBlock(parts);
+                if (blockBytes >= settings.blockBytes() || lastOffset + 1 == run.getDetachedOffset()) {
+                    run.appendBlock(parts);
                     parts.clear();
                     blockBytes = 0;
                     lastOffset = getLastOffset();
@@ -112,15 +97,15 @@ public final class SegmentLog {
             }
         }
         if (!parts.isEmpty()) {
-            appendBlock(parts);
+            run.appendBlock(parts);
         }
-        getActive().finishAppend();
+        run.getActive().finishAppend();
     }
 
     /** Makes the events through {@code offset} durable, if they are all stored. */
     public void syncIfReached(long offset) {
-        if (getActive().getSyncedOffset() < offset && getLastOffset() >= offset) {
-            getActive().sync();
+        if (run.getActive().getSyncedOffset() < offset && getLastOffset() >= offset) {
+            run.getActive().sync();
         }
     }
 
@@ -130,7 +115,7 @@ public final class SegmentLog {
         long readOffset = afterOffset;
         long readBytes = 0;
         do {
-            Segment segment = findSegment(readOffset + 1);
+            Segment segment = run.findSegment(readOffset + 1);
             EventBatch part = segment.readBlock(Segment.findFloorIndex(segment.getBlockFirstOffsets(), readOffset + 1))
                     .sliceAfter(readOffset)
                     .sliceThrough(lastOffset);
@@ -142,22 +127,22 @@ public final class SegmentLog {
     }
 
     public Descendants findDescendants(Filter filter, long afterOffset) {
-        return Lineage.findDescendants(findSegment(afterOffset + 1).readLineage(), filter);
+        return Lineage.findDescendants(run.findSegment(afterOffset + 1).readLineage(), filter);
     }
 
     public ReplayPlanner getPlanner() {
-        var _ = getActive();
+        var _ = run.getActive();
         return planner;
     }
 
     /** Returns the last offset of the segment that holds {@code offset}. */
     public long findSegmentEnd(long offset) {
-        return findSegment(offset).getLastOffset();
+        return run.findSegment(offset).getLastOffset();
     }
 
     /** Returns null unless a sealed segment begins at {@code firstOffset}. */
     public @Nullable SegmentChunk readSegmentChunk(long firstOffset, long position, int maxBytes) {
-        SealedSegment segment = sealedByFirstOffset.get(firstOffset);
+        SealedSegment segment = run.getSealedSegments().get(firstOffset);
         return segment == null ? null : transfer.readChunk(segment, position, maxBytes);
     }
 
@@ -166,47 +151,43 @@ public final class SegmentLog {
         transfer.writeChunk(chunk);
         SealedSegment segment =
                 chunk.getLast() && firstOffset == getLastOffset() + 1 ? transfer.verifyFiles(firstOffset) : null;
-        if (segment == null || segment.getLastOffset() + 1 >= detachedOffset) {
+        if (segment == null || segment.getLastOffset() + 1 >= run.getDetachedOffset()) {
             return;
         }
-        if (getActive().getFirstOffset() < firstOffset) {
-            addSealed(getActive().seal());
-        } else {
-            getActive().syncAndClose();
-        }
-        transfer.installFiles(segment);
-        addSealed(segment);
-        active = ActiveSegment.recover(directory, segment.getLastOffset() + 1, this::recordDamage);
+        run.appendSegment(segment, transfer);
     }
 
     /** Expires the events through {@code offset}. A segment is deleted once a checkpoint at or after its end has expired too. */
     public void removeThrough(long offset) {
-        floorOffset = offset;
+        run.setFloorOffset(offset);
         // Without this, the expired events of a quiet feed would stay in the active segment indefinitely.
-        if (Math.min(floorOffset, getLastOffset()) >= getActive().getFirstOffset()) {
-            startNextSegment();
+        if (Math.min(offset, getLastOffset()) >= run.getActive().getFirstOffset()) {
+            run.startNextSegment();
         }
-        deleteExpiredSegments();
+        run.deleteExpiredSegments();
     }
 
     /** Continues from another replica's oldest checkpoint. Every event before it has expired. */
     public void installCheckpoint(Checkpoint checkpoint) {
         if (checkpoint.getFirstOffset() > getLastOffset() + 1) {
             checkpoints.installCopy(checkpoint.getFirstOffset(), checkpoint.getLiveCalls());
-            restartAt(checkpoint.getFirstOffset(), Lineage.restoreLineage(checkpoint), directory::deleteSegment);
+            run.restartAt(checkpoint.getFirstOffset(), Lineage.restoreLineage(checkpoint), directory::deleteSegment);
         }
     }
 
     /** Continues after events that no replica holds: at the first detached segment, or else after {@code offset}. */
     public void abandonThrough(long offset) {
         if (offset > getLastOffset()) {
-            long firstOffset = Math.min(offset + 1, detachedOffset);
+            long firstOffset = Math.min(offset + 1, run.getDetachedOffset());
             LOGGER.error(
                     "No replica holds offsets {} to {}; every cursor before them expires",
                     getLastOffset() + 1,
                     firstOffset - 1);
             checkpoints.installEmptyIfAbsent(firstOffset);
-            restartAt(firstOffset, firstOffset == detachedOffset ? null : new Lineage(), directory::quarantineSegment);
+            run.restartAt(
+                    firstOffset,
+                    firstOffset == run.getDetachedOffset() ? null : new Lineage(),
+                    directory::quarantineSegment);
         }
     }
 
@@ -228,8 +209,8 @@ public final class SegmentLog {
 
     private void truncateAfter(long offset) {
         checkpoints.deleteFiles(checkpointOffset -> checkpointOffset > offset + 1);
-        floorOffset = Math.min(floorOffset, offset);
-        if (offset >= getLastOffset() && detachedOffset == Long.MAX_VALUE) {
+        run.setFloorOffset(Math.min(run.getFloorOffset(), offset));
+        if (offset >= getLastOffset() && run.getDetachedOffset() == Long.MAX_VALUE) {
             return;
         }
         long lastOffset = Math.min(offset, getLastOffset());
@@ -238,7 +219,7 @@ public final class SegmentLog {
         List<EventBatch> keptEvents = List.of();
         try {
             if (lastOffset + 1 >= getFirstOffset()) {
-                firstOffset = findSegment(lastOffset + 1).getFirstOffset();
+                firstOffset = run.findSegment(lastOffset + 1).getFirstOffset();
                 lineage = Lineage.restoreLineage(
                         directory.readRecord(firstOffset, 0).content().getCheckpoint());
                 keptEvents = lastOffset < firstOffset
@@ -246,183 +227,20 @@ public final class SegmentLog {
                         : List.of(readEvents(firstOffset - 1, lastOffset, Integer.MAX_VALUE));
             }
         } catch (CorruptSegmentException damage) {
-            recordDamage(damage);
+            run.recordDamage(damage);
         }
-        getActive().syncAndClose();
-        for (long segmentOffset : directory.listSegments().reversed()) {
-            if (segmentOffset >= firstOffset) {
-                directory.quarantineSegment(segmentOffset);
-            }
-        }
-        if (lineage != null) {
-            ActiveSegment.create(directory, firstOffset, lineage).syncAndClose();
-        }
-        active = recover(Long.MAX_VALUE);
+        run.quarantineFrom(firstOffset, lineage);
         appendEvents(keptEvents);
-        getActive().sync();
+        run.getActive().sync();
     }
 
     /** Ends the run at the damaged record, or only rebuilds the segment's indexes if its events are intact. */
     public void cutAtDamage(CorruptSegmentException damage) {
-        getActive().syncAndClose();
-        active = recover(damage.getFirstOffset());
+        run.cutAtDamage(damage);
     }
 
-    NavigableMap<Long, SealedSegment> getSealedSegments() {
-        return sealedByFirstOffset;
-    }
-
-    long getSegmentBytes() {
-        return getActive().getSize() + sealedBytes;
-    }
-
-    long getFloorOffset() {
-        return floorOffset;
-    }
-
-    /** Returns a number that changes whenever events may have been replaced or dropped, other than by retention. */
-    long getVersion() {
-        return version;
-    }
-
-    void deleteExpiredSegments() {
-        long checkpointOffset = checkpoints.findFloor(Math.min(floorOffset, getLastOffset()) + 1);
-        // A repair may have moved the boundary at which the checkpoint was written.
-        if (checkpointOffset > getFirstOffset() && findSegment(checkpointOffset).getFirstOffset() == checkpointOffset) {
-            if (getFirstOffset() == 1) {
-                // Recovery recognizes an interrupted deletion by the file at its start.
-                checkpoints.installEmptyIfAbsent(1);
-            }
-            while (getFirstOffset() < checkpointOffset) {
-                SealedSegment segment = sealedByFirstOffset.pollFirstEntry().getValue();
-                sealedBytes -= segment.getSize();
-                directory.deleteSegment(segment.getFirstOffset());
-            }
-            checkpoints.deleteFiles(offset -> offset < checkpointOffset);
-        }
-    }
-
-    /** Marks all events before the oldest segment as missing, so that a checkpoint is copied from another replica. */
-    void detachAllSegments() {
-        restartAt(1, new Lineage(), _ -> {});
-    }
-
-    /** Returns the segments that hold an offset above {@code afterOffset}, oldest first. */
     List<Segment> getSegmentsAfter(long afterOffset) {
-        long firstOffset =
-                findSegment(Math.max(afterOffset + 1, getFirstOffset())).getFirstOffset();
-        List<Segment> segments =
-                new ArrayList<>(sealedByFirstOffset.tailMap(firstOffset).values());
-        segments.add(getActive());
-        return segments;
-    }
-
-    private Segment findSegment(long offset) {
-        if (offset >= getActive().getFirstOffset()) {
-            return getActive();
-        }
-        var entry = sealedByFirstOffset.floorEntry(offset);
-        if (entry == null) {
-            throw new ProblemException(describeExpiry(offset - 1, getFirstOffset() - 1));
-        }
-        return entry.getValue();
-    }
-
-    private ActiveSegment getActive() {
-        if (active == null) {
-            directory.open(checkpoints);
-            active = recover(Long.MAX_VALUE);
-        }
-        return active;
-    }
-
-    private void appendBlock(List<EventBatch> parts) {
-        getActive().appendBlock(EventBatch.concatenateBatches(getLastOffset() + 1, parts));
-        if (getLastOffset() + 1 == detachedOffset) {
-            getActive().seal();
-            active = recover(Long.MAX_VALUE);
-        } else if (getActive().isFull(settings.segmentBytes())) {
-            startNextSegment();
-        }
-    }
-
-    private void startNextSegment() {
-        ActiveSegment previous = getActive();
-        addSealed(previous.seal());
-        active = ActiveSegment.create(directory, previous.getLastOffset() + 1, previous.getLineage());
-    }
-
-    /** Makes {@code firstOffset} the start of the run, with a new segment if there is a {@code lineage}. */
-    private void restartAt(long firstOffset, @Nullable Lineage lineage, LongConsumer removeSegment) {
-        getActive().syncAndClose();
-        if (lineage != null) {
-            ActiveSegment.create(directory, firstOffset, lineage).syncAndClose();
-        }
-        for (long segmentOffset : directory.listSegments()) {
-            if (segmentOffset < firstOffset) {
-                removeSegment.accept(segmentOffset);
-            }
-        }
-        checkpoints.deleteFiles(offset -> offset < firstOffset);
-        active = recover(Long.MAX_VALUE);
-    }
-
-    /**
-     * Loads the run from the oldest segment and returns its last segment. A summary is trusted if it reaches the next
-     * file. Any other segment, and the one at {@code suspectOffset}, is replayed.
-     */
-    private ActiveSegment recover(long suspectOffset) {
-        version++;
-        sealedByFirstOffset.clear();
-        sealedBytes = 0;
-        List<Long> firstOffsets = directory.listSegments();
-        for (int index = 0; index < firstOffsets.size(); index++) {
-            long firstOffset = firstOffsets.get(index);
-            detachedOffset = index + 1 < firstOffsets.size() ? firstOffsets.get(index + 1) : Long.MAX_VALUE;
-            SealedSegment sealed = firstOffset == suspectOffset ? null : SealedSegment.open(directory, firstOffset);
-            if (sealed == null || sealed.getLastOffset() + 1 != detachedOffset) {
-                ActiveSegment replayed;
-                try {
-                    replayed = ActiveSegment.recover(directory, firstOffset, this::recordDamage);
-                } catch (CorruptSegmentException damage) {
-                    discardSegment(damage, index == 0);
-                    return recover(Long.MAX_VALUE);
-                }
-                if (replayed.getLastOffset() + 1 < detachedOffset) {
-                    return replayed;
-                }
-                sealed = replayed.seal();
-            }
-            addSealed(sealed);
-        }
-        detachedOffset = Long.MAX_VALUE;
-        return ActiveSegment.create(directory, 1, new Lineage());
-    }
-
-    /** Removes a segment whose checkpoint is damaged. */
-    private void discardSegment(CorruptSegmentException damage, boolean isOldest) {
-        recordDamage(damage);
-        long firstOffset = damage.getFirstOffset();
-        try (SegmentFile file = directory.openSegment(firstOffset)) {
-            directory.quarantineBytes(firstOffset, 0, file.readBytes(0, file.getSize()));
-        }
-        if (isOldest) {
-            // An empty segment at offset 1 marks the events before the next segment as missing, not expired.
-            ActiveSegment.create(directory, 1, new Lineage()).syncAndClose();
-        }
-        if (firstOffset > 1) {
-            directory.deleteSegment(firstOffset);
-        }
-    }
-
-    private void addSealed(SealedSegment segment) {
-        sealedByFirstOffset.put(segment.getFirstOffset(), segment);
-        sealedBytes += segment.getSize();
-    }
-
-    void recordDamage(CorruptSegmentException damage) {
-        damageCount++;
-        LOGGER.warn("{}; the rest of the file goes to quarantine", damage.getMessage());
+        return run.getSegmentsAfter(afterOffset);
     }
 
     /**
