@@ -71,18 +71,8 @@ public final class Calls {
         return call.getLegsList().stream().map(Leg::getLegId).toList();
     }
 
-    public static boolean isAnswered(Leg leg) {
-        return isAnswered(leg.getState());
-    }
-
     static boolean isAnswered(Leg.State state) {
         return state == Leg.State.ANSWERED || state == Leg.State.HELD;
-    }
-
-    /** Returns the total time that {@code leg} was on hold until {@code timeMicros}. */
-    public static long getHoldMicros(Leg leg, long timeMicros) {
-        boolean held = leg.getState() == Leg.State.HELD;
-        return leg.getHoldMicros() + (held ? Math.max(0, timeMicros - leg.getHeldAtMicros()) : 0);
     }
 
     static WireLeg requireLeg(WireCall call, String legId) {

@@ -13,17 +13,18 @@ public final class WireEvent extends WireMessage {
     private final String legId;
 
     public WireEvent(WireMessage event) {
-        this(
-                event,
-                Objects.requireNonNullElse(
-                        EventType.forNumber((int) event.getLong(Event.TYPE_FIELD_NUMBER)), EventType.UNRECOGNIZED),
-                event.getString(Event.LEG_ID_FIELD_NUMBER));
+        this(event, readType(event), event.getString(Event.LEG_ID_FIELD_NUMBER));
     }
 
     WireEvent(WireMessage event, EventType type, String legId) {
         super(event);
         this.type = type;
         this.legId = legId;
+    }
+
+    public static EventType readType(WireMessage event) {
+        return Objects.requireNonNullElse(
+                EventType.forNumber((int) event.getLong(Event.TYPE_FIELD_NUMBER)), EventType.UNRECOGNIZED);
     }
 
     EventType getType() {

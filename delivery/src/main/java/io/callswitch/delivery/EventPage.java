@@ -43,8 +43,7 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
     }
 
     final WireMessage getEncodedEvent(int index) {
-        int start = batch.getStart(index);
-        return new WireMessage(batch.getArray(), start, start + batch.getLength(index), EventJson.MAX_FIELD_NUMBER);
+        return batch.wrapEvent(index, EventJson.MAX_FIELD_NUMBER);
     }
 
     /**

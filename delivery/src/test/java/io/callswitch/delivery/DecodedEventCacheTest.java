@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.calls.WireEvent;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.proto.Event;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ class DecodedEventCacheTest {
         var cache = new DecodedEventCache();
         cache.decodeEvent(new CompactPage(batch, cache), 1);
 
-        Arrays.fill(batch.getArray(), (byte) 0);
+        Arrays.fill(batch.wrapEvent(1, WireEvent.LAST_FIELD).getArray(), (byte) 0);
 
         assertThat(Objects.requireNonNull(cache.findEvent(8)).getEvent()).isEqualTo(event);
     }

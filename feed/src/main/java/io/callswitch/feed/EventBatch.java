@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.protocol.EventBlockBuilder;
+import io.callswitch.protocol.wire.WireMessage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -74,17 +75,9 @@ public final class EventBatch {
         return (long) getPrefixPosition(eventCount) - getPrefixPosition(0);
     }
 
-    /** Returns the array that {@link #getStart} refers to. The caller must not modify it. */
-    public byte[] getArray() {
-        return array;
-    }
-
-    public int getStart(int index) {
-        return positions[2 * (firstIndex + index) + 1];
-    }
-
-    public int getLength(int index) {
-        return getPrefixPosition(index + 1) - getStart(index);
+    /** Returns a view of the event at {@code index}, whose highest readable field is {@code lastField}. */
+    public WireMessage wrapEvent(int index, int lastField) {
+        return new WireMessage(array, getStart(index), getPrefixPosition(index + 1), lastField);
     }
 
     public ByteString getEvent(int index) {
@@ -143,6 +136,14 @@ public final class EventBatch {
 
     private int countEventsThrough(long offset) {
         return offset >= getLastOffset() ? eventCount : (int) Math.max(0, offset + 1 - firstOffset);
+    }
+
+    private int getStart(int index) {
+        return positions[2 * (firstIndex + index) + 1];
+    }
+
+    private int getLength(int index) {
+        return getPrefixPosition(index + 1) - getStart(index);
     }
 
     private int getPrefixPosition(int index) {

@@ -1,6 +1,7 @@
 package io.callswitch.protocol;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.wire.Wire;
 import java.util.Arrays;
 
 /** A reusable buffer for an event block: encoded {@code Event} messages, each after its length as a varint. */
@@ -23,11 +24,7 @@ public final class EventBlockBuilder {
 
     public void addEvent(ByteString event) {
         reserveBytes(MAX_VARINT_BYTES);
-        int length = event.size();
-        for (; length >= 0x80; length >>>= 7) {
-            buffer[byteCount++] = (byte) (length | 0x80);
-        }
-        buffer[byteCount++] = (byte) length;
+        byteCount = Wire.writeVarint(buffer, byteCount, event.size());
         addBlock(event, 1);
     }
 

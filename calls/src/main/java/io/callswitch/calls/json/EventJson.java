@@ -1,6 +1,7 @@
 package io.callswitch.calls.json;
 
 import io.callswitch.calls.HangupCause;
+import io.callswitch.calls.WireEvent;
 import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.CallState;
@@ -14,7 +15,6 @@ import io.callswitch.protocol.proto.Recording;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
-import java.util.Objects;
 
 /** Renders the public JSON of events from their encoded form. An instance reuses a buffer, so it is not thread-safe. */
 public final class EventJson {
@@ -32,11 +32,6 @@ public final class EventJson {
                 .renderEncodedEvent(offset, WireMessage.wrapContent(event.toByteString(), MAX_FIELD_NUMBER));
     }
 
-    public static EventType getType(WireMessage event) {
-        return Objects.requireNonNullElse(
-                EventType.forNumber((int) event.getLong(Event.TYPE_FIELD_NUMBER)), EventType.UNRECOGNIZED);
-    }
-
     /** Returns UTF-8 with no line break, which starts with the property {@code offset} and ends with {@code data}. */
     public byte[] renderEncodedEvent(long offset, WireMessage event) {
         output.startDocument();
@@ -45,7 +40,7 @@ public final class EventJson {
         output.writeNumber("sequence", event.getLong(Event.SEQUENCE_FIELD_NUMBER));
         output.writeNumber("epoch", event.getLong(Event.EPOCH_FIELD_NUMBER));
         output.writeString("owner", event, Event.OWNER_FIELD_NUMBER);
-        output.writeString("type", EnumNames.EVENT_TYPES.getName(getType(event)));
+        output.writeString("type", EnumNames.EVENT_TYPES.getName(WireEvent.readType(event)));
         output.writeOptionalTime("time", event.getLong(Event.TIME_MICROS_FIELD_NUMBER));
         output.writeString("interaction_id", event, Event.INTERACTION_ID_FIELD_NUMBER);
         output.writeOptionalString("leg_id", event, Event.LEG_ID_FIELD_NUMBER);
@@ -64,7 +59,7 @@ public final class EventJson {
             output.writeString("reason", EnumNames.REASONS.getName(Event.Reason.forNumber((int)
                     event.getLong(Event.REASON_FIELD_NUMBER))));
         }
-        if (getType(event) == EventType.CALL_RESYNCHRONIZED) {
+        if (WireEvent.readType(event) == EventType.CALL_RESYNCHRONIZED) {
             output.writeBoolean("live", event.hasField(Event.CALL_FIELD_NUMBER));
             if (event.hasField(Event.CALL_FIELD_NUMBER)) {
                 output.writeNumber(
@@ -91,7 +86,7 @@ public final class EventJson {
                 CallJson.writePlayback(output, event.getMessage(Event.PLAYBACK_FIELD_NUMBER, MAX_FIELD_NUMBER));
             case GATHER -> CallJson.writeGather(output, event.getMessage(Event.GATHER_FIELD_NUMBER, MAX_FIELD_NUMBER));
             case RECORDING -> writeRecording(output, event);
-            case TEXT -> output.writeString(getTextProperty(getType(event)), event, Event.TEXT_FIELD_NUMBER);
+            case TEXT -> output.writeString(getTextProperty(WireEvent.readType(event)), event, Event.TEXT_FIELD_NUMBER);
             case ROLE ->
                 output.writeString("role", EnumNames.ROLES.getName(ConferenceRole.forNumber((int)
                         event.getLong(Event.ROLE_FIELD_NUMBER))));
@@ -167,7 +162,7 @@ public final class EventJson {
     private static void writeQueueStay(JsonOutput output, WireMessage event) {
         WireMessage stay = event.getMessage(Event.QUEUE_STAY_FIELD_NUMBER, MAX_FIELD_NUMBER);
         CallJson.writeQueueStay(output, stay);
-        if (getType(event) == EventType.CALL_DEQUEUED) {
+        if (WireEvent.readType(event) == EventType.CALL_DEQUEUED) {
             output.writeDuration(
                     "wait_ms",
                     event.getLong(Event.TIME_MICROS_FIELD_NUMBER)
@@ -181,7 +176,7 @@ public final class EventJson {
     private static void writeRecording(JsonOutput output, WireMessage event) {
         WireMessage recording = event.getMessage(Event.RECORDING_FIELD_NUMBER, MAX_FIELD_NUMBER);
         CallJson.writeRecording(output, recording);
-        if (getType(event) == EventType.RECORDING_STOPPED) {
+        if (WireEvent.readType(event) == EventType.RECORDING_STOPPED) {
             output.writeDuration(
                     "duration_ms",
                     event.getLong(Event.TIME_MICROS_FIELD_NUMBER)

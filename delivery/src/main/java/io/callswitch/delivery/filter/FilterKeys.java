@@ -1,5 +1,6 @@
 package io.callswitch.delivery.filter;
 
+import io.callswitch.calls.WireEvent;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
@@ -14,7 +15,7 @@ public record FilterKeys(EventType type, Call call, List<Call> sources, List<Cal
 
     public static FilterKeys fromEvent(WireMessage event) {
         return new FilterKeys(
-                EventJson.getType(event),
+                WireEvent.readType(event),
                 new Call(
                         event.getString(Event.CALL_ID_FIELD_NUMBER),
                         event.getString(Event.INTERACTION_ID_FIELD_NUMBER),

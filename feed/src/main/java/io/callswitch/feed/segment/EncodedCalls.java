@@ -1,6 +1,5 @@
 package io.callswitch.feed.segment;
 
-import com.google.protobuf.ByteString;
 import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.feed.Descendants;
@@ -10,14 +9,13 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.StoredCalls;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.wire.WireMessage;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** The live calls after a prefix of the feed, oldest first.  */
+/** The live calls after a prefix of the feed, oldest first. */
 final class EncodedCalls {
     private static final int FORMAT_VERSION = 2;
     private static final int CALL_NUMBER_BITS = 46;
@@ -60,8 +58,7 @@ final class EncodedCalls {
      */
     void applyEvents(EventBatch batch, Long2LongMap closingOffsets) {
         for (int index = 0; index < batch.eventCount(); index++) {
-            ByteString event = batch.getEvent(index);
-            EventHeader header = EventHeader.parse(event);
+            EventHeader header = EventHeader.parse(batch.getEvent(index));
             long callKey = toCallKey(header.callId());
             if (batch.firstOffset() + index <= closingOffsets.get(callKey)) {
                 continue;
@@ -73,14 +70,12 @@ final class EncodedCalls {
             EncodedCall call = callsByKey.get(callKey);
             // A call is unknown after its first event only if that event was lost on every replica.
             if (call != null) {
-                int start = batch.getStart(index);
-                var fields = new WireMessage(batch.getArray(), start, start + event.size(), WireEvent.LAST_FIELD);
-                call.applyEvent(toCallNumber(callKey), fields);
+                call.applyEvent(toCallNumber(callKey), batch.wrapEvent(index, WireEvent.LAST_FIELD));
             }
         }
     }
 
-    /** Returns a superset of the calls that match {@code filter}.  */
+    /** Returns a superset of the calls that match {@code filter}. */
     List<LiveCall> findCandidates(Filter filter, Descendants descendants) {
         long[] agentBits = selectKeyBits(filter.getAgentIdsList());
         long[] queueBits = selectKeyBits(filter.getQueuesList());

@@ -9,8 +9,8 @@ import java.nio.ByteOrder;
 public final class Wire {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     static final int TAG_TYPE_BITS = 3;
-    static final int VARINT_BITS = 7;
-    static final int VARINT_MASK = 0x7f;
+    private static final int VARINT_BITS = 7;
+    private static final int VARINT_MASK = 0x7f;
 
     private Wire() {}
 
@@ -27,6 +27,17 @@ public final class Wire {
             }
         }
         throw createMalformedField(offset);
+    }
+
+    /** Writes {@code value} at {@code offset}, and returns the offset after it. */
+    public static int writeVarint(byte[] bytes, int offset, long value) {
+        int position = offset;
+        long remainder = value;
+        for (; (remainder & ~VARINT_MASK) != 0; remainder >>>= VARINT_BITS) {
+            bytes[position++] = (byte) (remainder | ~VARINT_MASK);
+        }
+        bytes[position] = (byte) remainder;
+        return position + 1;
     }
 
     public static int skipVarint(byte[] bytes, int offset) {

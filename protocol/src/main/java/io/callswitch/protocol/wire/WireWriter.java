@@ -120,7 +120,7 @@ public final class WireWriter extends ResizableBytes {
     public int endContent(int contentOffset) {
         int length = size - contentOffset;
         resizeRange(contentOffset - 1, 1, CodedOutputStream.computeUInt32SizeNoTag(length));
-        return putVarint(contentOffset - 1, length);
+        return Wire.writeVarint(bytes, contentOffset - 1, length);
     }
 
     /** The result shares this writer's memory, so it is valid until {@link #clear}. */
@@ -130,17 +130,7 @@ public final class WireWriter extends ResizableBytes {
 
     void appendVarint(long value) {
         reserveBytes(MAX_VARINT_BYTES);
-        size = putVarint(size, value);
-    }
-
-    private int putVarint(int offset, long value) {
-        int position = offset;
-        long remainder = value;
-        for (; (remainder & ~Wire.VARINT_MASK) != 0; remainder >>>= Wire.VARINT_BITS) {
-            bytes[position++] = (byte) (remainder | ~Wire.VARINT_MASK);
-        }
-        bytes[position] = (byte) remainder;
-        return position + 1;
+        size = Wire.writeVarint(bytes, size, value);
     }
 
     private void writeTag(int field, int wireType) {
