@@ -12,7 +12,7 @@ One switch node with 192 shards, until `/healthz` answers, three alternating run
 | --- | --- | --- | --- |
 | Base | 3.5-4.0 | 109-119 | |
 | `-Dio.netty.jfr.enabled=false` | 3.1-4.3 | 99-107 | Adopted |
-| `-XX:AOTCache`, trained on one start | 1.5-1.8 | 86-93 | Not adopted yet: the 47 MiB cache needs a 10 s training run after each build, and fits only one JDK |
+| `-XX:AOTCache`, trained on one start | 1.5-1.8 | 86-93 | Not adopted: the 47 MiB cache needs a 10 s training run after each build, and fits only one JDK |
 
 ## Collector
 
@@ -57,7 +57,63 @@ minutes (`soak.md`).
 
 After calls became encoded (`switch-cpu.md`), G1 with a 700 MiB initial heap and huge pages paused only 6-14 ms at scale 0.5. In one run on 8
 saturated cores it beat ZGC: 4.2 against 4.5 cores, and a p99 of 137 against 230 ms. At full scale with a fixed 1.5 GiB heap it reached
-270 ms, where ZGC reaches 1.9 s. The choice deserves another comparison.
+270 ms, where ZGC reaches 1.9 s.
 
 With 30 nodes on 8 cores, C2 took over half of a switch node's CPU 100 s after the start, and a run with 102 nodes had not begun its load
 after two minutes. So a local cluster with more nodes than cores uses C1 only. Those two sizes were not repeated afterwards.
+
+## Heap growth was the tail
+
+Single seconds had delivery stalls of 200-900 ms, with no pause in the collector's log. `shift-change` at scale 0.125 on an 8-core virtual
+machine, whose first touch of a page costs about 19 µs. Each cell lists separate runs:
+
+| Heap | p99, ms | Longest latency, ms |
+| --- | --- | --- |
+| ZGC, growing | 411, 62, 45 | 918, 275, 223 |
+| ZGC, 512 MiB touched at the start | 19, 23 | 37, 53 |
+| Generational Shenandoah, growing | 25 | 59 |
+
+ZGC commits memory in the allocating thread, up to 32 MiB at once for an array above 256 KiB. So `init` now writes a `jvm.options` with an
+initial heap for each role, which is touched at the start. `HeapSizer` had four faults of its own:
+
+| Fault | Evidence | Change | After |
+| --- | --- | --- | --- |
+| A burst raised the headroom without bound | 9.7 GiB for six nodes at full scale | Cap it at the retained size plus 128 MiB | 4.0 GiB, together with less allocation in the feed |
+| The limit followed every fluctuation, so memory was released and committed again | By the code | Ignore a decrease of less than a third | Not measured by itself |
+| Garbage in the old generation counted as retained | RSS of 410-546 MiB after 10 minutes, with 82 MB live | Size by major cycles, and start one when half of the headroom is used | 397-417 MiB |
+| Proactive major cycles doubled the number of collections | 69 major and 64 minor cycles on a gateway | `-XX:-ZProactive` | Not measured by itself |
+
+A cycle costs more than its pauses. Afterwards the first call of each compiled method runs a barrier, which was 2-3% of the samples
+of a core thread, in bursts.
+
+In the 10-minute run, `MaxTenuringThreshold=2` kept one node about 30 MiB below its neighbor for 9 minutes, and then 110 MiB above it. With
+`-Xmx256m` too, a node ended at 352 MiB. About 130 MiB of each figure is not heap. A switch node therefore meets the goal of 256 MiB only in the
+first minutes of a peak, before 15 minutes of closed calls have accumulated.
+
+## The collectors again
+
+On the encoded call engine and feed, alternately, at scale 0.3 on 8 cores. G1 had a 64 MiB young generation and huge pages.
+
+| | p50, ms | p99, ms | Server cores | RSS, GiB | Pauses |
+| --- | --- | --- | --- | --- | --- |
+| ZGC (kept) | 6.8, 16.0, 9.4 | 24, 49, 31 | 4.1, 4.1, 4.4 | 2.7, 2.7, 2.8 | Not logged |
+| G1 | 7.9, 8.6, 7.9 | 29, 33, 27 | 4.1, 4.1, 4.3 | 2.4, 2.4, 2.4 | 5-13 ms |
+
+That is a tie. ZGC stays because G1's pauses grow with the load: at full scale they were 7-16 ms about once a second on each of six nodes,
+which alone excludes a p99 under 10 ms. Single runs at full scale, two clusters at a time on 32 cores and before the redesign, gave:
+
+| Options | A switch node's core thread, % | Server cores | p99, ms |
+| --- | --- | --- | --- |
+| ZGC | 83 | 6.9 | 49 |
+| Generational Shenandoah, huge pages | 80 | 6.9 | 36 |
+| G1, 48 MiB young generation, huge pages | 77 | 6.3 | 80 |
+| G1, 16 MiB, huge pages, default inlining | 67 | 6.2 | 33 |
+| Serial, 8 MiB, huge pages | 68 | 6.3 | 64 |
+
+The p99 column means little, because the cluster on the upper 16 cores was usually the slower one, whatever its options.
+
+- **Wrong guess:** huge pages and compressed pointers would remove much of the cache misses' cost. Shenandoah has both, and gained 3 points.
+- Shenandoah would avoid the growth stalls, but its handling of `SoftMaxHeapSize` has reported bugs (JDK-8358529, JDK-8359868, JDK-8372543), and
+  with a timer instead its collector used two to three times the CPU.
+- **Wrong guess:** an AOT cache with method profiles, trained on the benchmark itself, would shorten the cold start. The longest latency of the first
+  seconds was 1,386 and 1,404 ms with it, and 1,467 without.
