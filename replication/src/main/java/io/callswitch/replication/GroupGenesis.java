@@ -5,7 +5,6 @@ import io.callswitch.replication.group.Members;
 import io.callswitch.replication.group.RaftLog;
 import io.callswitch.replication.proto.GroupConfiguration;
 import io.callswitch.replication.proto.GroupMember;
-import io.callswitch.storage.GroupStore.SnapshotHeader;
 import io.callswitch.storage.Storage;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.List;
@@ -38,19 +37,6 @@ public final class GroupGenesis {
         }
         log.commitThrough(log.getLastIndex());
         log.saveCommitIndex();
-    }
-
-    /** Writes the members and {@code snapshot} at index 1, and runs {@code callback} once they are durable. */
-    public static void writeGroupWithSnapshot(
-            Storage storage, int groupId, List<Member> members, ByteString snapshot, Runnable callback) {
-        ByteString configuration =
-                createMembers(groupId, members).getConfiguration().toByteString();
-        createLog(storage, groupId);
-        storage.openGroup(groupId)
-                .saveSnapshot(
-                        new SnapshotHeader(1, TERM, configuration),
-                        () -> snapshot,
-                        () -> storage.runAfterSync(callback));
     }
 
     private static RaftLog createLog(Storage storage, int groupId) {

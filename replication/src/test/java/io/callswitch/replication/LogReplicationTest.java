@@ -4,6 +4,7 @@ import static io.callswitch.replication.Scenario.GROUP;
 import static io.callswitch.replication.Scenario.SECOND;
 import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.replication.peer.LogMessage.Append;
@@ -169,5 +170,14 @@ class LogReplicationTest {
 
         assertThat(scenario.getLog("d").getAppliedIndex()).isEqualTo(index);
         assertThat(scenario.getReplication("d").isReady()).isFalse();
+    }
+
+    @Test
+    void refusesSecondGenesisOfGroup() {
+        var stopped = new Scenario(1, List.of("a"));
+        stopped.cluster.createGroup(Scenario.GROUP, List.of("a"), List.of(), null);
+
+        assertThatThrownBy(() -> stopped.cluster.createGroup(Scenario.GROUP, List.of("a"), List.of(), null))
+                .hasMessageContaining("Group 0 already exists");
     }
 }

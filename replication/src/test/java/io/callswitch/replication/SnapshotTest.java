@@ -1,14 +1,10 @@
 package io.callswitch.replication;
 
-import static io.callswitch.replication.Scenario.GROUP;
 import static io.callswitch.replication.Scenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.callswitch.replication.peer.LogMessage;
 import io.callswitch.testkit.DelayRange;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -81,26 +77,5 @@ class SnapshotTest {
         scenario.simulation.runFor(SECOND);
 
         assertThat(scenario.getStore("a").getSnapshotHeader().index()).isPositive();
-    }
-
-    @Test
-    void startsFromGenesisSnapshot() {
-        scenario.getStateMachine("a").hash = 42;
-        ByteString snapshot = scenario.getStateMachine("a").captureSnapshot().get();
-        var group = new Scenario(1, List.of("a"));
-        group.cluster.editStorage(
-                "a",
-                storage -> GroupGenesis.writeGroupWithSnapshot(
-                        storage,
-                        GROUP,
-                        List.of(new GroupGenesis.Member("a", storage.getStorageId(), true)),
-                        snapshot,
-                        () -> {}));
-        assertThatThrownBy(() -> group.cluster.createGroup(GROUP, List.of("a"), List.of(), null))
-                .hasMessageContaining("Group 0 already exists");
-
-        group.cluster.startNodes();
-
-        assertThat(group.getStateMachine(group.waitForLeader()).hash).isEqualTo(42);
     }
 }
