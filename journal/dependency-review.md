@@ -11,7 +11,7 @@ were not available. The RFCs, the JDK, LZ4 and BoringSSL were not reread. Each f
 
 | Fault | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| A filtered catch-up could keep its whole backlog in the heap | `DecodedEventCache` holds 8,192 events, each a view of the array of a read of 224 to 448 KiB. By calculation, a sparse filter retains gigabytes per loop. | The cache copies the event | `DecodedEventCacheTest` |
+| A filtered catch-up could keep its whole backlog in the heap | `RenderedEventCache` holds 8,192 events, each a view of the array of a read of 224 to 448 KiB. By calculation, a sparse filter retains gigabytes per loop. | The cache copies the event | `RenderedEventCacheTest` |
 | Fragmented WebSocket messages bypassed the backpressure: a paused socket took all 64 MiB of the test | `MessageAggregator` calls `read()` whenever a read ends inside a message and `autoRead` is off. HTTP bodies use the same class. | `ReadRequestFilter`, placed after TLS so that handshakes continue | `HttpServerTest.stopsReading*` |
 | Over 128 pipelined HTTP requests reset the connection, with no error message | The default `maxPipelineDepth` of `HttpServerCodec` | A limit above what one read can hold | `HttpServerTest.answersAThousandPipelinedRequests` |
 | A sequencer that cannot unpack zstd-jni started normally, so all of them would stop at the first peak | The library loads at first use, and only a busy feed is compressed | Feed replicas load it at the start, and the error names the directory setting | `NodeMainTest` |

@@ -59,7 +59,7 @@ public final class CallQueries {
     public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<Journal>> callback) {
         core.execute(() -> journalQueue.<JournalPage, Journal>runQuery(
                 onRead -> feed.readJournal(callId, afterSequence, maxEvents, onRead),
-                CallQueries::decodeJournal,
+                CallQueries::renderJournal,
                 callback));
     }
 
@@ -79,7 +79,7 @@ public final class CallQueries {
         return new Snapshot(snapshot.offset(), new ComputedList<>(indexes.length, index -> calls.get(indexes[index])));
     }
 
-    private static Journal decodeJournal(JournalPage page) {
+    private static Journal renderJournal(JournalPage page) {
         var renderer = new EventJson();
         List<FeedEvent> events = page.entries().stream()
                 .map(entry -> new FeedEvent(

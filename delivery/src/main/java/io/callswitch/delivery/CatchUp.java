@@ -25,7 +25,7 @@ final class CatchUp {
     private final PageLoader renderedLoader;
     private final PageLoader compactLoader;
     private final CycleEndTask readTask;
-    private final DecodedEventCache decodedEvents = new DecodedEventCache();
+    private final RenderedEventCache renderedEvents = new RenderedEventCache();
     private final Deque<BacklogReader> readyReaders = new ArrayDeque<>();
     private long previousLiveBytes;
     private long previousWriteCount;
@@ -42,7 +42,7 @@ final class CatchUp {
         renderedLoader = new PageLoader(
                 context, fanOut, renderedCache, batch -> new RenderedPage(batch, expectedEncoders), this::addReader);
         compactLoader = new PageLoader(
-                context, fanOut, compactCache, batch -> new CompactPage(batch, decodedEvents), this::addReader);
+                context, fanOut, compactCache, batch -> new CompactPage(batch, renderedEvents), this::addReader);
         readTask = new CycleEndTask(context.scheduler(), this::serveReaders);
     }
 
@@ -68,7 +68,7 @@ final class CatchUp {
         if (!readyReaders.isEmpty()) {
             context.scheduler().execute(readTask::requestRun);
         } else if (getReaderCount() == 0) {
-            decodedEvents.clear();
+            renderedEvents.clear();
         }
     }
 
@@ -96,7 +96,7 @@ final class CatchUp {
     }
 
     /**
-     * A turn is one stored page, so that readers that start together stay together and share decoded events. It takes
+     * A turn is one stored page, so that readers that start together stay together and share rendered events. It takes
      * any number of recent pages, which are so small that new ones would outpace a reader that got one a turn.
      */
     private void serveReader(BacklogReader reader, ScanBudget budget) {

@@ -6,21 +6,21 @@ import io.callswitch.feed.EventBatch;
 import java.util.List;
 
 /**
- * A page that keeps its events encoded, with their signatures, and decodes only its readers' candidates. Decoded events
+ * A page that keeps its events encoded, with their signatures, and renders only its readers' candidates. Rendered events
  * are dozens of objects each, so a large cache of them would lengthen every garbage collection.
  */
 final class CompactPage extends EventPage {
-    /** Decoding an event costs about as much as matching this many. */
-    private static final int MATCHES_PER_DECODE = 8;
+    /** Rendering an event costs about as much as matching this many. */
+    private static final int MATCHES_PER_RENDERING = 8;
 
     private static final List<IndexedField> FIELDS = List.of(IndexedField.values());
 
     private final long[][] signatures;
-    private final DecodedEventCache decodedEvents;
+    private final RenderedEventCache renderedEvents;
 
-    CompactPage(EventBatch batch, DecodedEventCache decodedEvents) {
+    CompactPage(EventBatch batch, RenderedEventCache renderedEvents) {
         super(batch);
-        this.decodedEvents = decodedEvents;
+        this.renderedEvents = renderedEvents;
         signatures = new long[FIELDS.size()][getEventCount()];
     }
 
@@ -37,10 +37,10 @@ final class CompactPage extends EventPage {
 
     @Override
     FeedEvent getEvent(int index, ScanBudget budget) {
-        FeedEvent event = decodedEvents.findEvent(getFirstOffset() + index);
+        FeedEvent event = renderedEvents.findEvent(getFirstOffset() + index);
         if (event == null) {
-            budget.chargeScan(MATCHES_PER_DECODE, 0);
-            event = decodedEvents.decodeEvent(this, index);
+            budget.chargeScan(MATCHES_PER_RENDERING, 0);
+            event = renderedEvents.renderEvent(this, index);
         }
         return event;
     }

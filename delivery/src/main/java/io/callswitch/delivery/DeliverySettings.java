@@ -12,7 +12,7 @@ import io.callswitch.feed.FeedSettings;
  * @param maxRoundIntervalMicros the limit on that spacing
  * @param roundBytes the size of the live events that one round sends
  * @param maxPendingBytes the live events that may wait for a round; past it a loop's streams catch up from the feed
- * @param recentBytes the size of the latest events that stay decoded
+ * @param recentBytes the size of the latest events that stay rendered
  * @param pageBytes the size of one catch-up page
  * @param pagesPerRead the pages of one read ahead. A read crosses four threads and must finish before the next starts.
  * @param pageCacheBytes the size of a gateway's cached pages for filtered catch-up

@@ -46,7 +46,7 @@ final class EventDispatcher implements FeedListener {
 
     @Override
     public void onEvents(EventBatch batch) {
-        skipTo(batch.firstOffset() - 1);
+        skipTo(batch.getFirstOffset() - 1);
         while (lastOffset < batch.getLastOffset()) {
             EventBatch prefix = batch.sliceAfter(lastOffset).slicePrefix(maxPageBytes - byteCount);
             batches.add(prefix);
@@ -86,7 +86,7 @@ final class EventDispatcher implements FeedListener {
                         .distinct()
                         .toList();
         var page = new RenderedPage(
-                EventBatch.concatenateBatches(batches.getFirst().firstOffset(), batches), encoders);
+                EventBatch.concatenateBatches(batches.getFirst().getFirstOffset(), batches), encoders);
         if (byteCount >= largePageBytes && metrics.liveStreams.sum() > 0 && preparingCount < MAX_PREPARING_PAGES) {
             Worker worker = workers.size() < WORKER_COUNT ? core.createWorker("render") : workers.remove();
             workers.add(worker);

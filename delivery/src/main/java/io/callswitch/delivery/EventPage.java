@@ -23,7 +23,7 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
     abstract long[] getSignatures(IndexedField field, ScanBudget budget);
 
     final long getFirstOffset() {
-        return batch.firstOffset();
+        return batch.getFirstOffset();
     }
 
     final long getLastOffset() {
@@ -31,7 +31,7 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
     }
 
     final int getEventCount() {
-        return batch.eventCount();
+        return batch.getEventCount();
     }
 
     final long getByteCount() {

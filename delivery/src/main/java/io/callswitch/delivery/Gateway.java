@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * Serves consumers from the local replica of the feed. The core thread only hands encoded events to the {@link
- * DeliveryLoop}s, which decode, match and send them.
+ * DeliveryLoop}s, which render, match and send them.
  */
 public final class Gateway {
     private final Scheduler core;

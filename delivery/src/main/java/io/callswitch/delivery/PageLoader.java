@@ -34,7 +34,7 @@ final class PageLoader {
     private final Consumer<BacklogReader> onReaderReady;
     private final PageCache cache;
     private final LongSet readingAfterOffsets = new LongOpenHashSet();
-    private final List<EventPage> decodingPages = new ArrayList<>();
+    private final List<EventPage> preparingPages = new ArrayList<>();
     private final Queue<Worker> workers = new ArrayDeque<>();
     private long reportedCacheBytes;
     private Scheduler.Timer clearTimer = () -> {};
@@ -150,7 +150,7 @@ final class PageLoader {
         if (!lane.hasCapacity()) {
             return;
         }
-        EventPage page = findLoadedOrDecodingPage(afterOffset + 1);
+        EventPage page = findLoadedOrPreparingPage(afterOffset + 1);
         if (page != null) {
             readAhead(page, pageCount - 1, lane);
         } else if (readingAfterOffsets.add(afterOffset)) {
@@ -177,8 +177,8 @@ final class PageLoader {
         return readers;
     }
 
-    private @Nullable EventPage findLoadedOrDecodingPage(long offset) {
-        for (EventPage page : decodingPages) {
+    private @Nullable EventPage findLoadedOrPreparingPage(long offset) {
+        for (EventPage page : preparingPages) {
             if (page.containsOffset(offset)) {
                 return page;
             }
@@ -203,20 +203,20 @@ final class PageLoader {
             requestMissingPages();
         };
         Consumer<EventBatch> onSuccess = batch -> {
-            if (batch.eventCount() == 0) {
+            if (batch.getEventCount() == 0) {
                 onFailure.accept(new Problem(
                         ErrorCode.UNAVAILABLE, "This gateway has no event after offset " + afterOffset + "."));
                 return;
             }
-            if (batch.firstOffset() != afterOffset + 1) {
+            if (batch.getFirstOffset() != afterOffset + 1) {
                 throw new IllegalStateException(
-                        "A read after offset " + afterOffset + " started at offset " + batch.firstOffset());
+                        "A read after offset " + afterOffset + " started at offset " + batch.getFirstOffset());
             }
             readingAfterOffsets.remove(afterOffset);
             List<EventPage> pages = splitBatch(batch);
             lane.loadCount += pages.size() - 1;
             context.metrics().pageReads.add(pages.size());
-            pages.forEach(page -> decodePage(page, lane));
+            pages.forEach(page -> preparePage(page, lane));
             readAhead(pages.getLast(), pageCount - pages.size(), lane);
         };
         context.feedClient()
@@ -230,7 +230,7 @@ final class PageLoader {
     }
 
     private List<EventPage> splitBatch(EventBatch batch) {
-        int eventCount = batch.eventCount();
+        int eventCount = batch.getEventCount();
         int pageCount = Math.clamp(batch.countBytes() / context.settings().pageBytes(), 1, eventCount);
         int eventsPerPage = Math.ceilDiv(eventCount, pageCount);
         List<EventPage> pages = new ArrayList<>();
@@ -240,12 +240,12 @@ final class PageLoader {
         return pages;
     }
 
-    private void decodePage(EventPage page, Lane lane) {
+    private void preparePage(EventPage page, Lane lane) {
         Worker worker = workers.size() < WORKER_COUNT ? context.scheduler().createWorker("catch-up") : workers.remove();
         workers.add(worker);
-        decodingPages.add(page);
+        preparingPages.add(page);
         worker.execute(page::prepare, () -> {
-            decodingPages.remove(page);
+            preparingPages.remove(page);
             lane.loadCount--;
             cache.addPage(page);
             reportCacheSize();

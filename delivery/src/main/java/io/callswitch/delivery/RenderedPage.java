@@ -12,7 +12,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A page whose events are all decoded and rendered once, by the first thread that needs them. Thread-safe. */
+/** A page whose events are all rendered once, by the first thread that needs them. Thread-safe. */
 final class RenderedPage extends EventPage {
     /** Not a monitor, because a contended one keeps its object alive in young collections; see journal/json-rendering.md. */
     private final Lock lock = new ReentrantLock();

@@ -50,18 +50,18 @@ public final class EventBatch {
         int position = 0;
         int eventCount = 0;
         for (EventBatch batch : batches) {
-            batch.block().copyTo(block, position);
+            batch.getBlock().copyTo(block, position);
             position += (int) batch.countBytes();
             eventCount += batch.eventCount;
         }
         return new EventBatch(firstOffset, eventCount, block);
     }
 
-    public long firstOffset() {
+    public long getFirstOffset() {
         return firstOffset;
     }
 
-    public int eventCount() {
+    public int getEventCount() {
         return eventCount;
     }
 
@@ -70,7 +70,7 @@ public final class EventBatch {
         return firstOffset + eventCount - 1;
     }
 
-    /** Returns the size of {@link #block}. */
+    /** Returns the size of {@link #getBlock}. */
     public long countBytes() {
         return (long) getPrefixPosition(eventCount) - getPrefixPosition(0);
     }
@@ -85,12 +85,12 @@ public final class EventBatch {
     }
 
     /** Returns a view of the events. */
-    public List<ByteString> events() {
+    public List<ByteString> getEvents() {
         return new ComputedList<>(eventCount, this::getEvent);
     }
 
     /** Returns a view of the events, each after its length. */
-    public ByteString block() {
+    public ByteString getBlock() {
         return UnsafeByteOperations.unsafeWrap(array, getPrefixPosition(0), (int) countBytes());
     }
 
@@ -126,7 +126,9 @@ public final class EventBatch {
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof EventBatch batch && firstOffset == batch.firstOffset && block().equals(batch.block());
+        return other instanceof EventBatch batch
+                && firstOffset == batch.firstOffset
+                && getBlock().equals(batch.getBlock());
     }
 
     @Override

@@ -140,7 +140,7 @@ final class FeedState {
     /** Takes the events out of {@code events}. */
     EventBatch assignOffsets(EventBlockBuilder events, long timeMicros) {
         var batch = new EventBatch(endOffset + 1, events.getEventCount(), events.takeBlock());
-        timeline.recordTime(batch.firstOffset(), timeMicros);
+        timeline.recordTime(batch.getFirstOffset(), timeMicros);
         endOffset = batch.getLastOffset();
         return batch;
     }

@@ -137,7 +137,7 @@ final class FeedCluster {
             switch (this.<EventBatch>awaitResult(callback -> feed.readEvents(afterOffset, 1000, callback))) {
                 case Result.Success<EventBatch>(var batch) -> {
                     offset = batch.getLastOffset();
-                    assertThat(batch.events()).isEqualTo(appliedEvents.subList((int) afterOffset, (int) offset));
+                    assertThat(batch.getEvents()).isEqualTo(appliedEvents.subList((int) afterOffset, (int) offset));
                 }
                 case Result.Failure<EventBatch>(var problem) -> {
                     if (problem.code() == ErrorCode.CURSOR_EXPIRED) {
@@ -151,9 +151,9 @@ final class FeedCluster {
     }
 
     private void recordEvents(EventBatch batch) {
-        assertThat(batch.firstOffset()).isLessThanOrEqualTo(appliedEvents.size() + 1);
-        appliedEvents.addAll(batch.sliceAfter(appliedEvents.size()).events());
-        assertThat(batch.events())
-                .isEqualTo(appliedEvents.subList((int) batch.firstOffset() - 1, (int) batch.getLastOffset()));
+        assertThat(batch.getFirstOffset()).isLessThanOrEqualTo(appliedEvents.size() + 1);
+        appliedEvents.addAll(batch.sliceAfter(appliedEvents.size()).getEvents());
+        assertThat(batch.getEvents())
+                .isEqualTo(appliedEvents.subList((int) batch.getFirstOffset() - 1, (int) batch.getLastOffset()));
     }
 }

@@ -88,7 +88,7 @@ class FeedFaultTest {
         int afterOffset = cluster.simulation.getRandom().nextInt((int) feed.getEndOffset() + 1);
         feed.readEvents(afterOffset, 20_000, result -> {
             if (result instanceof Result.Success<EventBatch>(var batch)) {
-                assertThat(batch.events())
+                assertThat(batch.getEvents())
                         .isEqualTo(cluster.appliedEvents.subList(afterOffset, (int) batch.getLastOffset()));
             }
         });

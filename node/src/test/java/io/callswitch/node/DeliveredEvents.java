@@ -29,9 +29,9 @@ final class DeliveredEvents implements FeedListener {
 
     @Override
     public void onEvents(EventBatch batch) {
-        for (int index = 0; index < batch.events().size(); index++) {
-            Event event = parseEvent(batch.events().get(index));
-            long offset = batch.firstOffset() + index;
+        for (int index = 0; index < batch.getEvents().size(); index++) {
+            Event event = parseEvent(batch.getEvents().get(index));
+            long offset = batch.getFirstOffset() + index;
             assertThat(eventsByOffset.computeIfAbsent(offset, _ -> event))
                     .as("offset %d", offset)
                     .isEqualTo(event);

@@ -203,7 +203,7 @@ final class TestCluster {
         while (feed.getFloorOffset() + events.size() < feed.getEndOffset()) {
             EventBatch batch =
                     waitForValue(callback -> feed.readEvents(feed.getFloorOffset() + events.size(), 1 << 20, callback));
-            batch.events().forEach(event -> events.add(DeliveredEvents.parseEvent(event)));
+            batch.getEvents().forEach(event -> events.add(DeliveredEvents.parseEvent(event)));
         }
         return events;
     }

@@ -29,11 +29,11 @@ public record OffsetMap(OffsetHistory history) {
     }
 
     public EventBatch toStoredBatch(EventBatch batch) {
-        return batch.withFirstOffset(toStored(batch.firstOffset()));
+        return batch.withFirstOffset(toStored(batch.getFirstOffset()));
     }
 
     public EventBatch toPublicBatch(EventBatch batch) {
-        return batch.withFirstOffset(toPublic(batch.firstOffset()));
+        return batch.withFirstOffset(toPublic(batch.getFirstOffset()));
     }
 
     public JournalPage toPublicPage(JournalPage page) {

@@ -105,8 +105,8 @@ final class ActiveSegment implements Segment {
     void appendBlock(EventBatch events) {
         var block = EventBlock.newBuilder()
                 .setFirstOffset(lastOffset + 1)
-                .setEventCount(events.eventCount())
-                .setEvents(events.block());
+                .setEventCount(events.getEventCount())
+                .setEvents(events.getBlock());
         indexBlock(file.appendRecord(SegmentRecord.newBuilder().setBlock(block)), events);
         if (file.getSize() - syncedBytes >= MAX_SYNC_BYTES) {
             sync();
@@ -228,7 +228,7 @@ final class ActiveSegment implements Segment {
         int blockNumber = blockPositions.size();
         blockFirstOffsets.add(lastOffset + 1);
         blockPositions.add(position);
-        for (int index = 0; index < events.eventCount(); index++) {
+        for (int index = 0; index < events.getEventCount(); index++) {
             EventHeader event = EventHeader.parse(events.getEvent(index));
             lastOffset++;
             lineage.applyEvent(event);

@@ -31,7 +31,7 @@ public final class CallQueries {
         boolean found = false;
         for (BlockAddress address : findJournalBlocks(callId, afterSequence)) {
             EventBatch block = address.readBlock().sliceAfter(afterOffset);
-            for (int index = 0; index < block.eventCount(); index++) {
+            for (int index = 0; index < block.getEventCount(); index++) {
                 EventHeader header = EventHeader.parse(block.getEvent(index));
                 if (header.hasSource(callId)) {
                     found = true;
@@ -48,7 +48,7 @@ public final class CallQueries {
                         return new JournalPage(List.copyOf(entries), true, List.of());
                     }
                     entries.add(new JournalPage.Entry(
-                            block.firstOffset() + index, Messages.copyField(block.getEvent(index))));
+                            block.getFirstOffset() + index, Messages.copyField(block.getEvent(index))));
                 }
             }
         }
@@ -65,14 +65,14 @@ public final class CallQueries {
         for (Segment segment : segments) {
             for (int blockNumber : segment.findBlocks(sequences.keySet())) {
                 EventBatch block = segment.readBlock(blockNumber).sliceAfter(afterOffset);
-                for (int index = 0; index < block.eventCount(); index++) {
+                for (int index = 0; index < block.getEventCount(); index++) {
                     EventHeader header = EventHeader.parse(block.getEvent(index));
                     Long throughSequence = sequences.get(header.callId());
                     if (throughSequence != null) {
                         lastSequences.merge(
                                 header.callId(), Math.max(header.sequence(), header.liveSequence()), Math::max);
                         if (header.sequence() <= throughSequence) {
-                            offsets.add(block.firstOffset() + index);
+                            offsets.add(block.getFirstOffset() + index);
                         }
                     }
                 }
@@ -122,7 +122,7 @@ public final class CallQueries {
 
     /** Returns true only if no earlier block holds an event of the call after {@code afterSequence}. */
     private static boolean canStartAt(BlockAddress address, String callId, long afterSequence) {
-        return address.readBlock().events().stream()
+        return address.readBlock().getEvents().stream()
                 .map(EventHeader::parse)
                 .anyMatch(header -> header.callId().equals(callId)
                         && !header.isResynchronization()

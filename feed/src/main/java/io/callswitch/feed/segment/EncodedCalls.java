@@ -57,10 +57,10 @@ final class EncodedCalls {
      * has every call that the batch closes, and the caller has removed those calls.
      */
     void applyEvents(EventBatch batch, Long2LongMap closingOffsets) {
-        for (int index = 0; index < batch.eventCount(); index++) {
+        for (int index = 0; index < batch.getEventCount(); index++) {
             EventHeader header = EventHeader.parse(batch.getEvent(index));
             long callKey = toCallKey(header.callId());
-            if (batch.firstOffset() + index <= closingOffsets.get(callKey)) {
+            if (batch.getFirstOffset() + index <= closingOffsets.get(callKey)) {
                 continue;
             }
             // A resynchronization has sequence 0.

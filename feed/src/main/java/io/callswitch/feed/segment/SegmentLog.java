@@ -81,7 +81,7 @@ public final class SegmentLog {
         long blockBytes = 0;
         long lastOffset = getLastOffset();
         for (EventBatch batch : batches) {
-            while (batch.firstOffset() <= lastOffset + 1 && lastOffset < batch.getLastOffset()) {
+            while (batch.getFirstOffset() <= lastOffset + 1 && lastOffset < batch.getLastOffset()) {
                 EventBatch part = batch.sliceAfter(lastOffset)
                         .sliceThrough(run.getDetachedOffset() - 1)
                         .slicePrefix(settings.blockBytes() - blockBytes);

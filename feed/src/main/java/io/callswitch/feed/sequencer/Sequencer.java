@@ -47,7 +47,7 @@ public final class Sequencer {
         Truncation gap = entry.gap();
         if (entry.hasRemoteSource() || holdback.holdsCallOfShard(entry.shard()) || lostSources.hasTruncations()) {
             List<ByteString> events =
-                    new EventBatch(0, entry.eventCount(), entry.events().toByteArray()).events();
+                    new EventBatch(0, entry.eventCount(), entry.events().toByteArray()).getEvents();
             // The live calls bound the events of a gap, and held joins may be waiting for them.
             EventHeader refusedEvent =
                     gap == null && getHeldBytes() >= maxHoldbackBytes ? findEventToHold(events) : null;

@@ -36,8 +36,8 @@ final class CopySource {
             EventBatch batch = log.readEvents(
                     request.getAfterOffset(), log.findSegmentEnd(request.getAfterOffset() + 1), chunkBytes);
             reply.setEvents(CopyReply.Events.newBuilder()
-                    .setEventCount(batch.eventCount())
-                    .setBlock(batch.block()));
+                    .setEventCount(batch.getEventCount())
+                    .setBlock(batch.getBlock()));
         }
         return reply.build();
     }

@@ -35,7 +35,7 @@ final class EventCache {
     /** Returns the offset before the first cached event above {@code offset}, or else {@code endOffset}. */
     long findGapEnd(long offset, long endOffset) {
         var next = batchesByLastOffset.higherEntry(offset);
-        return next == null ? endOffset : next.getValue().firstOffset() - 1;
+        return next == null ? endOffset : next.getValue().getFirstOffset() - 1;
     }
 
     /** Returns the batches that continue from {@code offset} with no gap. The first may begin earlier. */
@@ -43,7 +43,7 @@ final class EventCache {
         List<EventBatch> batches = new ArrayList<>();
         long lastOffset = offset;
         for (EventBatch cached : batchesByLastOffset.tailMap(offset, false).values()) {
-            if (cached.firstOffset() > lastOffset + 1) {
+            if (cached.getFirstOffset() > lastOffset + 1) {
                 break;
             }
             batches.add(cached);
@@ -58,7 +58,7 @@ final class EventCache {
         long lastOffset = afterOffset;
         long remainingBytes = Math.max(1, maxBytes);
         for (EventBatch cached : batchesByLastOffset.tailMap(afterOffset, false).values()) {
-            if (cached.firstOffset() > lastOffset + 1 || remainingBytes <= 0) {
+            if (cached.getFirstOffset() > lastOffset + 1 || remainingBytes <= 0) {
                 break;
             }
             EventBatch part = cached.sliceAfter(lastOffset).slicePrefix(remainingBytes);

@@ -107,7 +107,7 @@ public final class EventCopier {
                         gapOffset + 1,
                         reply.getEvents().getEventCount(),
                         reply.getEvents().getBlock().toByteArray());
-                copiedEventCount += batch.eventCount();
+                copiedEventCount += batch.getEventCount();
                 store.update(log -> log.appendEvents(List.of(batch)), this::finishChunk);
             }
             case CHECKPOINT_CHUNK -> handleCheckpointChunk(senderId, reply.getCheckpointChunk());

@@ -125,7 +125,7 @@ public final class EventStore {
     public void appendEvents(EventBatch batch) {
         cache.addBatch(batch);
         endOffset = batch.getLastOffset();
-        if (contiguousOffset >= batch.firstOffset() - 1) {
+        if (contiguousOffset >= batch.getFirstOffset() - 1) {
             contiguousOffset = Math.max(contiguousOffset, endOffset);
         }
         unsubmittedBytes += batch.countBytes();
@@ -170,7 +170,7 @@ public final class EventStore {
             return;
         }
         EventBatch cached = cache.readEvents(afterOffset, maxBytes);
-        if (afterOffset >= endOffset || !cached.events().isEmpty()) {
+        if (afterOffset >= endOffset || !cached.getEvents().isEmpty()) {
             callback.accept(Result.of(cached));
             return;
         }

@@ -66,7 +66,7 @@ class FeedEntriesTest {
     private static List<ByteString> decodeEvents(ByteString payload) {
         return PublishedEntry.decodeEntries(FeedEntries.decodeEntry(payload).getPublication()).stream()
                 .flatMap(entry ->
-                        new EventBatch(1, entry.eventCount(), entry.events().toByteArray()).events().stream())
+                        new EventBatch(1, entry.eventCount(), entry.events().toByteArray()).getEvents().stream())
                 .toList();
     }
 

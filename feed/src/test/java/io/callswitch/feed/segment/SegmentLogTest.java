@@ -39,8 +39,9 @@ class SegmentLogTest {
         SegmentLog log = openLog();
         for (int offset = 0; offset < script.getEvents().size(); offset++) {
             EventBatch batch = log.readEvents(offset, Long.MAX_VALUE, 500);
-            assertThat(batch.events()).isNotEmpty().isEqualTo(script.getEvents().subList(offset, (int)
-                    batch.getLastOffset()));
+            assertThat(batch.getEvents())
+                    .isNotEmpty()
+                    .isEqualTo(script.getEvents().subList(offset, (int) batch.getLastOffset()));
         }
         assertThat(listSegmentFiles()).hasSizeGreaterThan(3);
     }
@@ -332,6 +333,6 @@ class SegmentLogTest {
         return log.getLastOffset() < log.getFirstOffset()
                 ? List.of()
                 : log.readEvents(log.getFirstOffset() - 1, Long.MAX_VALUE, Integer.MAX_VALUE)
-                        .events();
+                        .getEvents();
     }
 }

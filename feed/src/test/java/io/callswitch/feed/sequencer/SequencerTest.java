@@ -114,7 +114,7 @@ class SequencerTest {
             EventHeader result = target.takeEntry(entry, maxHoldbackBytes, block);
             refusedEvent = refusedEvent == null ? result : refusedEvent;
         }
-        events.addAll(new EventBatch(1, block.getEventCount(), block.takeBlock()).events());
+        events.addAll(new EventBatch(1, block.getEventCount(), block.takeBlock()).getEvents());
         return refusedEvent;
     }
 

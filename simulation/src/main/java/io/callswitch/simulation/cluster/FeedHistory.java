@@ -37,8 +37,8 @@ public final class FeedHistory implements FeedListener {
 
     @Override
     public void onEvents(EventBatch batch) {
-        long offset = batch.firstOffset();
-        for (ByteString encoded : batch.events()) {
+        long offset = batch.getFirstOffset();
+        for (ByteString encoded : batch.getEvents()) {
             if (offset > events.size()) {
                 addEvent(offset, encoded);
             } else if (!encodedEvents.get((int) offset - 1).equals(encoded)) {

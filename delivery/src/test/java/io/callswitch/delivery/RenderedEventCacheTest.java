@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-class DecodedEventCacheTest {
+class RenderedEventCacheTest {
     @Test
     void sharesNoMemoryWithThePageOfACachedEvent() {
         Event event = Event.newBuilder().setCallId("c0-1").setSequence(3).build();
         var batch = new EventBatch(7, List.of(event.toByteString(), event.toByteString()));
-        var cache = new DecodedEventCache();
-        cache.decodeEvent(new CompactPage(batch, cache), 1);
+        var cache = new RenderedEventCache();
+        cache.renderEvent(new CompactPage(batch, cache), 1);
 
         Arrays.fill(batch.wrapEvent(1, WireEvent.LAST_FIELD).getArray(), (byte) 0);
 

@@ -5,8 +5,8 @@ import io.callswitch.protocol.wire.WireMessage;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The latest events that one loop decoded from compact pages. In a storm, several readers need each of them. */
-final class DecodedEventCache {
+/** The latest events that one loop rendered from compact pages. In a storm, several readers need each of them. */
+final class RenderedEventCache {
     private static final int CAPACITY = 8192;
 
     private final @Nullable FeedEvent[] events = new FeedEvent[CAPACITY];
@@ -19,7 +19,7 @@ final class DecodedEventCache {
     }
 
     /** Copies the event, because a view would keep the array of a whole read in memory after its pages are evicted. */
-    FeedEvent decodeEvent(EventPage page, int index) {
+    FeedEvent renderEvent(EventPage page, int index) {
         byte[] copy = page.getEncodedEvent(index).toByteArray();
         var event = new FeedEvent(
                 page.getFirstOffset() + index,
