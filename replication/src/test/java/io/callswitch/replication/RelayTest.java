@@ -63,10 +63,10 @@ class RelayTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"b", "d"})
-    void routesAroundAPausedRelay(String pausedId) {
+    void routesAroundAPausedRelayBeforeItTimesOut(String pausedId) {
         scenario.getMachine(pausedId).pause();
 
-        long lastIndex = proposeEntries(100);
+        long lastIndex = proposeEntries(45);
 
         assertApplied(
                 LEARNERS.stream().filter(nodeId -> !nodeId.equals(pausedId)).toList(), lastIndex);

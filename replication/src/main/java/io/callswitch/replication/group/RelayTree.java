@@ -5,7 +5,9 @@ import io.callswitch.replication.proto.RelayPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ final class RelayTree {
     /** A route's index is its priority for a source near the leader. */
     private final List<LearnerRoute> routes = new ArrayList<>();
 
+    private final Map<Replicator, Long> voterMatchIndexes = new HashMap<>();
+    private final List<Replicator> stalledVoters = new ArrayList<>();
     private List<Replicator> voters = List.of();
     private long windowBytes;
     private int windowTicks;
@@ -62,6 +66,7 @@ final class RelayTree {
 
     void setMembers(List<Replicator> members, List<Replicator> newVoters) {
         voters = newVoters;
+        voterMatchIndexes.clear();
         List<Replicator> learners = new ArrayList<>(members);
         learners.removeAll(voters);
         routes.removeIf(route -> !learners.contains(route.getLearner()));
@@ -88,6 +93,7 @@ final class RelayTree {
         if (++windowTicks == RATE_WINDOW_TICKS) {
             closeWindow();
         }
+        findStalledVoters(dueIndex);
         List<LearnerRoute> slowRoutes = new ArrayList<>();
         for (LearnerRoute route : routes) {
             if (route.onTick(dueIndex, voters)) {
@@ -97,6 +103,16 @@ final class RelayTree {
         slowRoutes.forEach(route -> demoteRoute(route, dueIndex));
         assignRelays();
         return relaying;
+    }
+
+    private void findStalledVoters(long dueIndex) {
+        stalledVoters.clear();
+        for (Replicator voter : voters) {
+            Long previousIndex = voterMatchIndexes.put(voter, voter.getMatchIndex());
+            if (previousIndex != null && previousIndex == voter.getMatchIndex() && previousIndex < dueIndex) {
+                stalledVoters.add(voter);
+            }
+        }
     }
 
     /** Swaps the route with the last of the most advanced ones after it, so that few learners change their relay. */
@@ -132,7 +148,9 @@ final class RelayTree {
         for (Replicator voter : voters) {
             if (voter.canRelay()) {
                 leader.freeCount--;
-                sources.add(new Source(voter, voterFanOut));
+                if (!stalledVoters.contains(voter)) {
+                    sources.add(new Source(voter, voterFanOut));
+                }
             }
         }
         relaying = false;
