@@ -59,3 +59,59 @@ index 8%, and compressing and writing about 4%.
 
 Not tried: splitting the live calls over several workers by call; keeping them encoded, which would also give the
 collector fewer survivors. Sealed segments have since been [copied as files](audit.md#findings).
+
+## Live calls on demand
+
+The worker needed 8-12 µs an event on the test machines, mostly for the live calls, which few replicas are ever asked for. It also
+stopped writing events while it made each segment's checkpoint.
+
+| Option | Result |
+| --- | --- |
+| The same work on a second thread | Not built: it ends the stall and saves no CPU |
+| Owners attach a call's state to every 16th event | Not built: about 14% more bytes on links that are the limit |
+| **Replay when asked, and for rare checkpoints** | Chosen. Each segment lists the calls that it closes, so a replay skips every event of a call that ends before the replay does. |
+
+The call index also became an unsorted list, which is sorted when its segment is sealed. Its own gain was not measured.
+
+Three replicas on one machine, with the [mock publisher](feed-replication.md) at 25,000 events/s, alternately. "After" has the day's
+changes to replication too, and commits more often.
+
+| With 40,000 calls | Before | After |
+| --- | --- | --- |
+| Store workers, cores | 0.73, 0.63 | 0.17, 0.17 |
+| Core threads | 0.81, 0.74 | 0.76, 0.90 |
+| Log syncs | 0.39, 0.41 | 0.52, 0.59 |
+| All threads | 2.15, 1.97 | 1.58, 1.80 |
+| **A gateway's first snapshot request, with `limit=1`, s** | 0.38, 0.39 | **3.2, 3.3** |
+| The next three full snapshots, s | 0.8-2.1 | 0.8-0.9, then 0.32-0.39 |
+| The p99 of events meanwhile, ms | 144, 119 | 6, 6 |
+
+| With 400,000 calls, one run each | Before | After, with a preallocated heap |
+| --- | --- | --- |
+| Store workers, cores | 1.54 | 0.21 |
+| p50 and p99, ms | 5.9 and 3,842 | 1.5 and 4.0 |
+| A full snapshot, s | 4.6-5.5 | 2.2-2.9, after a first request of 4.8 |
+
+These samples end before the first checkpoint, which is due after about 4 minutes at that rate. A gateway that follows the feed after
+a request uses another 0.09 cores.
+
+The first request is the price, and it grows with the events of the live calls. An early version took 33 s with 400,000 calls at 130,000
+events/s. A checkpoint at full speed saturated a 4-core leader at 250,000 events/s, so checkpoints now use a third of a core, and a node
+that is only a sequencer makes them 8 times less often.
+
+The worker now needs 2.2-2.6 µs an event: about 40% for the file write, 35% for LZ4 and 12% for the index. Storing the leader's
+compressed entries unchanged would remove LZ4. It was not built, because held joins make a batch differ from its entry.
+
+### The periodic stalls
+
+The [stalls every 6-9 s](scale.md#periodic-stalls-at-37500-eventss) reproduced on separate machines with no consumer, at 50,000 events/s:
+
+| Build | The leader's p99 and maximum, ms |
+| --- | --- |
+| Before | 2,410 and 2,570 |
+| Before, with a preallocated heap of 1.5 GiB, which it outgrew, and CUBIC | 350 and 600 |
+| After, with the default heap and CUBIC | 14 and 41 |
+
+The guess that writeback delays the log's syncs was wrong: a separate process synced the same disk every 20 ms, and never took over
+9 ms in the first run. The worst stalls went with the growth of the heap, which the live calls and their checkpoints drove to 2 GiB. The two causes were not
+separated further.

@@ -68,7 +68,7 @@ segments, and a checkpoint was 24% of the `event-store` thread's time.
 | Something else about a new segment | Segments of 2 GB, so that none ends | 861 ms |
 
 The stalls remained without any checkpoint, so checkpoints are at most one cause. At 25,000 events/s the large segments did give the
-lowest median, 86 ms. The cause is open.
+lowest median, 86 ms. The cause was [found later](event-store.md#the-periodic-stalls).
 
 ## A rolling drain that was too fast
 
