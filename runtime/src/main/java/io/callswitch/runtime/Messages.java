@@ -2,12 +2,30 @@ package io.callswitch.runtime;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
-/** Parses checksummed messages that this cluster wrote, so a malformed one is a broken invariant. */
+/** Encodes and parses the messages that this cluster writes. They are checksummed, so a malformed one is a bug. */
 public final class Messages {
     private Messages() {}
+
+    /** Appends {@code message} to the heap buffer {@code target}, which must have room for it. */
+    public static void putMessage(ByteBuffer target, MessageLite message) {
+        int length = message.getSerializedSize();
+        var output = CodedOutputStream.newInstance(target.array(), target.arrayOffset() + target.position(), length);
+        try {
+            message.writeTo(output);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        output.checkNoSpaceLeft();
+        target.position(target.position() + length);
+    }
 
     /** Parses {@code content}. The {@code bytes} fields of the result share its memory. */
     public static <M> M parseMessage(Parser<M> parser, ByteString content) {

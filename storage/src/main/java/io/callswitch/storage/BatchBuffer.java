@@ -1,11 +1,8 @@
 package io.callswitch.storage;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.proto.BatchMetadata;
 import io.callswitch.storage.proto.LogEntry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,18 +14,6 @@ final class BatchBuffer {
     private int size = BatchHeader.BYTES;
 
     private record PendingEntry(int groupId, long index, LogEntry entry) {}
-
-    /** Appends {@code message} to the heap buffer {@code target}. */
-    static void putMessage(ByteBuffer target, MessageLite message) {
-        int length = message.getSerializedSize();
-        try {
-            message.writeTo(
-                    CodedOutputStream.newInstance(target.array(), target.arrayOffset() + target.position(), length));
-        } catch (IOException cause) {
-            throw new UncheckedIOException(cause);
-        }
-        target.position(target.position() + length);
-    }
 
     int getSize() {
         return size;
@@ -52,7 +37,7 @@ final class BatchBuffer {
             EntryRecord.encode(target, pending.groupId(), pending.index(), pending.entry());
         }
         int entryBytes = target.position() - BatchHeader.BYTES;
-        putMessage(target, metadata);
+        Messages.putMessage(target, metadata);
         int bodyChecksum = DiskIo.computeChecksum(target, BatchHeader.BYTES, size - BatchHeader.BYTES);
         new BatchHeader(batchNumber, syncedBatchNumber, entryBytes, metadata.getSerializedSize(), bodyChecksum)
                 .encode(target, location, storageId);

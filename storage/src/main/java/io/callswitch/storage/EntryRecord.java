@@ -1,6 +1,7 @@
 package io.callswitch.storage;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.proto.LogEntry;
 import java.nio.ByteBuffer;
 
@@ -17,7 +18,7 @@ record EntryRecord(int groupId, long index, ByteBuffer encodedEntry) {
     static void encode(ByteBuffer target, int groupId, long index, LogEntry entry) {
         int start = target.position();
         target.putInt(0).putInt(groupId).putLong(index).putInt(entry.getSerializedSize());
-        BatchBuffer.putMessage(target, entry);
+        Messages.putMessage(target, entry);
         target.putInt(start, computeChecksum(target, start));
     }
 

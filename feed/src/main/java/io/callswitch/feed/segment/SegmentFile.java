@@ -1,14 +1,11 @@
 package io.callswitch.feed.segment;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Messages;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
@@ -47,11 +44,7 @@ final class SegmentFile implements AutoCloseable {
             contentBuffer = new byte[contentBytes];
             recordBuffer = new byte[HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(contentBytes)];
         }
-        try {
-            content.writeTo(CodedOutputStream.newInstance(contentBuffer));
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
+        Messages.putMessage(ByteBuffer.wrap(contentBuffer), content);
         int compressedBytes = LZ4.fastCompressor().compress(contentBuffer, 0, contentBytes, recordBuffer, HEADER_BYTES);
         ByteBuffer buffer = ByteBuffer.wrap(recordBuffer, 0, HEADER_BYTES + compressedBytes);
         buffer.putInt(Integer.BYTES, compressedBytes).putInt(2 * Integer.BYTES, contentBytes);

@@ -1,6 +1,5 @@
 package io.callswitch.transport.peer;
 
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -8,8 +7,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.runtime.Messages;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /**
@@ -26,17 +23,8 @@ final class Frames {
 
     /** Appends one frame to the heap buffer {@code target}, which must have room for it. */
     static void writeFrame(ByteBuffer target, int channelNumber, MessageLite message) {
-        int length = message.getSerializedSize();
-        target.putInt(length).put((byte) channelNumber);
-        try {
-            var output =
-                    CodedOutputStream.newInstance(target.array(), target.arrayOffset() + target.position(), length);
-            message.writeTo(output);
-            output.checkNoSpaceLeft();
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-        target.position(target.position() + length);
+        target.putInt(message.getSerializedSize()).put((byte) channelNumber);
+        Messages.putMessage(target, message);
     }
 
     /** Parses {@code payload}, through {@code reusedArray} if it fits. The result refers to neither. */
