@@ -43,7 +43,7 @@ and pre-touched heaps. A cell is µs per event, summed over the three core threa
 - **B** also delays directive acknowledgments by 40 ms and trims JSON parsing. Neither has a gain above the noise by itself.
 - **C** also makes a follower apply up to 128 entries of a shard together, which halves that step.
 
-A third run of the old build collapsed, with 503 elections and a p99 of 17 s. No run of a new build did.
+A third final run summed to 41.0 of 82. A third run of the old build collapsed, with 503 elections and a p99 of 17 s. No run of a new build did.
 
 ## Why the gain is small
 
@@ -88,7 +88,7 @@ A cluster's first handoff is its slowest. The 363 ms came just after the restart
 A request waits for its owner's next round. A batch with a join is now handled on arrival, so that the lock is proposed in that
 round. At scale 0.4, the transfers' median exceeded that of all actions by 5.8 ms with this and 6.6 without, in the two runs
 with equal noise. Their p99 was 1.62 and 1.41 times the others' with it, and 1.49 and 1.48 without: no measurable gain.
-At full rate the final build had 1.27 and 1.44.
+At full rate the final build had 1.27, 1.44 and 1.41.
 
 ## Memory after 15 minutes
 
