@@ -101,3 +101,7 @@ larger reads. All had 0 violations.
 | `slow-consumer` | Caught up in 7.1 s; the others' p99 63 ms |
 | `desktops` | p99 150 ms, while commands alone took 104 |
 | `broadcast` | p99 49 ms |
+
+With all changes, `reconnect-storm` stalled for 1.3 s at `--scale 0.2`, and for 2.5 s at 0.4 with compression. **The goal of 1 s is missed.** The
+gateways that take the storm have served no stream before it, and in the harness a first storm often took more than twice as long as a second.
+So uncompiled code is a likely cause. A longer warm-up was not tried.

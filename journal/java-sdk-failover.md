@@ -56,3 +56,12 @@ stream that is returning to its initial gateway also reacts to the probe, instea
 
 With the feed's leader paused on one 8-core machine, the stall was 1.10 s at `--scale 0.2` and 1.12 s at 0.3, one run each. **The goal of 800 ms
 is missed.** After leaving, the streams needed 200-400 ms for the election and their connects, and up to 200 ms more to catch up.
+
+Later runs, once each and with 0 violations, also had [faster accepts](catch-up.md#encoded-pages). In the last two, an isolated gateway closes its
+streams as soon as it detects the isolation.
+
+| Stall in ms, when the feed's leader is | Paused | Isolated | Killed |
+| --- | --- | --- | --- |
+| `--scale 0.3` | 984 | 2,116 | 377 |
+| `--scale 0.2`, with TLS and compression | 1,336 | 1,287 | 484 |
+| `--scale 0.2` | 869 | 959 | 330 |
