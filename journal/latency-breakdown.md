@@ -6,6 +6,10 @@ one cycle per millisecond, so every hop, and the return from every sync, waited 
 **Result.** Batching once, in 1 ms rounds at the entry point, lowered the median from 14.5 ms to 9.6 under equal conditions, and costs 0.6 more cores.
 Without the interference noted below, the median is 8 ms and the p99 about 20, so the goal of 5 ms is missed.
 
+Together with the changes to shards, the feed and delivery (`1318274`), one run alone on 32 cores had a median of 5.5 ms and a p99 of 14.8, on
+7.1 cores. `quiet` barely changed on 8 cores: a median of 7 ms instead of 8.5, and a p99 of 24 and 30 instead of 27. On another host its p99 was 15 and 16.
+Rounds rarely delay it, and code that runs ten times a second is probably still interpreted.
+
 ## Design (`c36dffc`)
 
 | Part | Rule |

@@ -45,3 +45,20 @@ could never join. So both sides dial, and if both succeed, both keep the connect
 carries a random process id, so a restarted peer replaces a half-open connection at once.
 
 Silence is counted in timer ticks, not elapsed time. Otherwise a process that resumes from a pause would close every connection.
+
+## epoll against io_uring
+
+Commit `59dd873` selects Netty 4.2's io_uring transport with `-Dcallswitch.ioUring=true`, for sockets only. The two alternated three times on an
+otherwise idle 8-core virtual machine.
+
+| Load | Transport | Cores | p99, ms |
+| --- | --- | --- | --- |
+| Replication alone, 100,000 entries/s | epoll | 1.77, 1.83, 2.07 | 4.5, 4.9, 11.9 |
+| | io_uring | 2.14, 1.86, 1.94 | 10.2, 7.1, 7.8 |
+| `shift-change` at scale 0.1, 6 consumers | epoll | 3.6, 3.8, 3.8 | 11, 14, 19 |
+| | io_uring | 3.7, 4.0, 3.9 | 18, 14, 16 |
+
+io_uring was removed. It saves entries into the kernel, but a cycle makes only a few, and TCP and wake-ups cost the same.
+
+The first cluster run lost its WebSockets. Netty removes the HTTP encoder when the write of the upgrade response completes, which epoll nearly always
+does at once and io_uring does later. The server now removes the encoder itself.

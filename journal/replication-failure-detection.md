@@ -34,3 +34,38 @@ heartbeats for over 1.6 s just after its start, while it led nothing.
 An idle node with 192 groups and two peers uses 0.5 to 0.8% of a core after a period of load. One that has never had load
 uses 2.4%. That was unexpected, for 34 wake-ups a second. A profile puts under 10% of the core thread's time in handling
 heartbeats and ticks; the rest is the kernel, and Netty and protobuf code that the JIT has not compiled yet.
+
+## Shorter stalls
+
+The timeout is now 5 ticks instead of 6, but 8 for a peer that was two ticks late in the last 10 s. A gateway that reaches neither a
+leader nor a majority closes its streams at once instead of after 0.8 s, and the feed's learners exchange heartbeats with its voters on every tick.
+Four ticks were not tried, since healthy nodes on these machines can pause for 200-400 ms.
+
+Stalls of `node-failure`, in ms. The later builds also have a cheaper shard and an SDK that leaves a silent gateway after 500 ms, so these are not the
+gains of one change. Every run had 196 elections, the earlier build's too.
+
+| Scale, cores | Switch: kill | Pause | Isolation | Feed's leader: kill | Pause | Isolation |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.05, 8, before | 383 | 676 | 627 | 281 | 1,295 | 1,533 |
+| 0.05, 8 | 127 | 512 | 518 | 303 | 865 | 697 |
+| 0.2, 8, two runs | 348, 414 | 615, 615 | 525, 482 | 297, 330 | 746, 930 | 959, 746 |
+| 1, 32 (`1318274`) | 586 | 541 | 582 | 307 | 816 | 726 |
+
+Kills miss their goal of 250 ms. Their figure includes the node's cold return 4 s later, and the two parts were not separated.
+
+## Periodic work
+
+| Change | Its effect |
+| --- | --- |
+| Repeating timers are aligned on the wall clock, so a node's ticks and its peers' heartbeats coincide | An idle core thread wakes 19 times a second instead of 54 |
+| That, and a healthy controller visits its groups every fifth tick | Six idle nodes take 0.21 cores instead of 0.29. The core thread is between 1 and 2%, so the goal is missed; ZGC's director wakes 100 times a second. |
+| Group ticks run in 32 slices, and followers apply their entries there | Not measured separately |
+
+## Two liveness bugs
+
+Sweeps of the replication simulation found both. With the fixes, 6,000 seeds passed.
+
+| Bug | Fix |
+| --- | --- |
+| A removed replica kept following a leader that had been elected again, so it never asked about its removal | A follower also forgets a leader that announces a later term |
+| A relay never became idle after it missed a learner's cancellation | It drops a learner that is silent for 2 s. Dropping one as soon as it needed a snapshot was wrong: the relay no longer looked silent, so the leader never sent the snapshot. |

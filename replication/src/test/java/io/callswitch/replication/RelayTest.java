@@ -5,6 +5,7 @@ import static io.callswitch.replication.Scenario.SECOND;
 import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.proto.PeerBatch;
 import java.util.List;
 import java.util.Map;
@@ -85,15 +86,20 @@ class RelayTest {
     }
 
     @Test
-    void relayStopsProbingARemovedLearner() {
+    void relayBecomesIdleAfterItsLearnerIsRemoved() {
+        // The relays never learn that their last entries arrived, or that the learners have left.
+        scenario.dropMessages((_, message) -> message.hasRelayCancel());
+        scenario.dropLogMessages(
+                AppendReply.class, (envelope, _) -> !envelope.receiverId().equals("a"));
+        proposeEntries(1);
         scenario.getLog("a").setDesiredMembers(VOTERS, List.of());
         proposeEntries(100);
         scenario.simulation.runFor(10 * SECOND);
-        long relayedCount = scenario.getCount("appends_relayed");
 
-        scenario.simulation.runFor(SECOND);
-
-        assertThat(scenario.getCount("appends_relayed")).isEqualTo(relayedCount);
+        assertThat(VOTERS)
+                .allMatch(nodeId ->
+                        scenario.getMachine(nodeId).getProcess().getMetrics().getValue("replication_active_groups")
+                                == 0);
     }
 
     @Test
