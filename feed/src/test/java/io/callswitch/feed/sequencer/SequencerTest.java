@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SequencerTest {
-    private static final int MAX_ENTRY_BYTES = 300;
+    private static final int MAX_ENTRY_BYTES = 200;
 
     private final CallScript script = new CallScript(4);
     private final Sequencer sequencer = new Sequencer(SequencerState.getDefaultInstance());

@@ -24,7 +24,7 @@ class WireEditorTest {
         var expected = CallState.newBuilder();
         WireMessage message = WireMessage.wrapContent(ByteString.EMPTY, LAST_FIELD);
         var replica = new ResizableBytes(new byte[0], 0);
-        for (int step = 0; step < 3000; step++) {
+        for (int step = 0; step < 20_000; step++) {
             var patch = new WireWriter(0);
             var editor = new WireEditor(message, patch);
             editor.setVarint(
