@@ -6,7 +6,7 @@ The modules were written in parallel, so the same logic could exist twice, and a
 
 ## The path of a command and its event
 
-Both follow the seven steps of the [architecture page](../docs/architecture.md), which now names the first class of each. The
+Both follow the steps of the [architecture page](../docs/architecture.md), which now names the first class of each. The
 page had step 6 in the wrong order: the feed commits an event first and holds it back while applying it. No Java file exceeded
 400 lines, and none was split.
 
@@ -62,3 +62,40 @@ names lost events, and 72 seeded runs pass.
 | --- | --- |
 | Feed replicas need disks of equal size | All replicas must agree on the retention floor, and `status` warns about a small disk |
 | Parallel consumers need `call.joined` in a `types` filter | Without that event a client cannot know which interactions merged |
+
+## Second review, after the hot paths were rewritten
+
+It covers the changes since `a2537c2`. The path is as short as before, but the architecture page lacked rounds, relays and the
+encoded forms, and said that only sequencers assign offsets. No speed was measured for the changes below, which move or
+delete code. The module tests and 300 simulation seeds check them.
+
+| Finding | Result |
+| --- | --- |
+| `SegmentLog` had 443 lines, both recovered files and served events, and formed a cycle with `ReplayPlanner` | `SegmentRun` was split from it |
+| Three copies of "encode a message into a buffer" | Merged into `Messages.putMessage` |
+| Two varint writers, two readers of an event's type, two ways to view an event of a batch | Merged; `EventBatch` no longer exposes positions |
+| Two helpers for decoded legs; the genesis of a group from a snapshot | Deleted: no production caller |
+| Names in `delivery` said "decoded" for rendered events; `EventBatch` kept a record's accessors | Renamed |
+| Three users of Zstandard | Kept: whole arrays in the feed, direct buffers in the gateway, a stream in the Java SDK |
+| `EventHeader` beside `WireMessage` | Kept: it uses the library's reader and stops at the type, where a view indexes every field |
+| Decoded overloads in `CallReducer` and `EventJson`, and `LiveCalls` | Kept: they delegate to the encoded code, and the tests of several modules share them |
+| The hand-written headers of `LogMessageCodec` have [no measured gain](replication-commit-path.md) | Not replaced: the alternative changes the wire format of the commit path, and was not measured on the final code |
+
+### Tests that changed with the code
+
+| Test | Change | Judgment |
+| --- | --- | --- |
+| `StatePatchTest` | Deleted with the old patch format; only one of its four cases had a successor | **Weaker.** The snapshot copy and the patch of another state are restored. `CallReducerTest` restores the 40-byte limit for a patch of 250 legs. |
+| That successor, in `WireEditorTest` | 3,000 steps for 20,000 | **Weaker.** Restored. |
+| `SequencerTest` | The holdback queue could exceed its limit by 300 bytes for 200 | **Weaker**, with no need. Restored. |
+| `RelayTest` | Learners could be two entries behind for 300 ms; a cut link had 800 ms for 500, a paused relay 1,000 ms for 450 | **Weaker, and it hid a regression**: learners of a paused voter had nothing after 450 ms. That is [fixed](feed-replication.md). `RelayLatencyTest` has all the earlier limits, for a group with immediate commits like the feed. |
+| `SnapshotTest`, transfer with losses | Its filter stopped dropping appends when they got their own type | Was weaker; restored in `77e1fe6`. No other filter matches all messages. |
+| `SnapshotTest`, genesis | Deleted with the unused method | The refusal of a second genesis moved to `LogReplicationTest` |
+| `EncodedCallsTest` | The test removes ended calls itself | As strict: the replay now does that, and `SegmentLogTest` compares its live calls with the script's |
+| `SubscriptionsTest`, superseded instance | Waits until the learner has the latest epoch | As strict: the assertions are the same |
+| `InMemorySwitch`, `TestFeed`, `PeerNetworkTest`, `FeedEntriesTest`, the sequencer's retained state | Also check exact bytes, patches, indexes, revoked keys and mutations | Stricter |
+| Two planted bugs | Hooks moved to the new code | As strict: the same faults must give the same symptoms |
+| TLS error texts, exit status 2, optional tokens, several events in a WebSocket message | Follow the product | As strict |
+| The generator's payloads | Synthetic text for random characters | **An easier workload** wherever bytes are compressed. It compresses [about as well as English](load-generator.md), the peers get the same text, and `content: random` remains. Byte counts from before and after are not comparable. |
+| The checker of a partitioned run | Applies the rules about calls and legs only to its own interactions | As strict for the merged result, which needs every partition once. An id that names no other partition is checked by all. **One partition's verdict alone is not a full check.** |
+| `scripts/test` | `spotless:check test` for `clean verify`; suites run concurrently | As strict: packaging precedes it, and the linters compile everything again |
