@@ -299,6 +299,9 @@ class ConsumerApiTest {
             GET  | /v1/events?types=leg.hungup       | ""                               | not an event type
             GET  | /v1/events?agent_id=a1            | ""                               | agent_ids
             GET  | /v1/events?queues=                | ""                               | queues
+            GET  | /v1/events?agentIds=a17           | ""                               | agentIds
+            GET  | /v1/events?search=a17             | ""                               | search
+            GET  | /v1/snapshot?agent=a17            | ""                               | is unknown
             GET  | /v1/events?format=xml             | ""                               | format
             GET  | /v1/events?compression=lzma       | ""                               | compression
             GET  | /v1/events?heartbeat_ms=1         | ""                               | heartbeat_ms

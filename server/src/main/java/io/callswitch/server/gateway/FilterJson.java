@@ -3,6 +3,7 @@ package io.callswitch.server.gateway;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.callswitch.delivery.filter.Filters;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.http.Json;
 import java.util.List;
 import java.util.Map;
@@ -17,15 +18,19 @@ final class FilterJson {
 
     private FilterJson() {}
 
-    /** Parses query parameters, each of which may be repeated and may hold comma-separated values. */
-    static Filter parseQuery(Map<String, List<String>> parameters) {
+    /**
+     * Parses query parameters, each of which may be repeated and may hold comma-separated values. A parameter that is no
+     * filter field, ticket or member of {@code otherNames} is an error, because ignoring it would widen the filter.
+     */
+    static Filter parseQuery(Map<String, List<String>> parameters, List<String> otherNames) {
+        for (String name : parameters.keySet()) {
+            if (!FIELD_NAMES.contains(name) && !otherNames.contains(name) && !name.equals(Tickets.QUERY_PARAMETER)) {
+                throw Inputs.createInvalidRequest("The query parameter \"%s\" is unknown. Expected one of %s or %s."
+                        .formatted(name, FIELD_NAMES, otherNames));
+            }
+        }
         Filter.Builder filter = Filter.newBuilder();
         for (FieldDescriptor field : FIELDS) {
-            String singular = field.getName().substring(0, field.getName().length() - 1);
-            if (parameters.containsKey(singular)) {
-                throw Inputs.createInvalidRequest(
-                        "The filter parameter is \"%s\", not \"%s\".".formatted(field.getName(), singular));
-            }
             for (String values : parameters.getOrDefault(field.getName(), List.of())) {
                 for (String value : values.split(",", -1)) {
                     filter.addRepeatedField(field, value);

@@ -9,6 +9,7 @@ import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -16,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The routes that only a gateway serves. */
 public final class GatewayRoutes {
+    private static final List<String> STREAM_PARAMETERS =
+            List.of("after_offset", "heartbeat_ms", "format", "compression", "instance_id", "attempt", "application");
     private static final long MIN_HEARTBEAT_MILLIS = 100;
     private static final long MAX_HEARTBEAT_MILLIS = 60_000;
     private static final int MAX_INSTANCE_ID_LENGTH = 128;
@@ -37,11 +40,13 @@ public final class GatewayRoutes {
     }
 
     private void streamEvents(Exchange exchange) {
-        openStream(exchange, new StreamRequest.Ephemeral(FilterJson.parseQuery(exchange.getQueryParameters())));
+        openStream(
+                exchange,
+                new StreamRequest.Ephemeral(FilterJson.parseQuery(exchange.getQueryParameters(), STREAM_PARAMETERS)));
     }
 
     private void streamSubscription(Exchange exchange) {
-        if (!Filters.isEmpty(FilterJson.parseQuery(exchange.getQueryParameters()))) {
+        if (!Filters.isEmpty(FilterJson.parseQuery(exchange.getQueryParameters(), STREAM_PARAMETERS))) {
             throw Inputs.createInvalidRequest(
                     "A subscription has the filter that it was created with. Remove the filter parameters, or use /v1/events.");
         }

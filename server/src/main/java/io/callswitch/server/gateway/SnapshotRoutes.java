@@ -21,7 +21,7 @@ record SnapshotRoutes(CallQueries queries) {
     }
 
     private void getSnapshot(Exchange exchange) {
-        Filter filter = FilterJson.parseQuery(exchange.getQueryParameters());
+        Filter filter = FilterJson.parseQuery(exchange.getQueryParameters(), List.of("limit", "search"));
         long limit =
                 Inputs.parseQueryInteger(exchange, "limit", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
         queries.readSnapshot(

@@ -33,7 +33,8 @@ record Request(
                     "Invalid HTTP request: " + failure.getMessage());
         }
         try {
-            var uri = new QueryStringDecoder(message.uri());
+            // By default, the decoder drops every parameter after the first 1,024.
+            var uri = QueryStringDecoder.builder().maxParams(Integer.MAX_VALUE).build(message.uri());
             List<String> segments = new ArrayList<>();
             for (String segment : Router.splitPath(uri.rawPath())) {
                 segments.add(segment.indexOf('%') < 0 ? segment : new QueryStringDecoder(segment).path());
