@@ -67,3 +67,9 @@ Replication changed between those two runs too.
 
 The encoded event was not made smaller. Over half of it is application data, and compression removes most of the repeated
 ids at the rates where size matters.
+
+## Acknowledgments in one commit
+
+300 consumers that acknowledge once a second caused 300 commits a second on a quiet feed. An acknowledgment now waits for the next
+multiple of 20 ms on the wall clock, unless its subscription was in the previous batch: a consumer that waits for each one would otherwise
+get 50 a second. In `quiet`, one run each and 30 s after the start, the servers went from 1.75 cores to 1.41.

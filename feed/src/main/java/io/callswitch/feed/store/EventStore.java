@@ -223,6 +223,11 @@ public final class EventStore {
         return opened && status.checkpointDue();
     }
 
+    /** Returns whether expired segments, which wait for a checkpoint, exceed a quarter of the size cap. */
+    boolean isDeletionOverdue() {
+        return status.storedBytes() - status.maxStoredBytes() > status.maxStoredBytes() / 4;
+    }
+
     long getWrittenOffset() {
         return status.lastOffset();
     }

@@ -29,7 +29,7 @@ final class LiveCallsReader {
     private static final int MAX_WAITING_QUERIES = 1024;
     private static final int BLOCKS_PER_STEP = 16;
 
-    /** A checkpoint that no query waits for uses a third of a core, so that it does not delay delivery. */
+    /** A checkpoint that nothing waits for uses at most a third of a core, so that it does not delay delivery. */
     private static final int PAUSE_TO_STEP_RATIO = 2;
 
     private static final Problem DAMAGE_PROBLEM =
@@ -163,7 +163,7 @@ final class LiveCallsReader {
                                 .handleDamage(replay, step.damage().get()),
                         onDamage);
             } else if (step.unfinished()) {
-                boolean paced = checkpointRanLast && waitingQueries.isEmpty();
+                boolean paced = checkpointRanLast && waitingQueries.isEmpty() && !store.isDeletionOverdue();
                 long pauseMicros =
                         Math.min(PAUSE_TO_STEP_RATIO * (scheduler.getMonotonicMicros() - startMicros), TICK_MICROS);
                 scheduler.schedule(paced ? pauseMicros : 0, () -> runReplay(replay, onSuccess, onDamage));
