@@ -51,7 +51,7 @@ that looked like slow array allocation. Five generators with 4 cores each ran `s
 
 | Heap | Page faults/s of one generator | Scheduling delay p99, ms | Cores of all five |
 | --- | --- | --- | --- |
-| Growing | 9,000 | 12.5 | 6.3 |
+| Growing | 9,000 | 12.5 | 6.2 |
 | **Fixed, and touched at the start** (both runs with TLS) | 1-47 | 7.8, 6.3 | 5.6, 5.5 |
 
 At 75,000 events/s the fixed heap of 2.4 GiB then cost 0.3-0.6 cores in collections, each of which marks every live call. With the
