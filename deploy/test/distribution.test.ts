@@ -1,9 +1,11 @@
 import assert from "node:assert/strict";
-import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { spawn } from "node:child_process";
+import { existsSync, mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { basename, join } from "node:path";
+import { basename, dirname, join } from "node:path";
 import { after, test } from "node:test";
-import { reservePorts, startCluster } from "@callswitch/testing";
+import { CallswitchClient } from "@callswitch/sdk";
+import { reservePorts, startCluster, waitUntil } from "@callswitch/testing";
 import { readRepositoryFile, runCommand } from "./support.js";
 
 const DOCUMENTED_DIRECTORY = "/opt/callswitch";
@@ -24,6 +26,44 @@ test("the archive runs the demo outside the checkout", async () => {
     cwd: directory,
   });
   assert.match(output, /PASSED/);
+});
+
+test("every link of the archive's pages has its target in the archive", () => {
+  const pages = readdirSync(installDirectory, { recursive: true, encoding: "utf8" }).filter(
+    (path) => path.endsWith(".md") && !path.startsWith("node_modules"),
+  );
+  const targets = pages.flatMap((page) =>
+    [...readFileSync(join(installDirectory, page), "utf8").matchAll(/\]\((?!https?:)([^)#]+)/g)].map((link) =>
+      join(dirname(page), link[1]!),
+    ),
+  );
+
+  assert.ok(targets.includes("examples/queue-router"));
+  assert.deepEqual(
+    targets.filter((target) => !existsSync(join(installDirectory, target))),
+    [],
+  );
+});
+
+test("an example runs from the archive with its TypeScript SDK", async (context) => {
+  const cluster = await startCluster({ switchCount: 1, gatewayCount: 1 });
+  context.after(() => cluster.stop());
+  runCommand(["npm", "install", "--prefer-offline", "--no-audit"], { cwd: installDirectory });
+  const router = spawn(process.execPath, ["--import=tsx", "examples/queue-router/main.ts", "sales", "a18=2042"], {
+    cwd: installDirectory,
+    env: { ...process.env, CALLSWITCH_URL: cluster.gatewayUrls[0], CALLSWITCH_TOKEN: cluster.token },
+    stdio: ["ignore", "ignore", "inherit"],
+  });
+  const client = new CallswitchClient({ urls: cluster.gatewayUrls, token: cluster.token });
+  try {
+    const { call_id } = await client.createCall({ type: "incoming", to: "800" });
+    await client.sendCommand(call_id, { type: "enqueue", queue: "sales" });
+
+    await waitUntil("a18 has the call", async () => (await client.getSnapshot({ agent_ids: ["a18"] })).call_count > 0);
+  } finally {
+    router.kill();
+    await client.close();
+  }
 });
 
 test("the systemd unit is valid", () => {
