@@ -98,6 +98,8 @@ a request uses another 0.09 cores.
 One longer run, at 50,000 events/s, reached a checkpoint. It used about 0.1 cores a replica, had not ended after 45 s, and raised
 each second's highest latency from 2-6 ms to 8-37. A first request during it took **14.6 s**. A whole checkpoint with 400,000 calls was not timed.
 
+At first, the calls left memory 10 minutes after the latest request. An occasional user then paid that price every time, so they now stay.
+
 The first request is the price, and it grows with the events of the live calls. An early version took 33 s with 400,000 calls at 130,000
 events/s. A checkpoint at full speed saturated a 4-core leader at 250,000 events/s, so checkpoints now use at most a third of a core, and a node
 that is only a sequencer makes them 8 times less often.

@@ -10,7 +10,7 @@ class LiveCallsTest {
     private static final String NODE_ID = "gateway-1";
 
     @Test
-    void holdsLiveCallsInMemoryOnlyForAWhileAfterAQuery() {
+    void holdsLiveCallsInMemoryOnlyAfterTheFirstQuery() {
         var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS, 1, 0);
         cluster.publishRandomActions(3000);
         cluster.simulation.runFor(5_000_000);
@@ -24,7 +24,7 @@ class LiveCallsTest {
         assertSnapshot(cluster);
 
         cluster.simulation.runFor(601_000_000);
-        assertThat(cluster.getMetric(NODE_ID, "feed_live_calls_loaded")).isZero();
+        assertThat(cluster.getMetric(NODE_ID, "feed_live_calls_loaded")).isOne();
         assertSnapshot(cluster);
     }
 

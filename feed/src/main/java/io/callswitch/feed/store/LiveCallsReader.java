@@ -21,11 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes live calls from the stored events, on a worker of its own, for queries and for checkpoints. They stay in
- * memory and follow the feed only for a while after a query, so a replica that gets none decodes few events.
+ * memory and follow the feed only from the first query on, so a replica that gets none decodes few events.
  */
 final class LiveCallsReader {
     private static final long TICK_MICROS = 500_000;
-    private static final int FOLLOW_TICKS_AFTER_QUERY = 1200;
     private static final int MAX_WAITING_QUERIES = 1024;
     private static final int BLOCKS_PER_STEP = 16;
 
@@ -48,7 +47,7 @@ final class LiveCallsReader {
     /** The position of the projection, or null while it is cleared. */
     private Replay.@Nullable Position position;
 
-    private int remainingFollowTicks;
+    private boolean queried;
     private boolean running;
     private boolean checkpointRanLast;
     private long checkpointCount;
@@ -71,7 +70,7 @@ final class LiveCallsReader {
                     ErrorCode.OVERLOADED, MAX_WAITING_QUERIES + " reads are waiting for the live calls"));
             return;
         }
-        remainingFollowTicks = FOLLOW_TICKS_AFTER_QUERY;
+        queried = true;
         waitingQueries.add(new Query(filter, callback));
         startNextReplay();
     }
@@ -89,11 +88,10 @@ final class LiveCallsReader {
     }
 
     private void followFeed() {
-        remainingFollowTicks = Math.max(0, remainingFollowTicks - 1);
         if (running || position == null) {
             return;
         }
-        if (remainingFollowTicks == 0) {
+        if (!queried) {
             position = null;
             worker.execute(projection::clearCalls, () -> {});
         } else if (position.offset() < store.getWrittenOffset()) {
