@@ -74,7 +74,7 @@ delete code. The module tests and 300 simulation seeds check them.
 | `SegmentLog` had 443 lines, both recovered files and served events, and formed a cycle with `ReplayPlanner` | `SegmentRun` was split from it |
 | Three copies of "encode a message into a buffer" | Merged into `Messages.putMessage` |
 | Two varint writers, two readers of an event's type, two ways to view an event of a batch | Merged; `EventBatch` no longer exposes positions |
-| Two helpers for decoded legs; the genesis of a group from a snapshot | Deleted: no production caller |
+| Two functions for decoded legs; the genesis of a group from a snapshot | Deleted: no production caller |
 | Names in `delivery` said "decoded" for rendered events; `EventBatch` kept a record's accessors | Renamed |
 | Three users of Zstandard | Kept: whole arrays in the feed, direct buffers in the gateway, a stream in the Java SDK |
 | `EventHeader` beside `WireMessage` | Kept: it uses the library's reader and stops at the type, where a view indexes every field |

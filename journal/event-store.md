@@ -73,7 +73,7 @@ stopped writing events while it made each segment's checkpoint.
 
 The call index also became an unsorted list, which is sorted when its segment is sealed. Its own gain was not measured.
 
-Three replicas on one machine, with the [mock publisher](feed-replication.md) at 25,000 events/s, alternately. "After" has the day's
+Three replicas on one machine, with the [mock publisher](feed-replication.md) at 25,000 events/s, alternately. "After" has the concurrent
 changes to replication too, and commits more often.
 
 | With 40,000 calls | Before | After |
