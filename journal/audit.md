@@ -157,3 +157,59 @@ No fault lost, repeated or reordered an event, and reading the rewritten code fo
 
 After the last power loss of run 12, all 300 consumers connected to the first gateway that returned. Half of them were behind for 20 s,
 while its two cores were over 90% busy. A drain still takes 14 to 17 s if the node's partner crashes, because it waits for that partner.
+
+## The final audit
+
+It ran on commit ea3373d, with the recorder, its rules and its timeouts unchanged. The cluster had 24 switch nodes of 2 cores,
+3 sequencers of 4 and 5 gateways of 8, on separate machines, with TLS and all 300 consumers.
+
+| Run | Load | Faults | Events | Joins | The audit's actions | Violations | Longest delivery | Longest reply |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 13 | `shift-change`: 41,000 calls, 24,800 events/s | Overlapping | 8,376,085 | 180,579 | 180,464 | 0 | 24.5 s | 21.7 s |
+| 14 | `every-command` 0.3, with the settings of run 11 | Random | 1,048,422 | 27,851 | 207,657 | 0 | 12.5 s | 12.7 s |
+
+`bench` checked another 132 million and 15 million deliveries, with no violation or unfinished action. Every member was ready at the end.
+The only exits were those of a sequencer and a gateway while their disks were full. Run 14 had four power losses, and drew no empty disk.
+A first start of run 13 was stopped after 2 minutes, before any fault, because the faults would have outlasted the load.
+
+The same commit passed the audit's 101 local tests, the 16-minute test of outcome lifetimes, and 10,000 simulation seeds from 880001.
+Every test in the [table of promises](../docs/guarantees.md#tests) exists.
+
+### The stalls of run 13
+
+Each figure is the recorder's maximum over the actions that began during the faults. It includes the recorder's own delay: its thread
+was at 100% CPU when sampled without faults.
+
+| Faults | Longest delivery | Longest reply |
+| --- | --- | --- |
+| Crashes during drains, a 20 IOPS disk, clock jumps, empty disks on all three roles | 3.7 s | 3.7 s |
+| A 10 s partition of 10 switch nodes and a sequencer, while another sequencer rebuilds | 24.5 s | 13.5 s |
+| A 10 s one-way cut of a switch node and a sequencer, while another sequencer rebuilds | 19.3 s | 2.1 s |
+| Two crashes at once, then four 8 s pauses | 12.2 s | 14.6 s |
+| `add-node` and `remove-node` under 5% loss, with full disks | 1.4 s | 1.6 s |
+| A one-way cut of a switch node and a gateway, with a crash | 5.0 s | 5.0 s |
+| Power loss of every node, while two rebuild | 19.0 s | 17.1 s |
+| The same, 30 s later | 21.4 s | 21.5 s |
+
+In the second and third rows the feed had no majority. After the last power loss, nodes were ready 8 to 14 s after they started, and the
+two that were rebuilding after 20 and 54 s. The p99 was under 1 s again about 25 s after that loss. The lag of 110 s in runs 6 and 7 did not
+recur, but these gateways had 40 cores instead of 12, so the runs do not separate the code's gain from the hardware's.
+A drain took 17.5 s when the node's partner crashed, and at most 1.1 s otherwise.
+
+### Review of the commits after dc46aa4
+
+Reading them found no safety fault.
+
+| Change | Why it is safe |
+| --- | --- |
+| The sync thread encodes log batches | It holds entries by reference, and no proposer reuses a payload's array. A batch's size is fixed before the handoff. |
+| `O_DSYNC` replaces `fdatasync` | It covers only writes through its own descriptor. Preallocation and recovery open their own files, and still sync them. The simulated disk cannot test the flag, so the runs' power losses do. |
+| Shorter failure timeouts; ticks aligned to the wall clock | A read is confirmed by a round of messages, not by time. A clock jump leaves a tick's delay between 0.5 and 1.5 intervals. |
+| Acknowledgments commit every 20 ms | One queue keeps the order of all operations, and a reply still follows the applied entry. |
+| Relays drop silent learners, and avoid stalled voters | This changes only who sends committed entries. `RelayTest` has its bound of 450 ms again. |
+| Several feed entries wait for compression | One worker keeps their order, and a plain entry is proposed only when none is pending. |
+| `SegmentRun` is split from `SegmentLog` | The order of syncs, renames and deletions is unchanged. |
+| Changed replication and shard tests | `OwnerQueueTest` has a tighter bound. `SnapshotTest` lost only the case of a removed function, whose other assertion moved to `LogReplicationTest`. |
+
+Wrong guess: that the saturated recorder would fail `progress`, as in run 4. A version with a process for each subscription was written
+during run 13, and discarded when the unchanged recorder finished on time.
