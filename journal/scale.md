@@ -1,6 +1,7 @@
 # Scale on separate machines
 
-The set-ups are those of `docs/performance-at-scale.md`. Each figure is one run. The hosts' noise moved the p99 by a factor of
+The sections up to "Ten times the size" describe `a2537c2`, on the set-ups of its `docs/performance-at-scale.md`.
+Each figure is one run. The hosts' noise moved the p99 by a factor of
 five between equal runs, so only byte counts and CPU times separate the options.
 
 ## The feed leader's link
@@ -91,3 +92,64 @@ commands (p99 481 ms), but the feed delivered 56,000 events/s. 250,000 was not t
 3. One unfiltered JSON stream would be 140 MB/s, several times what a connection carried here.
 
 With 400,000 calls the p50 was 314 ms, against 35 ms with 40,000 at the same rate. That was not investigated.
+
+## The tail on 24 switch nodes
+
+**Problem.** The p99 was 161-304 ms in plaintext and seconds with TLS, mostly on one of two generators. Every machine now recorded steal
+time, page faults, retransmissions and its threads' time in the run queue. Switch nodes had 2 cores, and five generators replaced the two.
+
+| Guess | Test on `a2537c2` | p99 of the best and worst generator, ms | Conclusion |
+| --- | --- | --- | --- |
+| | Unchanged; four generators' results | 540, 576 | The worst spike came with 50,000 page faults on the feed's leader |
+| BBR's periodic probing | CUBIC, as in the rows below | 148, 357 | The spikes remained |
+| Heap growth | Large, touched heaps | 375, 724 | Generator delay fell from 12-41 to 3-9 ms, but a spike of 0.9 s remained |
+| The tunnel waits for a core | `nice 15` | 106, 166 | Perhaps; it was not adopted |
+| Disk stalls | The leader's disk, sampled every 0.1 s | | No queue lasted longer than one sample |
+
+Single runs could not separate these, but the counters showed four things:
+
+1. Receiving 45 MB/s cost a generator's machine over a core in the tunnel. Two generators had each received over 100 MB/s, near the link's
+   limit, which is the likely reason why one of them fell seconds behind. Compression cut the 45 MB/s to 17.
+2. A switch node's core thread spent 17-36% of the time in the run queue.
+3. `switch-1` takes a quarter of all commands. Its p99 was 150-300 ms, and that of the other nodes sampled 75.
+4. The generator [faulted its heap in](generator-cpu.md#page-faults) during the measurement.
+
+| Code and set-up, cumulative | p50, ms | p99 | Server cores |
+| --- | --- | --- | --- |
+| `28177ce`: feed blocks, rounds and stream compression | 29 | 87 | 20.9 |
+| `1d1f076` with touched heaps, rounds of 5 ms | 25 | 72 | 17.5 |
+| The same with rounds of 10 ms | 29 | 67 | 16.5 |
+| `0a3a948`, 3 cores, the default rounds of 1 ms, BBR | 19-24 | 42-58 | 20.9-21.6 |
+
+The goal is three times the floor of 8 ms. A switch node handles about 1,000 events/s, or one per round, so its 0.6 cores are
+almost all wake-ups and system calls: six times the events in rounds of 5 ms cost 0.76.
+
+## Drain stalls
+
+On 2 cores, the second and third drains of a series stalled actions for 1.4 and 1.5 s, and the first for 0.5. The restarted node's machine
+stayed 80-95% busy for 30 s, mostly compiling, and the next drain handed shards to it. With 3 cores the longest of 32 stalls was
+0.48 s. The code also changed in between, so the core's own gain is not known.
+
+## A starved feed leader
+
+In one final run the leader's host took 1.5-2 of its 4 cores for 90 s, at about the time when 37 other machines were started. Deliveries
+were up to 5 s late, while the other sequencers were nearly idle. Leadership moves away from a slow disk, but not from a slow processor.
+The leader also kept sending seven copies, because 52 MB/s is below the threshold for relays. Neither was changed.
+
+## Ten times the size, again
+
+| Code | Events/s that the feed ordered, of 250,000 | Limit |
+| --- | --- | --- |
+| `a2537c2`, of 100,000 | 56,000 | The leader's link |
+| `3541ac7` | 150,000 | One compression in flight, so the core thread (66%) and the compressor (28%) alternated. The holdback queue was 40% of a core thread. Gateways kept rendered pages alive, and grew to 6 GiB. |
+| `0a3a948`, with those three fixed | 177,000 | The leader's 4 cores: its core thread ran 62% of the time and waited for a core for 30% |
+
+The switch nodes saved the whole load in the last run, on 0.6-0.8 cores each. The leader's core thread needs 3.5 µs an event and its
+`event-store` thread 3.0, where 250,000 events/s allows 4. So 8 cores might just carry the rate, though hardly at a p99 of 100 ms.
+Giving sequencers only 4 cores was a mistake that the remaining machine time did not allow correcting.
+
+At 150,000 events/s, 96 nodes were slower than 24 (p99 914 against 176 ms). Four times the senders and twice the gateways raised the
+tunnel's share of the leader's machine from 1.1 to 1.7 cores, and the core thread's wait from 24 to 46%.
+
+In every run in which the leader was saturated, one follower fell behind, installed a snapshot and had not caught up when the measurement
+ended. It copied about 60,000 events/s. Until it catches up, the feed cannot survive the loss of another sequencer without a pause.
