@@ -119,8 +119,10 @@ final class NodeServer implements AutoCloseable {
     }
 
     private void warmUpProcess() {
-        // A new cluster has no live call that a cold node could stall.
-        if (!node.isFirstStartOfCluster() && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
+        // A new local cluster has no live call to stall, and all its nodes would warm up at once on one machine.
+        boolean newLocalCluster =
+                node.isFirstStartOfCluster() && config.peer().listen().isLoopback();
+        if (!newLocalCluster && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
             LOGGER.info("Finished the warm-up");
         }
         warm = true;
