@@ -136,6 +136,13 @@ In one final run the leader's host took 1.5-2 of its 4 cores for 90 s, at about 
 were up to 5 s late, while the other sequencers were nearly idle. Leadership moves away from a slow disk, but not from a slow processor.
 The leader also kept sending seven copies, because 52 MB/s is below the threshold for relays. Neither was changed.
 
+## `quiet` on a new cluster
+
+The lightest workload missed its limit, with a p99 of 279 ms. Three of its 60 seconds had an action of 180-285 ms, and the smallest
+group has about 100 samples. A cluster's first start skipped the warm-up, and at 10 events/s on 24 nodes some code still ran for the
+first time during the measurement. With the warm-up (`375d0f2`), three runs had 34-36 ms and a maximum of 44. The median switch node's
+RSS rose from 245 to 317-338 MiB there, and from 282-297 to 355 in `shift-change`.
+
 ## Ten times the size, again
 
 | Code | Events/s that the feed ordered, of 250,000 | Limit |
