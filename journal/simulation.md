@@ -86,6 +86,7 @@ the rows, so the same seed numbers were different runs each time.
 | c7ed610 | 1 to 100,000 | None |
 | 24a04a0 before its rebase, with the full fault model again (four machines) | 100,001 to 200,000 | None |
 | 6ecf18e (eight machines) | 1 to 100,000 | None |
+| ea3373d, with encoded calls and event blocks (one machine) | 1 to 60,000 | None |
 
 Since any change reshuffles the seeds, each of these fixes was confirmed by compiling only the changed class against the failing
 build and replaying the seed. The last two bugs each appeared once in 100,000 seeds, so one clean run does not exclude others

@@ -2,10 +2,34 @@
 
 **Problem.** Memory, disk, file descriptors and latency must level off under faults, and no other workload runs long enough to show it.
 
-**Result.** They levelled off in runs of 28 and 18 minutes, with the two exceptions below. The full hour has not been run, and a
-leak of less than about 1 MiB a minute would be hidden by the heap's variation.
+**Result.** They levelled off in an hour at full scale. The exception is quarantined data, which a node never deletes.
 
-## Method
+## One hour at full scale
+
+`scripts/soak` on `ea3373d`: 40,000 calls, 5,000 events/s and 300 consumers on one 8-core machine, with the retention below. It had 128 faults,
+and checked 18.6 million events and 278 million deliveries, with no violation, error or unfinished action. The p99 with faults was 40 ms, and
+the longest stall 0.73 s.
+
+| Figure | Node | Median of each 10 minutes | Highest sample |
+| --- | --- | --- | --- |
+| RSS, MiB | `switch-1` | 580, 550, 632, 578, 564, 553 | 768 |
+| | `gateway-1` | 689, 737, 744, 726, 728, 720 | 760 |
+| Heap, MiB | `switch-1` | 172, 180, 178, 192, 186, 178 | 428 |
+| | `gateway-1` | 267, 284, 286, 253, 288, 321 | 478 |
+| Direct memory, MiB | `switch-1` | 18 throughout | 18 |
+| | `gateway-1` | 30, 38, 39, 39, 39, 39 | 39 |
+| Disk, MiB | `switch-1` | 214, 218, 222, 216, 216, 218 | 248 |
+| | `gateway-1` | 136, 144, 146, 146, 145, 145 | 214 |
+| | `switch-2`, rolled back in every round | 388, 629, 1,190, 1,415, 1,828, 2,244 | 2,520, of which 2,279 in quarantine |
+| File descriptors | `switch-1` | 93 throughout | 95 |
+| | `gateway-1` | 254, 242, 226, 243, 235, 235 | 314 |
+| Each second's p50, ms | | 6.9, 6.7, 8.5, 7.3, 6.3, 7.2 | |
+| Each second's p99, ms | | 19, 18, 23, 20, 17, 19 | |
+
+Heap use includes garbage, so the lowest samples show a leak better: 130, 132, 138, 148, 138 and 146 MiB on `switch-1`, and 102, 92, 90, 90, 98 and 106
+on `gateway-1`. They do not exclude a leak of about 15 MiB an hour.
+
+## Two earlier, shorter runs
 
 `scripts/soak --scale 0.4`: 16,000 calls, 2,000 events/s and 300 consumers, with six nodes and the generator on one 8-core machine.
 Events are kept for 60 s or up to 128 MiB, outcomes for 150 s and creation ids for 180 s. Direct memory is the JVM's native memory
@@ -60,4 +84,4 @@ of its disk use was in `quarantine`, which the operator has to delete.
 **RSS peaks after a fault.** In run 2, `gateway-1` went from 459 to 1,802 MiB when it returned from an isolation, and took three
 minutes to fall below 600. Its heap use was back at 158 MiB one sample later, so that was garbage and not a leak. The likely cause,
 not confirmed, is that `HeapSizer` allows four seconds of the latest allocation rate, and catching up allocates quickly. Switch
-nodes, each with a replica of all 16,000 calls here, stayed above the goal of 256 MiB.
+nodes, each with a replica of all 16,000 calls here, stayed above the goal of 256 MiB. [The headroom is now capped](node-jvm.md#heap-growth-was-the-tail).
