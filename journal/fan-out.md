@@ -66,3 +66,9 @@ A timer makes even the newest commit wait, so starting with a commit is better a
 
 A first budget of 20,000 was meant to give a write after every commit at this load. It does not: a longer round has more writes, which lengthens
 the next one. In a whole cluster at `--scale 0.5`, one run each, the p50 and p99 were 12.3 and 53 ms with it, and 14.5 and 61 ms with 6,000.
+
+## 7,300 streams
+
+`desktops` at full scale on 32 cores had a p99 of 109 ms in one run, and of 18 ms in a second that was made to profile it. The goal is 20. In the
+slow run the generator's own delay was 22 ms instead of 1.6, and the cause was not found. In the other, a gateway's delivery threads used 1.0 core,
+of which socket writes were 36% and filter matching 21%.
