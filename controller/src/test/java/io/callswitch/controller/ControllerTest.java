@@ -8,12 +8,9 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.replication.ReplicatedLog;
-import io.callswitch.replication.peer.LogMessage;
-import io.callswitch.replication.peer.LogMessageCodec;
 import io.callswitch.replication.proto.PeerBatch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -108,9 +105,9 @@ class ControllerTest {
                 .addInterceptor(envelope -> !(envelope.receiverId().equals("switch-4")
                         && cluster.controllers.get(1).getNodes().size() == 3
                         && envelope.message() instanceof PeerBatch batch
-                        && Objects.requireNonNull(LogMessageCodec.decodeMessages(batch.getLogMessages())).stream()
-                                .anyMatch(message -> message.groupId() == Groups.CONTROLLER
-                                        && message instanceof LogMessage.Append)));
+                        && batch.getMessagesList().stream()
+                                .anyMatch(
+                                        message -> message.getGroupId() == Groups.CONTROLLER && message.hasAppend())));
 
         assertSuccess(callback -> cluster.getAdmin(4).removeNode("switch-4", callback));
 

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.replication.peer.LogMessage.Append;
-import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +22,9 @@ class LogReplicationTest {
     @Test
     void newLeaderAppliesOnlyEntriesThatFollowerKnowsToBeCommitted() {
         long committedIndex = scenario.proposeEntry("a");
-        scenario.dropLogMessages(
-                Append.class,
-                (envelope, message) -> envelope.receiverId().equals("b") && message.commitIndex() >= committedIndex);
-        scenario.dropLogMessages(AppendReply.class, (_, message) -> message.index() > committedIndex);
+        scenario.dropMessages((envelope, message) ->
+                envelope.receiverId().equals("b") && message.getAppend().getCommitIndex() >= committedIndex);
+        scenario.dropMessages((_, message) -> message.getAppendReply().getIndex() > committedIndex);
         scenario.waitUntil(() -> scenario.getStore("b").getLastIndex() == committedIndex);
         long uncommittedIndex = scenario.proposeEntry("a");
         scenario.simulation.runFor(SECOND);
@@ -75,8 +72,7 @@ class LogReplicationTest {
     @Test
     void servesNoReadBeforeCommittingInItsTerm() {
         long index = scenario.commitEntries(1);
-        var filter = scenario.dropLogMessages(
-                Append.class, (_, message) -> message.entries().size() > 0);
+        var filter = scenario.dropMessages((_, message) -> message.getAppend().getEntriesCount() > 0);
         scenario.getMachine("a").crash();
         scenario.simulation.runFor(500_000);
         String leaderId = scenario.getReplication("d").getLeaderId(GROUP);
@@ -100,8 +96,8 @@ class LogReplicationTest {
         IntStream.range(0, 20).forEach(_ -> scenario.proposeEntry("a"));
         scenario.dropMessages((envelope, message) ->
                 message.hasVoteRequest() && !envelope.senderId().equals("a"));
-        scenario.dropLogMessages(
-                Append.class, (_, message) -> message.entries().stream().anyMatch(entry -> entry.getTerm() > term));
+        scenario.dropMessages((_, message) ->
+                message.getAppend().getEntriesList().stream().anyMatch(entry -> entry.getTerm() > term));
         scenario.simulation.runFor(SECOND);
 
         scenario.network.heal();

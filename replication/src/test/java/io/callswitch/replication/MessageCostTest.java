@@ -91,7 +91,6 @@ class MessageCostTest {
     }
 
     private static int getGroupMessageCount(Envelope envelope) {
-        return ((PeerBatch) envelope.message()).getMessagesCount()
-                + Scenario.getLogMessages(envelope).size();
+        return ((PeerBatch) envelope.message()).getMessagesCount();
     }
 }

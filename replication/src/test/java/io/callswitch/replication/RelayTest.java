@@ -5,7 +5,6 @@ import static io.callswitch.replication.Scenario.SECOND;
 import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.proto.PeerBatch;
 import java.util.List;
 import java.util.Map;
@@ -89,8 +88,8 @@ class RelayTest {
     void relayBecomesIdleAfterItsLearnerIsRemoved() {
         // The relays never learn that their last entries arrived, or that the learners have left.
         scenario.dropMessages((_, message) -> message.hasRelayCancel());
-        scenario.dropLogMessages(
-                AppendReply.class, (envelope, _) -> !envelope.receiverId().equals("a"));
+        scenario.dropMessages((envelope, message) ->
+                message.hasAppendReply() && !envelope.receiverId().equals("a"));
         proposeEntries(1);
         scenario.getLog("a").setDesiredMembers(VOTERS, List.of());
         proposeEntries(100);
@@ -118,7 +117,10 @@ class RelayTest {
         scenario.network.addInterceptor(envelope -> {
             counts.merge(
                     envelope.senderId(),
-                    ((PeerBatch) envelope.message()).getLogMessages().getContentsCount(),
+                    ((PeerBatch) envelope.message())
+                            .getMessagesList().stream()
+                                    .mapToInt(message -> message.getAppend().getEntriesCount())
+                                    .sum(),
                     Integer::sum);
             return true;
         });

@@ -2,8 +2,6 @@ package io.callswitch.replication;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.replication.ReplicatedLog.MemberStatus;
-import io.callswitch.replication.peer.LogMessage;
-import io.callswitch.replication.peer.LogMessageCodec;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.PeerBatch;
 import io.callswitch.storage.GroupStore;
@@ -16,8 +14,6 @@ import io.callswitch.testkit.Simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
@@ -151,34 +147,14 @@ final class Scenario {
 
     /** Drops the matching group messages, and delivers the rest of their batches. */
     MessageInterceptor dropMessages(BiPredicate<Envelope, GroupMessage> filter) {
-        return editBatches((envelope, batch) -> batch.toBuilder()
-                .clearMessages()
-                .addAllMessages(batch.getMessagesList().stream()
-                        .filter(message -> !filter.test(envelope, message))
-                        .toList()));
-    }
-
-    /** The same as {@link #dropMessages} for the appends, or for their replies. */
-    <M extends LogMessage> MessageInterceptor dropLogMessages(Class<M> type, BiPredicate<Envelope, M> filter) {
-        return editBatches((envelope, batch) -> {
-            var kept = getLogMessages(envelope).stream()
-                    .filter(message -> !(type.isInstance(message) && filter.test(envelope, type.cast(message))))
-                    .toList();
-            return batch.hasLogMessages()
-                    ? batch.toBuilder().setLogMessages(LogMessageCodec.encodeMessages(kept))
-                    : batch.toBuilder();
-        });
-    }
-
-    static List<LogMessage> getLogMessages(Envelope envelope) {
-        return Objects.requireNonNull(
-                LogMessageCodec.decodeMessages(((PeerBatch) envelope.message()).getLogMessages()));
-    }
-
-    private MessageInterceptor editBatches(BiFunction<Envelope, PeerBatch, PeerBatch.Builder> editor) {
         MessageInterceptor interceptor = envelope -> {
-            PeerBatch rest =
-                    editor.apply(envelope, (PeerBatch) envelope.message()).build();
+            var batch = (PeerBatch) envelope.message();
+            PeerBatch rest = batch.toBuilder()
+                    .clearMessages()
+                    .addAllMessages(batch.getMessagesList().stream()
+                            .filter(message -> !filter.test(envelope, message))
+                            .toList())
+                    .build();
             if (rest.equals(envelope.message())) {
                 return true;
             }

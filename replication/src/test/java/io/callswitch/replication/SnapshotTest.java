@@ -3,7 +3,6 @@ package io.callswitch.replication;
 import static io.callswitch.replication.Scenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.replication.peer.LogMessage;
 import io.callswitch.testkit.DelayRange;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,8 +56,6 @@ class SnapshotTest {
         scenario.commitEntries(60);
         scenario.simulation.runFor(SECOND);
         scenario.dropMessages((_, _) -> scenario.simulation.getRandom().nextInt(3) == 0);
-        scenario.dropLogMessages(
-                LogMessage.class, (_, _) -> scenario.simulation.getRandom().nextInt(3) == 0);
 
         scenario.cluster.startNode("d");
         scenario.waitUntilApplied("d");

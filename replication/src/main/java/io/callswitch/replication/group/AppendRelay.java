@@ -1,7 +1,7 @@
 package io.callswitch.replication.group;
 
-import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMember;
 import java.util.ArrayList;
 import java.util.List;

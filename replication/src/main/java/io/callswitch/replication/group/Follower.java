@@ -1,11 +1,12 @@
 package io.callswitch.replication.group;
 
-import io.callswitch.replication.peer.LogMessage.Append;
-import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.Append;
+import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.LeaderQuery;
 import io.callswitch.replication.proto.RelayPlan;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.proto.LogEntry;
 import org.jspecify.annotations.Nullable;
 
@@ -113,15 +114,29 @@ final class Follower {
     }
 
     void handleAppend(Peer sender, Append append) {
+        if (append.getRelayed()) {
+            handleRelayedAppend(sender, append);
+        } else {
+            handleLeaderAppend(sender, append);
+        }
+    }
+
+    void handleLearnerReply(Peer learner, AppendReply reply) {
+        if (session != null) {
+            relay.handleReply(learner, reply);
+        }
+    }
+
+    private void handleLeaderAppend(Peer sender, Append append) {
         Session current = followLeader(sender);
-        current.readRound = Math.max(current.readRound, append.readRound());
+        current.readRound = Math.max(current.readRound, append.getReadRound());
         if (current.catchUpIndex == Long.MAX_VALUE) {
-            current.catchUpIndex = append.commitIndex();
+            current.catchUpIndex = append.getCommitIndex();
         }
         takeEntries(current, sender, append);
     }
 
-    void handleRelayedAppend(Peer sender, Append append) {
+    private void handleRelayedAppend(Peer sender, Append append) {
         if (session != null && sender.equals(session.relay)) {
             session.relaySilent = false;
             takeEntries(session, sender, append);
@@ -155,22 +170,22 @@ final class Follower {
         if (replica.snapshotReceiver.isInstalling()) {
             return;
         }
-        if (append.entries().size() > 0
+        if (append.getEntriesCount() > 0
                 && (node.storage.isBacklogged() || !replica.getStateMachine().canAcceptEntries())) {
             node.incrementCounter(Counter.APPENDS_DROPPED);
             return;
         }
-        if (!log.containsEntry(append.previousIndex(), append.previousTerm())) {
+        if (!log.containsEntry(append.getPreviousIndex(), append.getPreviousTerm())) {
             rejectAppend(current, sender, append);
             return;
         }
         long lastIndex = appendEntries(append);
-        log.commitThrough(Math.min(append.commitIndex(), lastIndex));
+        log.commitThrough(Math.min(append.getCommitIndex(), lastIndex));
         if (log.getCommitIndex() - replica.getAppliedIndex() >= getApplyThreshold(lastIndex)) {
             replica.work.requestFlush();
         }
         replica.work.requestTicks();
-        if (!append.commitOnly()) {
+        if (!append.getCommitOnly()) {
             acknowledgeIndex(current, sender, lastIndex);
         }
     }
@@ -234,9 +249,9 @@ final class Follower {
 
     /** Returns the index of the message's last entry. */
     private long appendEntries(Append append) {
-        long index = append.previousIndex();
-        for (int i = 0; i < append.entries().size(); i++) {
-            LogEntry entry = append.entries().get(i);
+        long index = append.getPreviousIndex();
+        for (int i = 0; i < append.getEntriesCount(); i++) {
+            LogEntry entry = append.getEntries(i);
             index++;
             if (log.containsEntry(index, entry.getTerm())) {
                 continue;
@@ -245,14 +260,21 @@ final class Follower {
                 node.incrementCounter(Counter.LOG_TRUNCATIONS);
                 log.truncateAfter(index - 1);
             }
-            log.appendEntry(entry);
+            log.appendEntry(entry.hasConfiguration() ? copyConfiguration(entry) : entry);
         }
         return index;
     }
 
+    /** A configuration stays in memory, and must not keep the received frame alive. */
+    private static LogEntry copyConfiguration(LogEntry entry) {
+        return entry.toBuilder()
+                .setConfiguration(Messages.copyField(entry.getConfiguration()))
+                .build();
+    }
+
     private void rejectAppend(Session current, Peer target, Append append) {
-        long retryIndex = append.previousIndex() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
-        sendReply(current, target, retryIndex, /* rejected= */ true, append.generation());
+        long retryIndex = append.getPreviousIndex() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
+        sendReply(current, target, retryIndex, /* rejected= */ true, append.getGeneration());
     }
 
     private void sendAcknowledgment(Session current, Peer target) {
@@ -263,16 +285,13 @@ final class Follower {
         boolean ready = isCaughtUp()
                 && replica.getStateMachine().canAcceptEntries()
                 && (replica.isVoter() || replica.getStateMachine().isReadyForPromotion());
-        node.outbox.sendMessage(
-                target,
-                new AppendReply(
-                        replica.getGroupId(),
-                        log.getTerm(),
-                        index,
-                        log.getCommitIndex(),
-                        generation,
-                        current.readRound,
-                        rejected,
-                        !ready));
+        var reply = AppendReply.newBuilder()
+                .setIndex(index)
+                .setCommitIndex(log.getCommitIndex())
+                .setGeneration(generation)
+                .setReadRound(current.readRound)
+                .setRejected(rejected)
+                .setLagging(!ready);
+        replica.sendMessage(target, GroupMessage.newBuilder().setAppendReply(reply));
     }
 }

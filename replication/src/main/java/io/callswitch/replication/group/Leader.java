@@ -1,8 +1,8 @@
 package io.callswitch.replication.group;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.storage.proto.LogEntry;
@@ -140,6 +140,10 @@ final class Leader {
     }
 
     void handleMessage(Peer sender, GroupMessage message) {
+        if (message.hasAppendReply()) {
+            handleReply(sender, message.getAppendReply());
+            return;
+        }
         replica.work.requestFlush();
         Replicator replicator = findReplicator(sender.getStorageId());
         if (replicator == null) {
@@ -153,16 +157,16 @@ final class Leader {
         }
     }
 
-    void handleReply(Peer sender, AppendReply reply) {
+    private void handleReply(Peer sender, AppendReply reply) {
         Replicator replicator = findReplicator(sender.getStorageId());
         if (replicator == null) {
             return;
         }
         // An elected leader holds every entry that a follower knows to be committed. A follower that has only a
         // snapshot of them may need their applied effects before it can acknowledge an entry of this term.
-        boolean committed = log.commitThrough(Math.min(reply.commitIndex(), firstIndex - 1));
+        boolean committed = log.commitThrough(Math.min(reply.getCommitIndex(), firstIndex - 1));
         replicator.handleReply(reply);
-        if (reply.index() > log.getCommitIndex()) {
+        if (reply.getIndex() > log.getCommitIndex()) {
             advanceCommitIndex();
         }
         if (committed || replicator.hasUnsentMessages() || !reads.isEmpty() || transfer.isRunning()) {

@@ -3,10 +3,8 @@ package io.callswitch.replication.group;
 import com.google.protobuf.ByteString;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.StateMachine;
-import io.callswitch.replication.peer.LogMessage;
-import io.callswitch.replication.peer.LogMessage.Append;
-import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.storage.proto.LogEntry;
@@ -103,43 +101,28 @@ final class Replica implements ReplicatedLog {
             election.handleReply(sender, message.getVoteReply());
         } else if (term == log.getTerm() || message.hasLeaderQuery()) {
             handleCurrentMessage(sender, message);
-        } else if (message.hasSnapshotChunk() || message.hasRemoval()) {
-            deposeLeader(sender);
-        }
-    }
-
-    void handleLogMessage(Peer sender, LogMessage message) {
-        if (message.term() > log.getTerm()) {
-            enterTerm(message.term());
-        }
-        boolean current = message.term() == log.getTerm();
-        if (message instanceof AppendReply reply) {
-            if (current && leader != null) {
-                leader.handleReply(sender, reply);
-            } else if (current && follower.hasLeader()) {
-                follower.relay.handleReply(sender, reply);
-            }
-        } else if (current && message instanceof Append append && append.relayed()) {
-            follower.handleRelayedAppend(sender, append);
-        } else if (current) {
-            follower.handleAppend(sender, (Append) message);
-        } else {
+        } else if (message.hasAppend() || message.hasSnapshotChunk() || message.hasRemoval()) {
             deposeLeader(sender);
         }
     }
 
     /** Tells the leader of an earlier term the current one. */
     private void deposeLeader(Peer sender) {
-        node.outbox.sendMessage(
-                sender, new AppendReply(groupId, log.getTerm(), 0, 0, 0, 0, /* rejected= */ true, /* lagging= */ true));
+        sendMessage(
+                sender,
+                GroupMessage.newBuilder()
+                        .setAppendReply(
+                                AppendReply.newBuilder().setRejected(true).setLagging(true)));
     }
 
     private void handleCurrentMessage(Peer sender, GroupMessage message) {
-        if (leader != null && !message.hasSnapshotChunk()) {
+        if (leader != null && !message.hasAppend() && !message.hasSnapshotChunk()) {
             leader.handleMessage(sender, message);
             return;
         }
         switch (message.getBodyCase()) {
+            case APPEND -> follower.handleAppend(sender, message.getAppend());
+            case APPEND_REPLY -> follower.handleLearnerReply(sender, message.getAppendReply());
             case RELAY_PLAN -> follower.handleRelayPlan(sender, message.getRelayPlan());
             case RELAY_CANCEL -> follower.relay.removeLearner(sender);
             case SNAPSHOT_CHUNK -> snapshotReceiver.handleChunk(sender, message.getSnapshotChunk());

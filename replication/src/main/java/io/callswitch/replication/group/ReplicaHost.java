@@ -5,7 +5,6 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.replication.peer.Liveness;
-import io.callswitch.replication.peer.LogMessage;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.replication.proto.GroupMessage;
@@ -99,20 +98,6 @@ public final class ReplicaHost implements PeerExchange.Listener {
     }
 
     @Override
-    public void onLogMessage(Peer sender, LogMessage message) {
-        Replica replica = replicasById.get(message.groupId());
-        if (!recovery.isCurrent(message.groupId(), message.term())) {
-            return;
-        }
-        if (replica == null && message instanceof LogMessage.Append append && !append.relayed()) {
-            replica = openForLeader(message.groupId(), message.term());
-        }
-        if (replica != null && !replica.isRemoved()) {
-            replica.handleLogMessage(sender, message);
-        }
-    }
-
-    @Override
     public void onGroupMessage(Peer sender, GroupMessage message) {
         int groupId = message.getGroupId();
         Replica replica = replicasById.get(groupId);
@@ -132,7 +117,8 @@ public final class ReplicaHost implements PeerExchange.Listener {
                             .setTerm(message.getTerm())
                             .setRemovalReply(RemovalReply.getDefaultInstance())
                             .build());
-        } else if (message.hasSnapshotChunk()) {
+        } else if (message.hasSnapshotChunk()
+                || (message.hasAppend() && !message.getAppend().getRelayed())) {
             Replica opened = openForLeader(groupId, message.getTerm());
             if (opened != null) {
                 opened.handleMessage(sender, message);

@@ -1,9 +1,10 @@
 package io.callswitch.replication.group;
 
-import io.callswitch.replication.peer.LogMessage.Append;
-import io.callswitch.replication.peer.LogMessage.AppendReply;
 import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.Append;
+import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.SnapshotReply;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.ArrayList;
@@ -178,11 +179,11 @@ final class Replicator {
     }
 
     void handleReply(AppendReply reply) {
-        confirmedReadRound = Math.max(confirmedReadRound, reply.readRound());
+        confirmedReadRound = Math.max(confirmedReadRound, reply.getReadRound());
         silentTicks = 0;
-        long index = reply.index();
-        if (reply.rejected()) {
-            if (reply.generation() == generation) {
+        long index = reply.getIndex();
+        if (reply.getRejected()) {
+            if (reply.getGeneration() == generation) {
                 node.incrementCounter(Counter.APPEND_REWINDS);
                 matchIndex = Math.min(matchIndex, index);
                 rewindTo(index);
@@ -190,8 +191,8 @@ final class Replicator {
             return;
         }
         replied = true;
-        lagging = reply.lagging();
-        confirmedCommitIndex = reply.commitIndex();
+        lagging = reply.getLagging();
+        confirmedCommitIndex = reply.getCommitIndex();
         matchIndex = Math.max(matchIndex, index);
         sentIndex = Math.max(sentIndex, index);
         if (index > windowStartIndex) {
@@ -306,25 +307,23 @@ final class Replicator {
     }
 
     private void sendAppend(List<LogEntry> entries, boolean commitOnly) {
-        var append = new Append(
-                replica.getGroupId(),
-                log.getTerm(),
-                sentIndex,
-                log.getStore().getTerm(sentIndex),
-                log.getCommitIndex(),
-                generation,
-                readRound,
-                commitOnly,
-                /* relayed= */ leader == null,
-                entries);
+        var append = Append.newBuilder()
+                .setPreviousIndex(sentIndex)
+                .setPreviousTerm(log.getStore().getTerm(sentIndex))
+                .setCommitIndex(log.getCommitIndex())
+                .setGeneration(generation)
+                .setReadRound(readRound)
+                .setCommitOnly(commitOnly)
+                .setRelayed(leader == null)
+                .addAllEntries(entries);
         sentIndex += entries.size();
         sentCommitIndex = Math.min(log.getCommitIndex(), sentIndex);
         probeRequested = false;
         sentSinceTick |= !commitOnly;
-        if (append.relayed()) {
+        if (append.getRelayed()) {
             node.incrementCounter(Counter.APPENDS_RELAYED);
         }
-        node.outbox.sendMessage(peer, append);
+        replica.sendMessage(peer, GroupMessage.newBuilder().setAppend(append));
     }
 
     private void stopSnapshot() {

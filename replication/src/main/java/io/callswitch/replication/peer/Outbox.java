@@ -31,16 +31,7 @@ public final class Outbox {
     public void sendMessage(Peer peer, GroupMessage message) {
         peer.queuedMessages.add(message);
         peer.queuedBytes += message.getSerializedSize();
-        scheduleBatch(peer);
-    }
-
-    public void sendMessage(Peer peer, LogMessage message) {
-        peer.queuedLogMessages.addMessage(message);
-        scheduleBatch(peer);
-    }
-
-    private void scheduleBatch(Peer peer) {
-        if (peer.queuedBytes + peer.queuedLogMessages.getSizeBytes() >= MAX_BATCH_BYTES) {
+        if (peer.queuedBytes >= MAX_BATCH_BYTES) {
             sendBatch(peer);
         } else {
             openBatch(peer);
@@ -57,7 +48,6 @@ public final class Outbox {
     }
 
     void discardMessages(Peer peer) {
-        peer.queuedLogMessages.clear();
         peer.queuedMessages.clear();
         peer.queuedBytes = 0;
     }
@@ -74,7 +64,7 @@ public final class Outbox {
         for (int i = 0; i < openPeers.size(); i++) {
             Peer peer = openPeers.get(i);
             peer.batchOpen = false;
-            if (peer.heartbeatQueued || !peer.queuedMessages.isEmpty() || peer.queuedLogMessages.getSizeBytes() > 0) {
+            if (peer.heartbeatQueued || !peer.queuedMessages.isEmpty()) {
                 sendBatch(peer);
             }
         }
@@ -85,9 +75,6 @@ public final class Outbox {
         PeerBatch.Builder batch = headerFactory.apply(peer);
         if (!peer.queuedMessages.isEmpty()) {
             batch.addAllMessages(peer.queuedMessages);
-        }
-        if (peer.queuedLogMessages.getSizeBytes() > 0) {
-            batch.setLogMessages(peer.queuedLogMessages.buildMessages());
         }
         peer.heartbeatQueued = false;
         discardMessages(peer);

@@ -42,7 +42,6 @@ public final class Peer {
 
     // The open batch.
     final List<GroupMessage> queuedMessages = new ArrayList<>();
-    final LogMessageCodec queuedLogMessages = new LogMessageCodec();
     int queuedBytes;
     boolean heartbeatQueued;
     boolean batchOpen;

@@ -13,7 +13,7 @@ import java.util.List;
 /** The node's end of the replication channel: writes each batch's header, and dispatches each received batch. */
 public final class PeerExchange {
     public static final Channel<PeerBatch> CHANNEL = new Channel<>(Channel.Id.REPLICATION, PeerBatch.parser());
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private final Environment environment;
     private final Storage storage;
@@ -32,9 +32,6 @@ public final class PeerExchange {
     public interface Listener {
         /** Handles a message from the current storage id of {@code sender} to the local one. */
         void onGroupMessage(Peer sender, GroupMessage message);
-
-        /** The same as {@link #onGroupMessage} for an append or its reply. */
-        void onLogMessage(Peer sender, LogMessage message);
 
         /** Called after a peer's reachability, storage id or announcement has changed. */
         void onPeersChanged();
@@ -64,7 +61,7 @@ public final class PeerExchange {
                 .metrics()
                 .registerCounter(
                         "replication_incompatible_batches",
-                        "Batches dropped because they are malformed or of another format version.",
+                        "Batches dropped because they are of another format version.",
                         () -> incompatibleBatchCount);
         environment
                 .metrics()
@@ -148,8 +145,7 @@ public final class PeerExchange {
     }
 
     private void handleBatch(String senderId, PeerBatch batch) {
-        List<LogMessage> logMessages = LogMessageCodec.decodeMessages(batch.getLogMessages());
-        if (batch.getFormatVersion() != FORMAT_VERSION || logMessages == null) {
+        if (batch.getFormatVersion() != FORMAT_VERSION) {
             incompatibleBatchCount++;
             return;
         }
@@ -169,9 +165,6 @@ public final class PeerExchange {
         }
         liveness.onBatchReceived(peer);
         if (addressed && isStarted()) {
-            for (int i = 0; i < logMessages.size(); i++) {
-                listener.onLogMessage(peer, logMessages.get(i));
-            }
             for (int i = 0; i < batch.getMessagesCount(); i++) {
                 listener.onGroupMessage(peer, batch.getMessages(i));
             }
