@@ -52,11 +52,20 @@ public record ClusterStatus(
                         .mapToLong(NodeReport::getFeedOffset)
                         .max()
                         .orElse(0),
-                Stream.concat(
+                Stream.of(
+                                describeUnfinishedDrains(topology, reports),
                                 describeLeaderlessGroups(topology.getPlacementsCount() - leaders.size()),
                                 reports.values().stream().flatMap(report -> report.getWarningsList().stream()))
+                        .flatMap(warnings -> warnings)
                         .distinct()
                         .toList());
+    }
+
+    private static Stream<String> describeUnfinishedDrains(Topology topology, Map<String, NodeReport> reports) {
+        return reports.keySet().stream()
+                .filter(nodeId -> Topologies.isDrained(topology, nodeId))
+                .flatMap(nodeId -> Stream.ofNullable(NodeReports.findStopBlocker(nodeId, topology, reports))
+                        .map(blocker -> nodeId + " is not safe to stop: " + blocker + "."));
     }
 
     private static Stream<String> describeLeaderlessGroups(int groupCount) {

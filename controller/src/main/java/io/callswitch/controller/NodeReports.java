@@ -23,6 +23,7 @@ final class NodeReports {
         NodeReport.Builder report = NodeReport.newBuilder();
         Set<String> memberIds = new TreeSet<>();
         Set<String> requiredVoterIds = new TreeSet<>();
+        Set<String> unavailableVoterIds = new TreeSet<>();
         for (ReplicatedLog log : logs) {
             if (Groups.isShard(log.getGroupId())) {
                 report.setReplicaCount(report.getReplicaCount() + 1);
@@ -34,9 +35,14 @@ final class NodeReports {
                         .filter(member -> member.voter() || log.getGroupId() != Groups.CONTROLLER)
                         .forEach(member -> memberIds.add(member.nodeId()));
                 requiredVoterIds.addAll(findRequiredVoters(members, topology));
+                members.stream()
+                        .filter(member -> member.voter() && !isAvailable(member, topology))
+                        .forEach(voter -> unavailableVoterIds.add(voter.nodeId()));
             }
         }
-        return report.addAllMemberIds(memberIds).addAllRequiredVoterIds(requiredVoterIds);
+        return report.addAllMemberIds(memberIds)
+                .addAllRequiredVoterIds(requiredVoterIds)
+                .addAllUnavailableVoterIds(unavailableVoterIds);
     }
 
     /** Returns the node id of each group's leader. */
@@ -65,11 +71,21 @@ final class NodeReports {
                 return Topologies.describeGroup(placement.getGroupId()) + " has no leader";
             }
         }
-        if (reports.values().stream()
-                .anyMatch(report -> report.getRequiredVoterIdsList().contains(nodeId))) {
-            return "one of its groups has no majority without it, because another voter is unreachable, drained or catching up";
+        List<NodeReport> dependentReports = reports.values().stream()
+                .filter(report -> report.getRequiredVoterIdsList().contains(nodeId))
+                .toList();
+        if (dependentReports.isEmpty()) {
+            return null;
         }
-        return null;
+        List<String> awaitedIds = dependentReports.stream()
+                .flatMap(report -> report.getUnavailableVoterIdsList().stream())
+                .filter(voterId -> !voterId.equals(nodeId))
+                .distinct()
+                .toList();
+        return "one of its groups has no majority without it"
+                + (awaitedIds.isEmpty()
+                        ? ""
+                        : " while " + String.join(" or ", awaitedIds) + " is unreachable, drained or catching up");
     }
 
     /** Returns whether every group that could have the node as a member reports that it has not. */
@@ -84,11 +100,14 @@ final class NodeReports {
         return member != null && Topologies.hasRole(member, Topologies.getVoterRole(groupId));
     }
 
+    private static boolean isAvailable(MemberStatus voter, Topology topology) {
+        return voter.caughtUp() && !Topologies.isDrained(topology, voter.nodeId());
+    }
+
     private static List<String> findRequiredVoters(List<MemberStatus> members, Topology topology) {
         List<MemberStatus> voters = members.stream().filter(MemberStatus::voter).toList();
-        List<MemberStatus> available = voters.stream()
-                .filter(voter -> voter.caughtUp() && !Topologies.isDrained(topology, voter.nodeId()))
-                .toList();
+        List<MemberStatus> available =
+                voters.stream().filter(voter -> isAvailable(voter, topology)).toList();
         return voters.stream()
                 .filter(voter ->
                         available.size() - (available.contains(voter) ? 1 : 0) < Topologies.getMajority(voters.size()))

@@ -84,6 +84,32 @@ class ControllerTest {
     }
 
     @Test
+    void namesCrashedPartnerAndFinishesDrainAsSoonAsItHasCaughtUp() {
+        cluster = new ControllerCluster(3);
+        var results = new ArrayList<Result<Long>>();
+        cluster.getAdmin(2).drainNode("switch-1", results::add);
+        cluster.simulation.runUntil(cluster.controllers.get(1)::isHandingOff, 1_000_000);
+        cluster.getMachine(3).crash();
+        cluster.simulation.runFor(6_000_000);
+
+        ClusterStatus status = cluster.waitForResult(cluster.getAdmin(2)::readStatus);
+        assertThat(results).isEmpty();
+        assertThat(status.nodes())
+                .extracting(ClusterStatus.NodeStatus::ownedShardCount)
+                .containsExactly(0, ControllerCluster.SHARD_COUNT, 0);
+        assertThat(status.warnings())
+                .containsExactly("switch-1 is not safe to stop: one of its groups has no majority without it"
+                        + " while switch-3 is unreachable, drained or catching up.");
+
+        cluster.startNode(3);
+        cluster.simulation.runUntil(cluster.controllers.get(3)::isReady, 10_000_000);
+        cluster.simulation.runFor(250_000);
+        assertThat(results).singleElement().isInstanceOf(Result.Success.class);
+        ClusterStatus drained = cluster.waitForResult(cluster.getAdmin(2)::readStatus);
+        assertThat(drained.warnings()).isEmpty();
+    }
+
+    @Test
     void addsNodeAndRemovesTheControllersLeader() {
         cluster = new ControllerCluster(3);
         assertSuccess(callback -> cluster.getAdmin(1).putNode(PlacementPlannerTest.createNode(4, 4), callback));

@@ -4,6 +4,7 @@ import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
@@ -34,12 +35,10 @@ public final class StatusCommand implements Runnable {
         }
     }
 
-    /** Returns one line of progress for a long operation on a node. */
+    /** Returns one line of progress for a long operation on a node, with the warnings about that node. */
     static String describeNode(CallswitchClient client, String nodeId) {
-        return client.getAdministration()
-                .getCluster()
-                .join()
-                .path("nodes")
+        JsonNode cluster = client.getAdministration().getCluster().join();
+        String state = cluster.path("nodes")
                 .valueStream()
                 .filter(node -> node.path("id").asString().equals(nodeId))
                 .map(node -> "%s is %s: %s calls, %s replicas, %s streams"
@@ -51,6 +50,12 @@ public final class StatusCommand implements Runnable {
                                 node.path("consumer_count")))
                 .findFirst()
                 .orElse(nodeId + " is not a member");
+        return cluster.path("warnings")
+                .valueStream()
+                .map(JsonNode::asString)
+                .filter(warning -> warning.startsWith(nodeId + " "))
+                .map(warning -> ". " + warning)
+                .collect(Collectors.joining("", state, ""));
     }
 
     private void printCluster(JsonNode cluster) {
