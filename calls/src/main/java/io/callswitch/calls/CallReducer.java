@@ -205,9 +205,14 @@ public final class CallReducer {
         WireLeg leg = getLeg(call, event);
         WireEditor editor = callEditor.editElement(CallState.LEGS_FIELD_NUMBER, leg);
         long timeMicros = event.getTimeMicros();
+        SignalTime signalTime = null;
         if (event.hasField(Event.SIGNAL_SEQUENCE_FIELD_NUMBER)) {
             editor.setVarint(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER, event.getSignalSequence());
-            timeMicros = event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER);
+            if (changesLegState(event.getType())) {
+                signalTime =
+                        SignalTime.resolveTime(leg, event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER), timeMicros);
+                timeMicros = signalTime.billedMicros();
+            }
         }
         switch (event.getType()) {
             case LEG_RINGING -> setState(editor, Leg.State.RINGING, Leg.RINGING_AT_MICROS_FIELD_NUMBER, timeMicros);
@@ -231,7 +236,18 @@ public final class CallReducer {
             case SPEECH_TRANSCRIBED, PLAYBACK_FINISHED -> {}
             default -> throw createUnexpectedEvent(event, "has an unexpected type");
         }
+        if (signalTime != null) {
+            editor.setFixed64(Leg.SIGNALED_AT_MICROS_FIELD_NUMBER, signalTime.billedMicros());
+            editor.setFixed64(Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER, signalTime.clockCorrectionMicros());
+        }
         editor.finishElement();
+    }
+
+    private static boolean changesLegState(EventType type) {
+        return switch (type) {
+            case LEG_RINGING, LEG_ANSWERED, LEG_HELD, LEG_UNHELD -> true;
+            default -> false;
+        };
     }
 
     private static void setState(WireEditor editor, Leg.State state, int timeField, long timeMicros) {

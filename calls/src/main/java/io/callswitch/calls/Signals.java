@@ -78,8 +78,10 @@ final class Signals {
             case HANGUP -> {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;
                 int cause = hasCause ? signal.getCause() : HangupCause.NORMAL_CLEARING.getCode();
+                long endedAtMicros = SignalTime.resolveTime(leg, occurredAtMicros, editor.getNowMicros())
+                        .billedMicros();
                 yield Hangups.prepareHangup(
-                        editor, leg, new Hangups.Ending(Bill.Initiator.PHONE, cause, occurredAtMicros), Reason.HANGUP);
+                        editor, leg, new Hangups.Ending(Bill.Initiator.PHONE, cause, endedAtMicros), Reason.HANGUP);
             }
             case TYPE_UNSPECIFIED, UNRECOGNIZED -> null;
         };

@@ -7,7 +7,7 @@ import io.callswitch.protocol.wire.WireMessage;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    static final int LAST_FIELD = Leg.SENT_DIGITS_FIELD_NUMBER;
+    static final int LAST_FIELD = Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);

@@ -21,13 +21,14 @@ class CallEngineTest {
 
     @Test
     void billsFromSignalTimesAcrossJoin() {
+        node.advanceTime(10_000);
         sendSignal(callerLeg, 1, "'ringing','occurred_at':'2027-01-08T09:00:01Z'");
         sendSignal(callerLeg, 2, "'answer','occurred_at':'2027-01-08T10:00:02.5+01:00'");
         sendSignal(callerLeg, 3, "'hold','occurred_at':'2027-01-08T09:00:04Z'");
         sendSignal(callerLeg, 4, "'unhold','occurred_at':'2027-01-08T09:00:05Z'");
         sendSignal(callerLeg, 5, "'hold','occurred_at':'2027-01-08T09:00:08Z'");
         joinCall(call, "'bridge'", node.createCall("{'type':'originate','to':'2041','agent_id':'a17'}"));
-        node.advanceTime(60_000);
+        node.advanceTime(50_000);
         sendSignal(callerLeg, 6, "'hangup','user_data':'line\\n2','occurred_at':'2027-01-08T09:00:10Z'");
 
         String expected = """

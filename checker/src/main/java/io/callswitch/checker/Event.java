@@ -44,9 +44,13 @@ record Event(
         return type.equals("call.joined") || type.equals("call.split");
     }
 
-    /** Returns the time that billing uses. */
-    long getEffectiveMicros() {
-        return toMicros(data.occurredAt == null ? Timestamps.parseInstant(time) : data.occurredAt);
+    long getTimeMicros() {
+        return toMicros(Timestamps.parseInstant(time));
+    }
+
+    /** Returns the time that the trunk reported, or 0 if the event is not a signal's. */
+    long getOccurredAtMicros() {
+        return toMicros(data.occurredAt);
     }
 
     @Override

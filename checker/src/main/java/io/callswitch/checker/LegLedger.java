@@ -49,7 +49,7 @@ final class LegLedger {
         if (hasEnded(event.legId()) || getLeg(event.legId()).isCreated()) {
             findings.report(Rule.LEG_REUSED, event + " creates leg " + event.legId() + " again");
         }
-        getLeg(event.legId()).markCreated();
+        getLeg(event.legId()).markCreated(event.getTimeMicros());
     }
 
     void addAudiblePlayback(String legId, String playbackId) {

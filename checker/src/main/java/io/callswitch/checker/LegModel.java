@@ -14,10 +14,11 @@ final class LegModel {
     private final Set<String> audiblePlaybackIds = new LinkedHashSet<>();
     private final Set<String> completedPlaybackIds = new LinkedHashSet<>();
     private LegState state = LegState.UNKNOWN;
+    private BillingClock clock = new BillingClock(0);
     private boolean created;
     private boolean playbacksKnown;
     private long answeredAtMicros;
-    private boolean answeredBySignal;
+    private long answerSignalMicros;
     private long hangupSignalMicros;
 
     LegModel(Findings findings) {
@@ -34,7 +35,8 @@ final class LegModel {
         return created;
     }
 
-    void markCreated() {
+    void markCreated(long timeMicros) {
+        clock = new BillingClock(timeMicros);
         created = true;
         playbacksKnown = true;
         state = LegState.CREATED;
@@ -56,15 +58,15 @@ final class LegModel {
         state = state.applyEvent(event.type());
         signals.applyEvent(event, state);
         boolean isSignal = event.signalSequence() != 0;
+        long billedMicros = clock.applyEvent(event);
         if (event.type().equals("leg.answered")) {
-            answeredAtMicros = event.getEffectiveMicros();
-            answeredBySignal = isSignal;
+            answeredAtMicros = billedMicros;
+            answerSignalMicros = event.getOccurredAtMicros();
         } else if (event.type().equals("playback.finished") && isSignal) {
             completedPlaybackIds.add(event.data().getActivity().id());
         } else if (event.type().equals("leg.hangup")) {
-            long endedAtMicros = event.getEffectiveMicros();
-            hangupSignalMicros = isSignal ? endedAtMicros : 0;
-            checkBill(event, endedAtMicros);
+            hangupSignalMicros = event.getOccurredAtMicros();
+            checkBill(event, billedMicros);
         }
     }
 
@@ -72,8 +74,8 @@ final class LegModel {
     void checkPhone(PhoneRecord phone) {
         String legId = phone.legId();
         // An applied hangup signal means that the owner has also handled the earlier answer signal.
-        if (answeredBySignal || (created && hangupSignalMicros != 0 && answeredAtMicros == 0)) {
-            compareBillField(legId, "answered_at", answeredAtMicros, phone.answeredAtMicros());
+        if (answerSignalMicros != 0 || (created && hangupSignalMicros != 0 && answeredAtMicros == 0)) {
+            compareBillField(legId, "answered_at", answerSignalMicros, phone.answeredAtMicros());
         }
         if (hangupSignalMicros != 0) {
             compareBillField(legId, "ended_at", hangupSignalMicros, phone.hungUpAtMicros());
@@ -92,7 +94,10 @@ final class LegModel {
 
     private void checkBill(Event hangup, long endedAtMicros) {
         Event.Data bill = hangup.data();
-        compareBillField(hangup.legId(), "ended_at", Event.toMicros(bill.endedAt()), endedAtMicros);
+        // A signal's billed time depends on all earlier signals of the leg.
+        if (created || hangup.signalSequence() == 0) {
+            compareBillField(hangup.legId(), "ended_at", Event.toMicros(bill.endedAt()), endedAtMicros);
+        }
         if (created) {
             long talkMicros = answeredAtMicros == 0 ? 0 : Math.max(0, endedAtMicros - answeredAtMicros);
             compareBillField(hangup.legId(), "answered_at", Event.toMicros(bill.answeredAt()), answeredAtMicros);

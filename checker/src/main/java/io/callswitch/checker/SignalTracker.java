@@ -73,9 +73,9 @@ final class SignalTracker {
             if (signal.signalSequence() < sequence) {
                 checkOmission(signal);
             } else if (!getEventType(signal).equals(event.type())
-                    || (signal.occurredAtMicros() != 0 && signal.occurredAtMicros() != event.getEffectiveMicros())) {
+                    || (signal.occurredAtMicros() != 0 && signal.occurredAtMicros() != event.getOccurredAtMicros())) {
                 findings.report(
-                        Rule.SIGNAL_MISMATCH, signal + " became " + event + ", time " + event.getEffectiveMicros());
+                        Rule.SIGNAL_MISMATCH, signal + " became " + event + ", time " + event.getOccurredAtMicros());
             }
         }
         lastAppliedSequence = Math.max(lastAppliedSequence, sequence);

@@ -57,6 +57,19 @@ class PhoneRulesTest extends CheckerFixture {
         assertViolatedRules(Rule.BILL_MISMATCH);
     }
 
+    @Test
+    void detectsBillThatEndsLongAfterItsHangupWasReceived() {
+        history.getObject(15, "").set("time", history.getObject(1, "").get("time"));
+        assertViolatedRules(Rule.BILL_MISMATCH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2001-01-01T00:00:00Z", "2101-01-01T00:00:00Z"})
+    void acceptsBillThatReplacesImpossibleSignalTime(String occurredAt) {
+        history.getObject(15, "/data").put("occurred_at", occurredAt);
+        assertViolatedRules();
+    }
+
     @ParameterizedTest
     @CsvSource({"1,0", "0,1"})
     void detectsBillThatContradictsPhone(long answerErrorMicros, long hangupErrorMicros) {

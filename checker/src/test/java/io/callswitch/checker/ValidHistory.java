@@ -35,7 +35,7 @@ final class ValidHistory {
             E 1 call.created {'data':{'reason':'blind_transfer'}}
             E 2 leg.hangup {'leg_id':'b','request_id':'r3','data':{'ended_at':'START'}}
             E 3 call.ended {'data':{}}
-            D 2 leg.hangup {'leg_id':'a','signal_sequence':6,\
+            D 2 leg.hangup {'leg_id':'a','signal_sequence':6,'time':'END',\
             'data':{'occurred_at':'END','answered_at':'ANSWER','ended_at':'END','talk_ms':8000}}
             D 3 recording.stopped {'data':{'recording_id':'rec'}}
             D 4 call.ended {'data':{}}

@@ -150,13 +150,14 @@ public final class EventJson {
         output.writeDuration("duration_ms", endedAtMicros - leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER));
         Leg.State state = Leg.State.forNumber((int) leg.getLong(Leg.STATE_FIELD_NUMBER));
         boolean held = state == Leg.State.HELD;
-        output.writeDuration(
-                "talk_ms",
-                held || state == Leg.State.ANSWERED
-                        ? endedAtMicros - leg.getLong(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER)
-                        : 0);
+        long talkMicros = held || state == Leg.State.ANSWERED
+                ? endedAtMicros - leg.getLong(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER)
+                : 0;
+        output.writeDuration("talk_ms", talkMicros);
         long openHoldMicros = held ? Math.max(0, endedAtMicros - leg.getLong(Leg.HELD_AT_MICROS_FIELD_NUMBER)) : 0;
-        output.writeDuration("hold_ms", leg.getLong(Leg.HOLD_MICROS_FIELD_NUMBER) + openHoldMicros);
+        // Commands can hold a leg after the time of a delayed hangup signal.
+        output.writeDuration(
+                "hold_ms", Math.min(talkMicros, leg.getLong(Leg.HOLD_MICROS_FIELD_NUMBER) + openHoldMicros));
     }
 
     private static void writeQueueStay(JsonOutput output, WireMessage event) {

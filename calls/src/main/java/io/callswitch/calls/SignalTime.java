@@ -1,0 +1,30 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.proto.Leg;
+
+/**
+ * The time at which a bill counts a signal. A signal occurs after its leg's creation and previous signal, and before its
+ * receipt. Any {@code occurred_at} in that interval is used, because an outage can delay a signal. One outside it shows that
+ * the trunk's clock is wrong, so the time of receipt replaces it.
+ *
+ * @param clockCorrectionMicros what to add to the leg's later signals, which preserves the intervals between them
+ */
+record SignalTime(long billedMicros, long clockCorrectionMicros) {
+    private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
+
+    static SignalTime resolveTime(WireLeg leg, long occurredAtMicros, long receivedAtMicros) {
+        long earliestMicros = Math.max(
+                leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER), leg.getLong(Leg.SIGNALED_AT_MICROS_FIELD_NUMBER));
+        long correctionMicros = leg.getLong(Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER);
+        long reportedMicros = occurredAtMicros + correctionMicros;
+        long minMicros = earliestMicros - MAX_CLOCK_SKEW_MICROS;
+        boolean possible = minMicros <= reportedMicros && reportedMicros <= receivedAtMicros + MAX_CLOCK_SKEW_MICROS;
+        boolean ownerClockMovedBack = receivedAtMicros < minMicros;
+        if (!possible && !ownerClockMovedBack) {
+            correctionMicros = receivedAtMicros - occurredAtMicros;
+        }
+        return new SignalTime(
+                Math.clamp(occurredAtMicros + correctionMicros, earliestMicros, CallLimits.MAX_TIME_MICROS),
+                correctionMicros);
+    }
+}

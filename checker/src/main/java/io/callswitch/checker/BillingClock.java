@@ -1,0 +1,37 @@
+package io.callswitch.checker;
+
+import java.util.Set;
+
+/** The documented times of one leg's bill, computed from its public events only. */
+final class BillingClock {
+    private static final long TOLERANCE_MICROS = 1_000_000;
+    private static final Set<String> BILLED_TYPES =
+            Set.of("leg.ringing", "leg.answered", "leg.held", "leg.unheld", "leg.hangup");
+
+    private long earliestMicros;
+    private long correctionMicros;
+
+    BillingClock(long createdAtMicros) {
+        earliestMicros = createdAtMicros;
+    }
+
+    /** Returns the time at which the bill counts {@code event}, or 0 if it does not count it. */
+    long applyEvent(Event event) {
+        if (!BILLED_TYPES.contains(event.type())) {
+            return 0;
+        }
+        long receivedAtMicros = event.getTimeMicros();
+        if (event.signalSequence() == 0) {
+            return receivedAtMicros;
+        }
+        long timeMicros = event.getOccurredAtMicros() + correctionMicros;
+        boolean ownerClockValid = receivedAtMicros >= earliestMicros - TOLERANCE_MICROS;
+        if (ownerClockValid
+                && Math.max(earliestMicros - timeMicros, timeMicros - receivedAtMicros) > TOLERANCE_MICROS) {
+            correctionMicros += receivedAtMicros - timeMicros;
+            timeMicros = receivedAtMicros;
+        }
+        earliestMicros = Math.max(earliestMicros, timeMicros);
+        return earliestMicros;
+    }
+}
