@@ -56,7 +56,7 @@ final class BenchRun implements AutoCloseable {
         plan = new TrafficPlan(
                 workload,
                 options.scale(),
-                cluster.getClusterFile().getNodesWithRole("switch").size(),
+                cluster.getSwitchNodeIds().size(),
                 Objects.requireNonNullElse(options.durationSeconds(), TrafficPlan.sumPhaseSeconds(workload)),
                 options.partition());
         consumers = new ConsumerFleet(cluster, plan, clock, checker, options.threadCount());

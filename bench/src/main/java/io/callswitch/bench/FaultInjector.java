@@ -86,9 +86,11 @@ final class FaultInjector {
         for (int index = 0; index < injections.size(); index++) {
             Injection injection = injections.get(index);
             int firstSecond = getFirstAffectedSecond(injection);
-            int lastSecond = index + 1 < injections.size()
-                    ? getFirstAffectedSecond(injections.get(index + 1)) - 1
-                    : RunClock.toSecondIndex(endMicros);
+            int lastSecond = Math.max(
+                    firstSecond + 1,
+                    index + 1 < injections.size()
+                            ? getFirstAffectedSecond(injections.get(index + 1)) - 1
+                            : RunClock.toSecondIndex(endMicros));
             LongSummaryStatistics reconnects = injection.reconnects();
             results.add(new BenchResult.FaultResult(
                     injection.type().getName(),
@@ -97,9 +99,8 @@ final class FaultInjector {
                     injection.startMicros() / 1e6,
                     injection.timing().durationMicros() / 1e3,
                     injection.timing().recoveryMicros() / 1e3,
-                    consumers
-                            .getLatency(firstSecond, Math.max(firstSecond + 1, lastSecond))
-                            .max(),
+                    consumers.getLatency(firstSecond, lastSecond).max(),
+                    consumers.getOtherCallsStalls(firstSecond, lastSecond).get(injection.target()),
                     reconnects.getCount(),
                     reconnects.getCount() == 0 ? 0 : (reconnects.getMax() - injection.startMicros()) / 1e3));
         }

@@ -5,6 +5,7 @@ import io.callswitch.bench.consumers.FeedCounts;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.report.BenchResult.Second;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Samples a run once a second. */
@@ -31,7 +32,8 @@ final class Timeline {
                 clock.isMeasured(RunClock.toMicros(second + 0.5)),
                 counts.liveCallCount(),
                 counts.eventCount() - lastEventCount,
-                consumers.takeRecentLatency()));
+                consumers.takeRecentLatency(),
+                Map.of()));
         lastEventCount = counts.eventCount();
         listener.onSecond(samples.getLast());
     }
@@ -44,7 +46,8 @@ final class Timeline {
                         sample.measured(),
                         sample.liveCalls(),
                         sample.events(),
-                        consumers.getLatency(sample.second(), sample.second())))
+                        consumers.getLatency(sample.second(), sample.second()),
+                        consumers.getOtherCallsStalls(sample.second(), sample.second())))
                 .toList();
     }
 }

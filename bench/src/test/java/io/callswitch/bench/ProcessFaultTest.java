@@ -89,6 +89,13 @@ class ProcessFaultTest {
 
             assertThat(result.passed()).as(TextReport.formatResult(result)).isTrue();
             assertThat(result.faults()).hasSize((int) faults.lines().count());
+            assertThat(result.faults()).allSatisfy(fault -> {
+                if (fault.target().startsWith("switch-")) {
+                    assertThat(fault.otherCallsStallMs()).isPositive();
+                } else {
+                    assertThat(fault.otherCallsStallMs()).isNull();
+                }
+            });
             assertThat(result.crossNodeTransfersPerSecond()).isPositive();
             assertThat(result.checked().unverified()).isZero();
         }

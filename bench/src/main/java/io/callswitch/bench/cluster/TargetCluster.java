@@ -83,6 +83,13 @@ public final class TargetCluster implements AutoCloseable {
         return entryNodeUrls.size();
     }
 
+    /** Returns the switch nodes, which are also the first entry nodes, in the same order. */
+    public List<String> getSwitchNodeIds() {
+        return clusterFile.getNodesWithRole("switch").stream()
+                .map(ClusterFile.Node::id)
+                .toList();
+    }
+
     public List<String> getNodeIds() {
         return List.copyOf(clientsByNodeId.keySet());
     }

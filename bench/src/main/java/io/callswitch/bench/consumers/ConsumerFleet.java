@@ -41,6 +41,7 @@ public final class ConsumerFleet implements AutoCloseable {
     private final RunClock clock;
     private final Checker checker;
     private final Subscriptions subscriptions;
+    private final OtherCallsStalls otherCallsStalls;
     private final FeedObserver observer;
     private final List<ConsumerThread> threads = new ArrayList<>();
     private final List<CheckedConsumer> consumers = new ArrayList<>();
@@ -63,7 +64,8 @@ public final class ConsumerFleet implements AutoCloseable {
         this.clock = clock;
         this.checker = checker;
         subscriptions = cluster.getClient().getSubscriptions();
-        observer = new FeedObserver(clock);
+        otherCallsStalls = new OtherCallsStalls(cluster.getSwitchNodeIds());
+        observer = new FeedObserver(clock, otherCallsStalls);
         for (int index = 0; index <= threadCount; index++) {
             EventLoopScheduler scheduler = TargetCluster.startScheduler("consumers-" + index);
             threads.add(new ConsumerThread(
@@ -138,6 +140,11 @@ public final class ConsumerFleet implements AutoCloseable {
 
     public FeedCounts getFeedCounts() {
         return threads.getFirst().scheduler().callAndWait(observer::getCounts);
+    }
+
+    /** Returns, by switch node id, the highest latency in milliseconds of those seconds' actions that do not involve it. */
+    public Map<String, Double> getOtherCallsStalls(int firstSecond, int lastSecond) {
+        return threads.getFirst().scheduler().callAndWait(() -> otherCallsStalls.getStalls(firstSecond, lastSecond));
     }
 
     /** Returns the live groups' latency for the actions scheduled from {@code firstSecond} through {@code lastSecond}. */

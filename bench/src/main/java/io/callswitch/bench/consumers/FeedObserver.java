@@ -16,6 +16,7 @@ final class FeedObserver {
 
     private final RunClock clock;
     private final Map<Integer, String> ownersByShard = new HashMap<>();
+    private final OtherCallsStalls otherCallsStalls;
     private int liveCallCount;
     private long eventCount;
     private long eventBytes;
@@ -24,8 +25,9 @@ final class FeedObserver {
     private long finishedMeasuredActionCount;
     private long finishedMeasuredTransferCount;
 
-    FeedObserver(RunClock clock) {
+    FeedObserver(RunClock clock, OtherCallsStalls otherCallsStalls) {
         this.clock = clock;
+        this.otherCallsStalls = otherCallsStalls;
     }
 
     void recordEvent(Event event, long stamp) {
@@ -42,6 +44,10 @@ final class FeedObserver {
         // This one thread sees every event, so it parses only those that can be about a whole call.
         if (hasCallType(event.getBytes())) {
             recordCallEvent(event, transfer);
+            otherCallsStalls.recordCallEvent(event, clock.getMicros());
+        }
+        if (stamp != Stamps.ABSENT) {
+            otherCallsStalls.recordAction(event, stamp, clock.getMicros());
         }
     }
 

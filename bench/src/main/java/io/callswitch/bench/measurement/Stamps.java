@@ -3,7 +3,7 @@ package io.callswitch.bench.measurement;
 import java.util.HexFormat;
 
 /**
- * An action's scheduled time, as the end of its {@code user_data}. That is also the end of its event, so a consumer
+ * An action's scheduled time, entry node and kind, as the end of its {@code user_data}. That is also the end of its event, so a consumer
  * computes the latency with no JSON parser and no table shared between threads.
  *
  * @param clockId tells this run's stamps from those of other generators on the cluster
@@ -11,42 +11,52 @@ import java.util.HexFormat;
 public record Stamps(char clockId) {
     public static final long ABSENT = -1;
 
+    /** The entry node index of a signal, which a trunk sends directly to the owner. */
+    public static final int NO_ENTRY_NODE = -1;
+
     private static final char MARKER = '~';
-    private static final int VALUE_BITS = 44;
-    private static final int DIGIT_COUNT = (Character.SIZE + VALUE_BITS) / 4;
+    private static final int CLOCK_DIGIT_COUNT = 4;
+    private static final int VALUE_DIGIT_COUNT = 14;
+    private static final int ENTRY_NODE_BITS = 12;
     private static final int EVENT_SUFFIX_LENGTH = "\"}}".length();
 
     /** The number of bytes that a stamp adds to {@code user_data}. */
-    public static final int LENGTH = DIGIT_COUNT + 1;
+    public static final int LENGTH = 1 + CLOCK_DIGIT_COUNT + VALUE_DIGIT_COUNT;
 
-    public String formatStamp(long scheduledMicros, boolean transfer) {
-        return MARKER
-                + HexFormat.of()
-                        .toHexDigits(
-                                ((long) clockId << VALUE_BITS) + scheduledMicros * 2 + (transfer ? 1 : 0), DIGIT_COUNT);
+    public String formatStamp(long scheduledMicros, boolean transfer, int entryNodeIndex) {
+        long value = ((scheduledMicros << ENTRY_NODE_BITS) + entryNodeIndex + 1) * 2 + (transfer ? 1 : 0);
+        return MARKER + HexFormat.of().toHexDigits(clockId) + HexFormat.of().toHexDigits(value, VALUE_DIGIT_COUNT);
     }
 
     /** Returns this run's stamp in an event's JSON, or {@link #ABSENT}. */
     public long findStamp(byte[] json) {
-        int end = json.length - EVENT_SUFFIX_LENGTH;
-        if (end < LENGTH || json[end - LENGTH] != MARKER) {
+        int start = json.length - EVENT_SUFFIX_LENGTH - LENGTH;
+        if (start < 0 || json[start] != MARKER || parseDigits(json, start + 1, CLOCK_DIGIT_COUNT) != clockId) {
             return ABSENT;
         }
-        long digits = 0;
-        for (int index = end - DIGIT_COUNT; index < end; index++) {
-            if (!HexFormat.isHexDigit(json[index])) {
-                return ABSENT;
-            }
-            digits = digits * 16 + HexFormat.fromHexDigit(json[index]);
-        }
-        return digits >>> VALUE_BITS == clockId ? digits % (1L << VALUE_BITS) : ABSENT;
+        return parseDigits(json, start + 1 + CLOCK_DIGIT_COUNT, VALUE_DIGIT_COUNT);
     }
 
     public static long getScheduledMicros(long stamp) {
-        return stamp / 2;
+        return (stamp / 2) >> ENTRY_NODE_BITS;
+    }
+
+    public static int getEntryNodeIndex(long stamp) {
+        return (int) (stamp / 2 % (1 << ENTRY_NODE_BITS)) - 1;
     }
 
     public static boolean isTransfer(long stamp) {
         return stamp % 2 == 1;
+    }
+
+    private static long parseDigits(byte[] json, int start, int digitCount) {
+        long value = 0;
+        for (int index = start; index < start + digitCount; index++) {
+            if (!HexFormat.isHexDigit(json[index])) {
+                return ABSENT;
+            }
+            value = value * 16 + HexFormat.fromHexDigit(json[index]);
+        }
+        return value;
     }
 }

@@ -48,7 +48,7 @@ public record BenchResult(
     /** Which of several generators a result is from, and the encoded histograms from which {@link ResultMerger} works. */
     public record PartitionResult(int number, int count, Map<String, String> histograms) {}
 
-    /** One injected fault. */
+    /** One injected fault. Only that of one switch node has {@code otherCallsStallMs}. */
     public record FaultResult(
             String type,
             String target,
@@ -57,6 +57,10 @@ public record BenchResult(
             double durationMs,
             double recoveryMs,
             double stallMs,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Double otherCallsStallMs,
+
             long reconnectCount,
             double reconnectMs) {}
 
@@ -86,7 +90,13 @@ public record BenchResult(
     public record PromiseResult(String name, String description, long violations) {}
 
     /** One second of the run: the events that arrived in it, and the latency of the actions scheduled in it. */
-    public record Second(int second, boolean measured, int liveCalls, long events, Latency latencyMs) {}
+    public record Second(
+            int second,
+            boolean measured,
+            int liveCalls,
+            long events,
+            Latency latencyMs,
+            Map<String, Double> otherCallsStallMs) {}
 
     public static BenchResult readFile(Path file) {
         try {

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -114,7 +115,7 @@ public final class ResultMerger {
                 .toList();
     }
 
-    private static FaultResult mergeFault(List<FaultResult> parts) {
+    static FaultResult mergeFault(List<FaultResult> parts) {
         FaultResult first = parts.getFirst();
         return new FaultResult(
                 first.type(),
@@ -124,6 +125,11 @@ public final class ResultMerger {
                 findMaximum(parts, FaultResult::durationMs),
                 findMaximum(parts, FaultResult::recoveryMs),
                 findMaximum(parts, FaultResult::stallMs),
+                parts.stream()
+                        .map(FaultResult::otherCallsStallMs)
+                        .filter(Objects::nonNull)
+                        .max(Double::compare)
+                        .orElse(null),
                 sumCounts(parts, FaultResult::reconnectCount),
                 findMaximum(parts, FaultResult::reconnectMs));
     }
@@ -148,9 +154,12 @@ public final class ResultMerger {
     }
 
     /** Each percentile is that of the worst partition. */
-    private static Second mergeSecond(List<Second> parts) {
+    static Second mergeSecond(List<Second> parts) {
         Second first = parts.getFirst();
         List<Latency> latencies = parts.stream().map(Second::latencyMs).toList();
+        Map<String, Double> otherCallsStalls = new LinkedHashMap<>();
+        parts.forEach(part ->
+                part.otherCallsStallMs().forEach((nodeId, stall) -> otherCallsStalls.merge(nodeId, stall, Math::max)));
         return new Second(
                 first.second(),
                 first.measured(),
@@ -160,7 +169,8 @@ public final class ResultMerger {
                         findMaximum(latencies, Latency::p50),
                         findMaximum(latencies, Latency::p99),
                         findMaximum(latencies, Latency::p999),
-                        findMaximum(latencies, Latency::max)));
+                        findMaximum(latencies, Latency::max)),
+                otherCallsStalls);
     }
 
     private <T> List<T> mergeByKey(

@@ -70,17 +70,20 @@ public final class TextReport {
     private static void formatFaults(Formatter text, BenchResult result) {
         if (!result.faults().isEmpty()) {
             text.format(
-                    "%n%-30s%8s%13s%13s%10s  %s%n",
-                    "Fault", "calls", "duration ms", "recovery ms", "stall ms", "reconnects");
+                    "%n%-30s%8s%13s%13s%10s%16s  %s%n",
+                    "Fault", "calls", "duration ms", "recovery ms", "stall ms", "other calls ms", "reconnects");
         }
         result.faults()
                 .forEach(fault -> text.format(
-                        "  %-28s%,8d%,13.0f%,13.0f%,10.0f  %,d in %,.0f ms%n",
+                        "  %-28s%,8d%,13.0f%,13.0f%,10.0f%16s  %,d in %,.0f ms%n",
                         fault.type() + " " + fault.target(),
                         fault.callCount(),
                         fault.durationMs(),
                         fault.recoveryMs(),
                         fault.stallMs(),
+                        fault.otherCallsStallMs() == null
+                                ? "-"
+                                : String.format(Locale.ROOT, "%,.0f", fault.otherCallsStallMs()),
                         fault.reconnectCount(),
                         fault.reconnectMs()));
     }

@@ -29,17 +29,21 @@ final class Generator {
         this.runtime = runtime;
         scheduler = runtime.getScheduler();
         Workload workload = context.plan().workload();
-        var entryNodes = WeightedChoice.createZipf(
-                context.cluster().getEntryNodeCount(), workload.distributions().entryNodeExponent());
+        var entryNodes = new EntryNodeSelector(
+                WeightedChoice.createZipf(
+                        context.cluster().getEntryNodeCount(),
+                        workload.distributions().entryNodeExponent()),
+                random);
         client = context.cluster()
                 .configureClient(scheduler, workload.retries())
                 .commandTransport(workload.commandTransport())
-                .nodeSelector(() -> entryNodes.drawIndex(random))
+                .nodeSelector(entryNodes)
                 .build();
         runner = new StepRunner(
                 context.clock(),
                 new Timers(scheduler, context.clock()),
                 new RandomValues(context.plan(), random.split()),
+                entryNodes,
                 new CheckedCommands(
                         scheduler,
                         client,

@@ -1,6 +1,7 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.bench.workload.Step;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
@@ -15,6 +16,7 @@ record StepRunner(
         RunClock clock,
         Timers timers,
         RandomValues random,
+        EntryNodeSelector entryNodes,
         CheckedCommands commands,
         CheckedPhones phones,
         ActionStatistics statistics,
@@ -56,7 +58,8 @@ record StepRunner(
             for (Map.Entry<String, Object> field : step.with().entrySet()) {
                 command = command.with(field.getKey(), variables.resolveTemplate(field.getValue()));
             }
-            command = command.withUserData(startAction(step.getType().equals("attended_transfer")));
+            command = command.withUserData(
+                    startAction(step.getType().equals("attended_transfer"), entryNodes.reserveIndex()));
             String callId = step.createsCall()
                     ? null
                     : variables.resolveTemplate(step.call()).toString();
@@ -109,7 +112,7 @@ record StepRunner(
 
         private void sendSignal(Signal.Builder signal) {
             if (phones.hasDirectiveFor(signal)) {
-                phones.sendSignal(signal.setUserData(startAction(false)), this::finishStep);
+                phones.sendSignal(signal.setUserData(startAction(false, Stamps.NO_ENTRY_NODE)), this::finishStep);
                 return;
             }
             phones.runAfterNextDirective(signal.getLegId(), () -> {
@@ -119,11 +122,12 @@ record StepRunner(
         }
 
         /** Counts the action and returns its {@code user_data}. */
-        private String startAction(boolean transfer) {
+        private String startAction(boolean transfer, int entryNodeIndex) {
             if (clock.isMeasured(scheduledMicros)) {
                 statistics.recordAction(clock.getMicros() - scheduledMicros, transfer);
             }
-            return variables.takeUnusedPayload() + clock.getStamps().formatStamp(scheduledMicros, transfer);
+            return variables.takeUnusedPayload()
+                    + clock.getStamps().formatStamp(scheduledMicros, transfer, entryNodeIndex);
         }
 
         private void finishStep() {

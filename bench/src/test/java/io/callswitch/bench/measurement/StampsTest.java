@@ -10,16 +10,19 @@ class StampsTest {
 
     @Test
     void recoversScheduledTimeAndKindFromAnEvent() {
-        long stamp = findStamp("text" + STAMPS.formatStamp(86_400_000_001L, true));
+        long stamp = findStamp("text" + STAMPS.formatStamp(86_400_000_001L, true, 999));
 
         assertThat(Stamps.getScheduledMicros(stamp)).isEqualTo(86_400_000_001L);
+        assertThat(Stamps.getEntryNodeIndex(stamp)).isEqualTo(999);
         assertThat(Stamps.isTransfer(stamp)).isTrue();
-        assertThat(Stamps.isTransfer(findStamp(STAMPS.formatStamp(1, false)))).isFalse();
+        assertThat(Stamps.isTransfer(findStamp(STAMPS.formatStamp(1, false, Stamps.NO_ENTRY_NODE))))
+                .isFalse();
     }
 
     @Test
     void ignoresOtherApplicationsData() {
-        assertThat(findStamp(new Stamps((char) 1).formatStamp(1, false))).isEqualTo(Stamps.ABSENT);
+        assertThat(findStamp(new Stamps((char) 1).formatStamp(1, false, Stamps.NO_ENTRY_NODE)))
+                .isEqualTo(Stamps.ABSENT);
         assertThat(findStamp("~not a hex stamp")).isEqualTo(Stamps.ABSENT);
     }
 
