@@ -63,6 +63,18 @@ tests:
               description: Check the node's log, disk and network before you stop another node.
   - interval: 1m
     input_series:
+      - {series: 'callswitch_node_slow{job="callswitch", instance="failing"}', values: 1x20}
+      - {series: 'callswitch_node_slow{job="callswitch", instance="healthy"}', values: 0x12 1 0x7}
+    alert_rule_test:
+      - alertname: CallswitchNodeSlow
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: failing avoids leadership because it is slow.
+              description: Check the machine's CPU, network and disk. If every node is slow, add nodes.
+  - interval: 1m
+    input_series:
       - {series: 'callswitch_shard_quota_refusals_total{job="callswitch", instance="failing"}', values: 0+5x20}
       - {series: 'callswitch_shard_quota_refusals_total{job="callswitch", instance="healthy"}', values: 5x20}
     alert_rule_test:

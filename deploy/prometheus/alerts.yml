@@ -36,6 +36,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up."
           description: Check the node's log, disk and network before you stop another node.
+      - alert: CallswitchNodeSlow
+        expr: avg_over_time(callswitch_node_slow[5m]) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} avoids leadership because it is slow."
+          description: Check the machine's CPU, network and disk. If every node is slow, add nodes.
       - alert: CallswitchActionsRefused
         expr: rate(callswitch_shard_quota_refusals_total[1m]) > 0
         for: 2m

@@ -40,7 +40,7 @@ public final class Controller implements ClusterView {
     private final ChangeSubmitter submitter;
     private final ReportCollector collector;
     private final PeerAvailability peers;
-    private final SlowDiskDetector disk;
+    private final NodeSpeed speed;
     private final GroupReconciler reconciler;
     private final MemberMonitor monitor;
     private final ClusterAdmin admin;
@@ -77,7 +77,7 @@ public final class Controller implements ClusterView {
                 settings,
                 queryId -> ControllerMessage.newBuilder().setReportQueryId(queryId));
         recovery = new ClusterRecovery(environment, replication, replica, settings);
-        disk = new SlowDiskDetector(storage);
+        speed = new NodeSpeed(storage, replication);
         peers = new PeerAvailability(environment, replication, settings);
         reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings);
@@ -111,6 +111,12 @@ public final class Controller implements ClusterView {
         environment
                 .metrics()
                 .registerGauge("node_draining", "1 if the node is drained or stopping.", () -> isDraining() ? 1 : 0);
+        environment
+                .metrics()
+                .registerGauge(
+                        "node_slow",
+                        "1 if the node avoids leadership after slow syncs or commits.",
+                        () -> isSlow() ? 1 : 0);
         environment
                 .metrics()
                 .registerGauge("node_ready", "1 if every replica of the node has caught up.", () -> isReady() ? 1 : 0);
@@ -193,6 +199,10 @@ public final class Controller implements ClusterView {
         changeListeners.add(listener);
     }
 
+    private boolean isSlow() {
+        return availability.getSlowDisk() || PeerAvailability.isSlowLeader(availability);
+    }
+
     private void handleMessage(String senderId, ControllerMessage message, NodeActivity activity) {
         switch (message.getContentCase()) {
             case CHANGE -> submitter.proposeChange(message.getChange());
@@ -273,7 +283,7 @@ public final class Controller implements ClusterView {
 
     private void runTick() {
         long nowMicros = environment.scheduler().getMonotonicMicros();
-        disk.onTick(nowMicros);
+        speed.onTick(nowMicros);
         updateAvailability(nowMicros);
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);
@@ -286,7 +296,8 @@ public final class Controller implements ClusterView {
         boolean settled = nowMicros < nextGroupScanMicros;
         availability = Availability.newBuilder()
                 .setDraining(stopping || (!nodes.isEmpty() && Topologies.isDrained(topology, environment.nodeId())))
-                .setSlowDisk(disk.isSlow(nowMicros))
+                .setSlowDisk(speed.isDiskSlow(nowMicros))
+                .setCommitSpeed(speed.getCommitSpeed(nowMicros))
                 .setFeedUnreachable(replication.getLeaderId(Groups.FEED) == null)
                 .setOnline(SwitchMajority.isMajorityReachable(topology, replication::isReachable))
                 .setReady(settled || (!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas()))
@@ -301,7 +312,7 @@ public final class Controller implements ClusterView {
                         && peerGatewayIds.stream()
                                 .anyMatch(id -> peers.isPeerStable(id) && peers.canPeerServe(id, Groups.FEED)));
         if (!availability.equals(previous) || refusingStreams != refusedStreams) {
-            replication.setAvoidLeadership(isDraining() || availability.getSlowDisk());
+            replication.setAvoidLeadership(isDraining() || isSlow());
             changeListeners.forEach(Runnable::run);
         }
         peers.announceAvailability(availability, peerGatewayIds, nowMicros);

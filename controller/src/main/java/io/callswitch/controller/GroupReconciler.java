@@ -1,6 +1,7 @@
 package io.callswitch.controller;
 
 import io.callswitch.controller.proto.Availability;
+import io.callswitch.controller.proto.CommitSpeed;
 import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.Groups;
@@ -83,7 +84,7 @@ final class GroupReconciler {
             } else if (availability.getSlowDisk()) {
                 findSuccessors(log, goal).stream().filter(peers::isPeerStable).forEach(log::transferLeadership);
             } else if (transferCount < MAX_BALANCING_TRANSFERS_PER_TICK
-                    && transferLeadership(log, findPreferredLeader(log, goal))) {
+                    && transferLeadership(log, findPreferredLeader(log, goal, availability))) {
                 transferCount++;
             }
         }
@@ -139,7 +140,14 @@ final class GroupReconciler {
                 .toList();
     }
 
-    private @Nullable String findPreferredLeader(ReplicatedLog log, Goal goal) {
+    private @Nullable String findPreferredLeader(ReplicatedLog log, Goal goal, Availability availability) {
+        if (availability.getCommitSpeed() == CommitSpeed.SLOW) {
+            for (String successorId : findSuccessors(log, goal)) {
+                if (peers.isPeerFast(successorId)) {
+                    return successorId;
+                }
+            }
+        }
         if (log.getGroupId() == Groups.FEED && goal.voterIds.contains(nodeId)) {
             // Moving the only feed balances nothing, and pauses all delivery.
             return null;
@@ -148,7 +156,7 @@ final class GroupReconciler {
             if (voterId.equals(nodeId)) {
                 break;
             }
-            if (peers.isPeerStable(voterId) && findCandidates(log).contains(voterId)) {
+            if (peers.canReturnLeadership(voterId) && findCandidates(log).contains(voterId)) {
                 return voterId;
             }
         }

@@ -1,6 +1,7 @@
 package io.callswitch.controller;
 
 import io.callswitch.controller.proto.Availability;
+import io.callswitch.controller.proto.CommitSpeed;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.protocol.Groups;
 import io.callswitch.replication.Replication;
@@ -32,6 +33,11 @@ final class PeerAvailability {
         return !availability.getDraining() && (availability.getOnline() || groupId == Groups.FEED);
     }
 
+    static boolean isSlowLeader(Availability availability) {
+        return availability.getCommitSpeed() == CommitSpeed.SLOW
+                || availability.getCommitSpeed() == CommitSpeed.RECENTLY_SLOW;
+    }
+
     void announceAvailability(Availability availability, List<String> gatewayIds, long nowMicros) {
         if (availability.equals(announced) && nowMicros < nextAnnouncementMicros) {
             return;
@@ -52,8 +58,13 @@ final class PeerAvailability {
     void onAvailability(String nodeId, Availability availability) {
         long nowMicros = environment.scheduler().getMonotonicMicros();
         Observation previous = observations.get(nodeId);
-        long firstMicros =
-                previous != null && previous.availability.equals(availability) ? previous.firstMicros : nowMicros;
+        long firstMicros = previous != null
+                        && previous.availability.toBuilder()
+                                .setCommitSpeed(availability.getCommitSpeed())
+                                .build()
+                                .equals(availability)
+                ? previous.firstMicros
+                : nowMicros;
         observations.put(nodeId, new Observation(availability, firstMicros, nowMicros));
     }
 
@@ -75,6 +86,22 @@ final class PeerAvailability {
                 && !observation.availability.getSlowDisk()
                 && (canPeerPublish(nodeId) || announced.getFeedUnreachable())
                 && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
+    }
+
+    /** Returns whether the peer can take leaderships from a node whose commits are slow. */
+    boolean isPeerFast(String nodeId) {
+        Observation observation = observations.get(nodeId);
+        return observation != null
+                && observation.availability.getCommitSpeed() == CommitSpeed.FAST
+                && isPeerStable(nodeId);
+    }
+
+    /** Returns whether leaderships that are placed on the peer return to it. They do between two slow nodes too. */
+    boolean canReturnLeadership(String nodeId) {
+        Observation observation = observations.get(nodeId);
+        return observation != null
+                && (!isSlowLeader(observation.availability) || announced.getCommitSpeed() == CommitSpeed.SLOW)
+                && isPeerStable(nodeId);
     }
 
     /** Returns whether the peer reaches a leader of the feed. */

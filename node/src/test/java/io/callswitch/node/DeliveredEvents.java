@@ -38,6 +38,11 @@ final class DeliveredEvents implements FeedListener {
         }
     }
 
+    boolean hasCall(String callId) {
+        return eventsByOffset.values().stream()
+                .anyMatch(event -> event.getCallId().equals(callId));
+    }
+
     List<Event> listDistinctEvents() {
         return eventsByOffset.values().stream()
                 .filter(event -> event.getSequence() > 0)

@@ -70,6 +70,11 @@ public final class RaftReplication implements Replication {
     }
 
     @Override
+    public boolean pollSlowCommits() {
+        return host.pollSlowCommits();
+    }
+
+    @Override
     public boolean isReady() {
         return exchange.isStarted()
                 && !getLogs().isEmpty()

@@ -208,6 +208,26 @@ class ElectionTest {
     }
 
     @Test
+    void transfersLeadershipAfterABacklogThatOutlastsTheTimeout() {
+        for (long delayMicros = 100_000; delayMicros <= 1_500_000; delayMicros += 100_000) {
+            setSendConditions("a", LinkConditions.createDefault().withDelay(delayMicros, delayMicros));
+            scenario.proposeEntry("a");
+            scenario.simulation.runFor(50_000);
+        }
+        setSendConditions("a", LinkConditions.createDefault());
+        scenario.getLog("a").transferLeadership("c");
+        scenario.simulation.runFor(2 * SECOND);
+
+        assertThat(scenario.getLog("c").canPropose()).isTrue();
+        assertThat(scenario.getCount("leadership_transfer_timeouts")).isZero();
+        assertThat(scenario.getCount("elections")).isEqualTo(1);
+    }
+
+    private void setSendConditions(String senderId, LinkConditions conditions) {
+        VOTERS.forEach(receiverId -> scenario.network.setConditions(senderId, receiverId, conditions));
+    }
+
+    @Test
     void resumesProposalsAfterFailedTransfer() {
         scenario.getMachine("c").pause();
         scenario.getLog("a").transferLeadership("c");

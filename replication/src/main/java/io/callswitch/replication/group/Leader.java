@@ -25,6 +25,7 @@ final class Leader {
     private final RaftLog log;
     private final PendingReads reads = new PendingReads();
     private final RelayTree relayTree;
+    private final CommitSampler commitSampler;
     private final long firstIndex;
     private List<Replicator> replicators = List.of();
     private List<Replicator> voters = List.of();
@@ -53,6 +54,7 @@ final class Leader {
         this.firstIndex = log.getLastIndex() + 1;
         this.releasedIndex = log.getLastIndex();
         this.relayTree = new RelayTree(replica, this::getReplicatedIndex);
+        this.commitSampler = new CommitSampler(node);
         this.transfer = new LeadershipTransfer(replica, this);
         this.membership = new MembershipChanger(replica, this);
     }
@@ -98,6 +100,7 @@ final class Leader {
 
     long propose(ByteString payload) {
         log.appendProposal(payload);
+        commitSampler.onProposed(log.getLastIndex());
         unappliedBytes += payload.size();
         relayTree.addProposedBytes(payload.size());
         if (replica.needsImmediateCommits()) {
@@ -178,6 +181,7 @@ final class Leader {
     void onEntryApplied(long index, LogEntry entry) {
         if (index > firstIndex) {
             unappliedBytes -= entry.getPayload().size();
+            commitSampler.onApplied(index);
         } else if (index == firstIndex) {
             established = true;
             replica.getStateMachine().onLeadershipAcquired(log.getTerm());
@@ -221,6 +225,7 @@ final class Leader {
         if (!checkQuorum()) {
             return true;
         }
+        commitSampler.onTick(hasSpareVoter());
         relayedCommitIndex = recentCommitIndex;
         recentCommitIndex = previousTickCommitIndex;
         previousTickCommitIndex = log.getCommitIndex();
@@ -272,6 +277,14 @@ final class Leader {
             replica.stepDown(Counter.QUORUM_LOSSES);
         }
         return !closed;
+    }
+
+    private boolean hasSpareVoter() {
+        int reachableCount = 0;
+        for (Replicator voter : voters) {
+            reachableCount += voter.isReachable() ? 1 : 0;
+        }
+        return reachableCount > (voters.size() + 1) / 2;
     }
 
     private void resumeProposals() {

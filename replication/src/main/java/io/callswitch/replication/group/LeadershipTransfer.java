@@ -20,6 +20,7 @@ final class LeadershipTransfer {
     private final Map<String, Long> retryMicrosByNodeId = new HashMap<>();
     private @Nullable Replicator target;
     private int remainingTicks;
+    private long previousAppliedIndex;
     private boolean requestSent;
 
     LeadershipTransfer(Replica replica, Leader leader) {
@@ -39,7 +40,7 @@ final class LeadershipTransfer {
         GroupMember member = replica.log.getMembers().findMember(nodeId, replica.node.getReachableStorageId(nodeId));
         if (target == null && member != null && member.getVoter() && !replica.node.isLocal(member)) {
             target = leader.findReplicator(member.getStorageId());
-            remainingTicks = replica.node.settings.timing().failureTicks();
+            restartTimeout();
             requestSent = false;
             leader.pauseProposals();
             replica.work.requestFlush();
@@ -64,6 +65,10 @@ final class LeadershipTransfer {
             return false;
         }
         requestSent = false;
+        // A backlog that is still being committed would delay new proposals anyway, so progress restarts the timeout.
+        if (replica.getAppliedIndex() > previousAppliedIndex) {
+            restartTimeout();
+        }
         if (--remainingTicks <= 0 || !target.isReachable()) {
             long backoffMicros =
                     BACKOFF_TIMEOUTS * replica.node.settings.timing().getFailureMicros();
@@ -74,5 +79,10 @@ final class LeadershipTransfer {
         }
         replica.work.requestFlush();
         return true;
+    }
+
+    private void restartTimeout() {
+        remainingTicks = replica.node.settings.timing().failureTicks();
+        previousAppliedIndex = replica.getAppliedIndex();
     }
 }

@@ -76,6 +76,13 @@ public final class ReplicaHost implements PeerExchange.Listener {
                 .toList();
     }
 
+    public boolean pollSlowCommits() {
+        boolean slow = node.slowCommitCount > node.fastCommitCount;
+        node.slowCommitCount = 0;
+        node.fastCommitCount = 0;
+        return slow;
+    }
+
     public void setAvoidLeadership(boolean avoidLeadership) {
         node.avoidLeadership = avoidLeadership;
     }
