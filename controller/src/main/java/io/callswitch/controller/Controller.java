@@ -29,7 +29,7 @@ public final class Controller implements ClusterView {
     /** How often a healthy node that has nothing to move visits all its groups. */
     private static final int SETTLED_SCAN_TICKS = 5;
 
-    /** After this time, a draining node stops serving and hands off its remaining groups at once. */
+    /** After this time with no handoff, or since SIGTERM, a node stops serving and hands off all its groups at once. */
     private static final long HANDOFF_TIMEOUT_MICROS = 1_500_000;
 
     private final Environment environment;
@@ -304,7 +304,7 @@ public final class Controller implements ClusterView {
                 .build();
         if (isDraining() && !previous.getDraining() && !handingOff) {
             handingOff = true;
-            scheduleHandoff(nowMicros + HANDOFF_TIMEOUT_MICROS);
+            scheduleHandoff(nowMicros + HANDOFF_TIMEOUT_MICROS, reconciler.countLedGroups());
         }
         boolean refusedStreams = refusingStreams;
         refusingStreams = isDraining()
@@ -323,12 +323,16 @@ public final class Controller implements ClusterView {
         }
     }
 
-    private void scheduleHandoff(long deadlineMicros) {
+    private void scheduleHandoff(long deadlineMicros, int minLedCount) {
         environment.scheduler().schedule(HANDOFF_INTERVAL_MICROS, () -> {
             long nowMicros = environment.scheduler().getMonotonicMicros();
             handingOff = isDraining() && nowMicros < deadlineMicros && hasTransferableLeadership();
             if (handingOff) {
-                scheduleHandoff(deadlineMicros);
+                int ledCount = reconciler.countLedGroups();
+                boolean extended = ledCount < minLedCount && !stopping;
+                scheduleHandoff(
+                        extended ? nowMicros + HANDOFF_TIMEOUT_MICROS : deadlineMicros,
+                        Math.min(ledCount, minLedCount));
             } else {
                 changeListeners.forEach(Runnable::run);
             }

@@ -104,6 +104,11 @@ final class GroupReconciler {
         return replicasComplete;
     }
 
+    int countLedGroups() {
+        return (int)
+                replication.getLogs().stream().filter(ReplicatedLog::isLeader).count();
+    }
+
     /** Returns whether this node leads a group that another node could take over. */
     boolean hasTransferableLeadership() {
         for (ReplicatedLog log : replication.getLogs()) {

@@ -51,26 +51,36 @@ final class TestCluster {
     final List<String> gatewayIds = List.of("gateway-1", "gateway-2", "gateway-3", "gateway-4");
     final TrunkClient trunk;
     final DeliveredEvents delivered = new DeliveredEvents();
+    private final int shardCount;
     private final NodeSettings settings;
     private final Map<String, ClusterNode> members = new LinkedHashMap<>();
     private final Map<String, Node> nodes = new HashMap<>();
 
     TestCluster(long seed, int switchCount, ReplicationSettings replication) {
+        this(
+                seed,
+                switchCount,
+                SHARD_COUNT,
+                new NodeSettings(
+                        StorageSettings.createSmall(),
+                        replication,
+                        ControllerSettings.createDefault(),
+                        ShardSettings.createDefault(),
+                        FeedSettings.createDefault().withSizes(8192, 1024, 8192, seed % 2 == 0 ? 2048 : 1 << 20),
+                        DeliverySettings.createSmall()));
+    }
+
+    TestCluster(long seed, int switchCount, int shardCount, NodeSettings settings) {
         simulation = new Simulation(seed);
-        settings = new NodeSettings(
-                StorageSettings.createSmall(),
-                replication,
-                ControllerSettings.createDefault(),
-                ShardSettings.createDefault(),
-                FeedSettings.createDefault().withSizes(8192, 1024, 8192, seed % 2 == 0 ? 2048 : 1 << 20),
-                DeliverySettings.createSmall());
+        this.shardCount = shardCount;
+        this.settings = settings;
         switchIds = IntStream.rangeClosed(1, switchCount)
                 .mapToObj(number -> "switch-" + number)
                 .toList();
         switchIds.forEach(id -> addMember(id, List.of(Role.SWITCH)));
         gatewayIds.subList(0, 3).forEach(id -> addMember(id, List.of(Role.GATEWAY, Role.SEQUENCER)));
         addMember(gatewayIds.getLast(), List.of(Role.GATEWAY));
-        var genesis = new Genesis(List.copyOf(members.values()), SHARD_COUNT, List.of(), simulation.getRandom());
+        var genesis = new Genesis(List.copyOf(members.values()), shardCount, List.of(), simulation.getRandom());
         members.keySet()
                 .forEach(id -> genesis.writeNode(id, simulation.addMachine(id).getDisk(), settings.storage()));
         members.keySet().forEach(this::startNode);
@@ -112,7 +122,7 @@ final class TestCluster {
                 machine.start(environment -> new Node(
                         environment,
                         roles,
-                        SHARD_COUNT,
+                        shardCount,
                         settings,
                         List.of(machine.getProcess().createScheduler()))));
         if (roles.contains(Role.GATEWAY)) {

@@ -24,7 +24,10 @@ public interface Replication {
     @Nullable
     String getLeaderId(int groupId);
 
-    /** Adds a listener that gets the group id whenever the result of {@link #getLeaderId}, or its term, changes. */
+    /**
+     * Adds a listener that gets the group id whenever the result of {@link #getLeaderId}, or its term, changes, and again
+     * once that leader's state machine takes input.
+     */
     void addLeaderListener(IntConsumer listener);
 
     /** Returns whether this node and {@code nodeId} have recently heard from each other. True for the local node. */

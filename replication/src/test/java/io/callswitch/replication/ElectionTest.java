@@ -39,6 +39,29 @@ class ElectionTest {
     }
 
     @Test
+    void electsLeaderAsSoonAsTheSecondVoterNoticesTheCrash() {
+        scenario.simulation.runFor(SECOND);
+        scenario.network.setConditions("a", "c", LinkConditions.createDefault().withDelay(10_000, 10_000));
+        scenario.getMachine("a").crash();
+        scenario.simulation.runFor(20_000);
+
+        assertThat(scenario.getLog("b").isLeader()).isTrue();
+    }
+
+    @Test
+    void notifiesOtherNodesWhenNewLeaderIsEstablished() {
+        List<Boolean> establishedAtNotification = new ArrayList<>();
+        scenario.getReplication("d")
+                .addLeaderListener(
+                        _ -> establishedAtNotification.add(scenario.getLog("b").isLeader()));
+        VOTERS.forEach(nodeId -> scenario.getMachine(nodeId).setWorkerDelay(new DelayRange(5_000, 5_000)));
+        scenario.getLog("a").transferLeadership("b");
+        scenario.simulation.runFor(SECOND);
+
+        assertThat(establishedAtNotification).endsWith(false, true);
+    }
+
+    @Test
     void campaignsWithoutTimeoutWhenLeadersConnectionCloses() {
         List<String> routes = new ArrayList<>();
         Replication learner = scenario.getReplication("d");

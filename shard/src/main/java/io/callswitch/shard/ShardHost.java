@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The switch role of one node: creates its shards' state machines, and dispatches messages and ticks to their owners. */
 public final class ShardHost implements StateMachine.Factory {
-    private static final long FIRST_RESEND_DELAY_MICROS = 2000;
-
     private final NodeContext node;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
@@ -67,7 +65,7 @@ public final class ShardHost implements StateMachine.Factory {
                         request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))));
         requests.setLocalShards(new RequestDispatcher());
         cluster.addChangeListener(this::updateServing);
-        replication.addLeaderListener(groupId -> resendToLeader(groupId, FIRST_RESEND_DELAY_MICROS));
+        replication.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));
         scheduler.scheduleRepeating(settings.tickMicros(), this::checkTimeouts);
         registerGauges(environment.metrics());
     }
@@ -143,14 +141,6 @@ public final class ShardHost implements StateMachine.Factory {
         ShardOwner owner = owners.get(shard);
         if (owner != null) {
             action.accept(owner);
-        }
-    }
-
-    /** A new leader is announced one commit before it takes messages, so this repeats until the tick takes over. */
-    private void resendToLeader(int groupId, long nextDelayMicros) {
-        owners.values().forEach(owner -> owner.handleLeaderChange(groupId));
-        if (!owners.isEmpty() && nextDelayMicros < node.settings().tickMicros()) {
-            node.scheduler().schedule(nextDelayMicros, () -> resendToLeader(groupId, 2 * nextDelayMicros));
         }
     }
 

@@ -33,11 +33,15 @@ final class Election {
     private final LongSet votes = new LongArraySet();
 
     private Scheduler.@Nullable Timer timer;
+    private @Nullable EarlyPreVote earlyPreVote;
     private long earliestCampaignMicros;
     private int attemptCount;
     private int unsyncedVoteCount;
     private boolean blocked;
     private boolean transferred;
+
+    /** A pre-vote that arrived while this replica still followed a leader. */
+    private record EarlyPreVote(Peer sender, long term, VoteRequest request, long expiryMicros) {}
 
     Election(Replica replica) {
         this.replica = replica;
@@ -60,6 +64,16 @@ final class Election {
     void scheduleCampaign() {
         attemptCount = 0;
         setTimer(getRankDelayMicros());
+    }
+
+    /** Schedules a campaign, and answers again a voter that noticed the loss first. */
+    void onLeaderLost() {
+        scheduleCampaign();
+        EarlyPreVote early = earlyPreVote;
+        earlyPreVote = null;
+        if (early != null && node.scheduler.getMonotonicMicros() < early.expiryMicros()) {
+            handleRequest(early.sender(), early.term(), early.request());
+        }
     }
 
     void cancelCampaign() {
@@ -93,6 +107,10 @@ final class Election {
                 && !position.isBefore(log.getLastPosition())
                 && !position.isBefore(log.getRemovalPosition());
         if (request.getPreVote()) {
+            if (replica.follower.hasLeader()) {
+                earlyPreVote = new EarlyPreVote(
+                        sender, term, request, node.scheduler.getMonotonicMicros() + timing.getFailureMicros());
+            }
             handlePreVote(sender, term, eligible);
         } else {
             handleVote(sender, term, eligible);

@@ -87,7 +87,7 @@ final class Follower {
                 && (!session.leader.leadsGroup(replica.getGroupId(), log.getTerm())
                         || session.leader.leadsGroup(replica.getGroupId(), log.getTerm() + 1))) {
             forgetLeader();
-            replica.election.scheduleCampaign();
+            replica.election.onLeaderLost();
         }
     }
 

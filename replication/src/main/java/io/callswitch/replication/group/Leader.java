@@ -184,6 +184,7 @@ final class Leader {
             commitSampler.onApplied(index);
         } else if (index == firstIndex) {
             established = true;
+            node.directory.announceEstablishment(replica.getGroupId());
             replica.getStateMachine().onLeadershipAcquired(log.getTerm());
         }
         if (!entry.hasPayload()) {

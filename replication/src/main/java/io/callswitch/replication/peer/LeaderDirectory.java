@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -24,12 +26,13 @@ public final class LeaderDirectory {
     private final RestartTable restarts;
     private final CycleEndTask notificationTask;
     private final Int2LongMap localTerms = new Int2LongOpenHashMap();
+    private final IntSet localStartingGroupIds = new IntOpenHashSet();
     private final Int2ObjectMap<Claim> leaders = new Int2ObjectOpenHashMap<>();
     private final List<IntConsumer> listeners = new ArrayList<>();
     private final NavigableSet<Integer> changedGroupIds = new TreeSet<>();
     private long version;
 
-    private record Claim(String nodeId, long term) {}
+    private record Claim(String nodeId, long term, boolean starting) {}
 
     LeaderDirectory(Environment environment, PeerTable peers, Outbox outbox, RestartTable restarts) {
         this.restarts = restarts;
@@ -45,18 +48,26 @@ public final class LeaderDirectory {
         return claim == null ? null : claim.nodeId();
     }
 
-    /** Adds a listener, which runs at the end of a cycle in which a group's leader or its term changed. */
+    /** Adds a listener, which runs at the end of a cycle in which a group's leader changed or became established. */
     public void addListener(IntConsumer listener) {
         listeners.add(listener);
     }
 
     public void announceLeadership(int groupId, long term) {
         localTerms.put(groupId, term);
+        localStartingGroupIds.add(groupId);
+        publishChange(groupId);
+    }
+
+    /** Announces that the local leader now takes input, so that no sender has to poll for that. */
+    public void announceEstablishment(int groupId) {
+        localStartingGroupIds.remove(groupId);
         publishChange(groupId);
     }
 
     public void withdrawLeadership(int groupId) {
         localTerms.remove(groupId);
+        localStartingGroupIds.remove(groupId);
         publishChange(groupId);
     }
 
@@ -67,22 +78,30 @@ public final class LeaderDirectory {
     Announcement createAnnouncement() {
         var announcement = Announcement.newBuilder().setVersion(version).addAllRestarts(restarts.getRestarts());
         for (Int2LongMap.Entry entry : localTerms.int2LongEntrySet()) {
-            announcement.addGroups(
-                    LedGroup.newBuilder().setGroupId(entry.getIntKey()).setTerm(entry.getLongValue()));
+            announcement.addGroups(LedGroup.newBuilder()
+                    .setGroupId(entry.getIntKey())
+                    .setTerm(entry.getLongValue())
+                    .setStarting(localStartingGroupIds.contains(entry.getIntKey())));
         }
         return announcement.build();
     }
 
-    void replaceAnnouncement(Peer peer, Announcement announcement) {
+    /** Returns whether the led groups or their terms changed. */
+    boolean replaceAnnouncement(Peer peer, Announcement announcement) {
         restarts.addRestarts(announcement.getRestartsList());
         Int2LongMap previousTerms = peer.ledTerms;
         peer.announcementVersion = announcement.getVersion();
         peer.ledTerms = new Int2LongOpenHashMap(announcement.getGroupsCount());
+        peer.startingGroupIds.clear();
         for (LedGroup group : announcement.getGroupsList()) {
             peer.ledTerms.put(group.getGroupId(), group.getTerm());
+            if (group.getStarting()) {
+                peer.startingGroupIds.add(group.getGroupId());
+            }
         }
         previousTerms.keySet().forEach(this::resolveLeader);
         resolveClaims(peer);
+        return !previousTerms.equals(peer.ledTerms);
     }
 
     /** Resolves the leader of each group that {@code peer} claims. */
@@ -107,13 +126,15 @@ public final class LeaderDirectory {
     private void resolveLeader(int groupId) {
         long term = localTerms.get(groupId);
         String nodeId = localNodeId;
+        boolean starting = localStartingGroupIds.contains(groupId);
         for (Peer peer : peers.getPeers()) {
             if (peer.leadsGroup(groupId, term + 1)) {
                 term = peer.ledTerms.get(groupId);
                 nodeId = peer.getNodeId();
+                starting = peer.startingGroupIds.contains(groupId);
             }
         }
-        Claim claim = term == 0 ? null : new Claim(nodeId, term);
+        Claim claim = term == 0 ? null : new Claim(nodeId, term, starting);
         Claim previousClaim = claim == null ? leaders.remove(groupId) : leaders.put(groupId, claim);
         if (!Objects.equals(claim, previousClaim)) {
             changedGroupIds.add(groupId);

@@ -197,8 +197,7 @@ public final class Liveness implements Network.ConnectionListener {
         peer.hearsLocalNode = heartbeat.getHeardIncarnation() == incarnation;
         peer.confirmedAnnouncementVersion = peer.hearsLocalNode ? heartbeat.getReceivedAnnouncementVersion() : 0;
         if (heartbeat.getAnnouncement().getVersion() > peer.announcementVersion) {
-            directory.replaceAnnouncement(peer, heartbeat.getAnnouncement());
-            changed = true;
+            changed |= directory.replaceAnnouncement(peer, heartbeat.getAnnouncement());
         }
         updateInterval(peer);
         if (updateReachability(peer) || changed) {

@@ -3,6 +3,8 @@ package io.callswitch.replication.peer;
 import io.callswitch.replication.proto.GroupMessage;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ public final class Peer {
     long announcementVersion;
     long confirmedAnnouncementVersion;
     Int2LongMap ledTerms = Int2LongMaps.EMPTY_MAP;
+    final IntSet startingGroupIds = new IntOpenHashSet();
     final ClusterClock.Samples clockSamples = new ClusterClock.Samples();
 
     // What this node needs of the peer.

@@ -36,8 +36,10 @@ public final class ShardPublisher {
     /** The index after which the next range starts. A new owner assumes that its predecessor sent everything. */
     private long sentIndex;
 
-    /** The start of the last range that was read from the log. The next read waits until the feed has committed it. */
+    /** The start of the range that last completed {@link #RANGE_BYTES}. No read starts until the feed has committed it. */
     private long windowIndex;
+    /** The size of the entries read since then. The short ranges that end a backlog wait for no progress report. */
+    private int readBytes;
 
     /** The last index that the feed has reported. It is below the backlog's published index after the feed's recovery. */
     private long committedIndex;
@@ -178,8 +180,11 @@ public final class ShardPublisher {
     private void finishRead(long startIndex, Runnable sendRange) {
         reading = false;
         if (!stopped && sentIndex == startIndex) {
-            windowIndex = startIndex;
             sendRange.run();
+            if (readBytes >= RANGE_BYTES) {
+                readBytes = 0;
+                windowIndex = startIndex;
+            }
         }
     }
 
@@ -218,6 +223,7 @@ public final class ShardPublisher {
                 return;
             }
             scannedLogIndex = firstIndex + offset;
+            readBytes += logEntry.getSerializedSize();
         }
     }
 }
