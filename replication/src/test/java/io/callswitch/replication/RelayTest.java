@@ -10,24 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RelayTest {
+class RelayTest extends RelayFixture {
     private static final List<String> LEARNERS = List.of("d", "e", "f", "g", "h", "i", "j", "k", "l", "m");
 
-    private final Scenario scenario =
-            new Scenario(1, Stream.concat(VOTERS.stream(), LEARNERS.stream()).toList());
-
-    @BeforeEach
-    void startRelaying() {
-        scenario.cluster.createGroup(GROUP, VOTERS, LEARNERS, null);
-        scenario.cluster.startNodes();
-        scenario.cluster.waitUntilReady();
-        proposeEntries(100);
-        assertThat(scenario.getCount("appends_relayed")).isPositive();
+    RelayTest() {
+        super(GROUP, LEARNERS);
     }
 
     @Test
@@ -127,28 +118,14 @@ class RelayTest {
         return counts;
     }
 
-    /** Proposes one entry every 10 ms, and returns the last index. */
-    private long proposeEntries(int count) {
-        long index = 0;
-        for (int i = 0; i < count; i++) {
-            index = scenario.proposeEntry("a");
-            scenario.simulation.runFor(10_000);
-        }
-        return index;
-    }
-
     private void assertLearnersApplied(long index) {
         assertApplied(LEARNERS, index);
     }
 
     /** A relay learns that the last entry is committed only at a later tick, because no entry follows it. */
     private void assertApplied(List<String> nodeIds, long index) {
-        nodeIds.forEach(nodeId -> assertThat(scenario.getStateMachine(nodeId).lastIndex)
-                .as(nodeId)
-                .isGreaterThanOrEqualTo(index - 2));
+        assertThat(getAppliedIndexes(nodeIds)).allMatch(appliedIndex -> appliedIndex >= index - 2);
         scenario.simulation.runFor(300_000);
-        nodeIds.forEach(nodeId -> assertThat(scenario.getStateMachine(nodeId).lastIndex)
-                .as(nodeId)
-                .isEqualTo(index));
+        assertThat(getAppliedIndexes(nodeIds)).containsOnly(index);
     }
 }
