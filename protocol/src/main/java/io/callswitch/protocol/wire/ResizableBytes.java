@@ -21,8 +21,13 @@ public class ResizableBytes {
 
     public final void reserveBytes(int addedBytes) {
         if (size + addedBytes > bytes.length) {
-            bytes = Arrays.copyOf(bytes, size + addedBytes + Math.max(SPARE_BYTES, size / 8));
+            bytes = Arrays.copyOf(bytes, size + addedBytes + Math.max(SPARE_BYTES, getGrowthBytes()));
         }
+    }
+
+    /** Returns the spare capacity after a reallocation, which is small because a stored message is long-lived. */
+    int getGrowthBytes() {
+        return size / 8;
     }
 
     /** Returns a view of the content from {@code start}, which is valid until that range changes. */

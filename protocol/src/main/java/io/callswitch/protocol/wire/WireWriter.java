@@ -66,7 +66,16 @@ public final class WireWriter extends ResizableBytes {
     /** Writes a length-delimited field, even if {@code content} is empty. */
     public void writeContent(int field, ByteString content) {
         writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        appendDelimited(content);
+    }
+
+    /** Appends the length of {@code content} and {@code content}, with no tag. */
+    public void appendDelimited(ByteString content) {
         appendVarint(content.size());
+        appendBytes(content);
+    }
+
+    public void appendBytes(ByteString content) {
         reserveBytes(content.size());
         content.copyTo(bytes, size);
         size += content.size();
@@ -126,6 +135,12 @@ public final class WireWriter extends ResizableBytes {
     /** The result shares this writer's memory, so it is valid until {@link #clear}. */
     public ByteString toByteString() {
         return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
+    }
+
+    /** A writer is temporary or reused, so it doubles. */
+    @Override
+    int getGrowthBytes() {
+        return size;
     }
 
     void appendVarint(long value) {
