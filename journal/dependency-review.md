@@ -19,7 +19,8 @@ were not available. The RFCs, the JDK, LZ4 and BoringSSL were not reread. Each f
 | A malformed shard snapshot threw an index error | Unchecked lengths, and no fuzz test | Checks in `ClosedCalls` and `PackedMap` | `EntryFuzzTest.restoresOrCleanlyRejectsMutatedSnapshots` |
 | A refused WebSocket version had no `Sec-WebSocket-Version` header | RFC 6455 requires it | Added | `HttpServerTest.namesTheSupportedWebSocketVersionInARefusal` |
 | A WebSocket text message with invalid UTF-8 went to the JSON parser | RFC 6455 requires failing the connection | One pass over each whole message, and close status 1007 | `HttpServerTest` |
-| An ended delivery thread, as in the warm-up, leaked its compression context | zstd-jni has no finalizer or cleaner | Closed with the thread | None |
+| An ended delivery thread, as in the warm-up, leaked its compression context | zstd-jni has no finalizer or cleaner | Closed with the thread, also for render and catch-up workers | `FrameCompressorTest` |
+| A WebSocket frame failed if the socket had not yet taken the upgrade response | Netty removes the HTTP encoder only when that write completes | Removed as soon as the response is queued | `WebSocketUpgradeTest` |
 
 ## Suspicions that were wrong
 
@@ -49,5 +50,3 @@ violations. The server's and transport's tests pass with it too, but are too sho
 
 - The Java SDK has no `ReadRequestFilter`. Gateways never fragment a message, so only a proxy that does would weaken
   the SDK's backpressure.
-- A render worker's compression context is not closed with its thread. A node has at most three such workers, and two
-  catch-up workers per loader.

@@ -1,6 +1,7 @@
 package io.callswitch.transport;
 
 import io.callswitch.runtime.Worker;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -14,7 +15,7 @@ final class ThreadWorker implements Worker, AutoCloseable {
     ThreadWorker(String name, EventLoopScheduler scheduler) {
         this.scheduler = scheduler;
         this.executor = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name(name).daemon().factory());
+                task -> Thread.ofPlatform().name(name).daemon().unstarted(() -> runThread(task)));
     }
 
     @Override
@@ -28,5 +29,14 @@ final class ThreadWorker implements Worker, AutoCloseable {
     @Override
     public void close() {
         executor.close();
+    }
+
+    /** As on an event loop, a thread-local value can release its native memory when the thread ends. */
+    private static void runThread(Runnable task) {
+        try {
+            task.run();
+        } finally {
+            FastThreadLocal.removeAll();
+        }
     }
 }

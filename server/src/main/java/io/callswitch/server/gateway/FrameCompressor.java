@@ -23,7 +23,7 @@ final class FrameCompressor {
     private static final int LAST_RAW_BLOCK = 1;
     private static final int BLOCK_SIZE_SHIFT = 3;
 
-    private static final FastThreadLocal<ZstdCompressCtx> CONTEXT = new FastThreadLocal<>() {
+    static final FastThreadLocal<ZstdCompressCtx> CONTEXT = new FastThreadLocal<>() {
         @Override
         protected ZstdCompressCtx initialValue() {
             return new ZstdCompressCtx().setLevel(LEVEL);
