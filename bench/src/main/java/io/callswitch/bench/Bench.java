@@ -12,7 +12,7 @@ import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.launcher.LocalCluster;
 import io.callswitch.launcher.NodePlan;
-import io.callswitch.protocol.proto.Role;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -122,7 +122,7 @@ public final class Bench {
         return plan.nodes().stream()
                 .filter(node -> targets.contains(node.id())
                         || targets.contains(Fault.EACH_NODE)
-                        || (targets.contains(Fault.FEED_LEADER) && node.roles().contains(Role.SEQUENCER)))
+                        || (targets.contains(Fault.FEED_LEADER) && node.roles().contains(NodeRole.SEQUENCER)))
                 .map(NodePlan::id)
                 .collect(Collectors.toSet());
     }

@@ -1,9 +1,9 @@
 package io.callswitch.launcher;
 
-import static io.callswitch.server.config.InvalidKeyException.checkKey;
 import static io.callswitch.server.config.InvalidKeyException.checkPresent;
 
 import io.callswitch.server.config.ConfigFiles;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -42,7 +42,7 @@ public record ClusterFile(
      */
     public record Node(
             String id,
-            List<String> roles,
+            List<NodeRole> roles,
             String url,
             String peerAddress,
             long pid,
@@ -51,10 +51,6 @@ public record ClusterFile(
         public Node {
             checkPresent(id, "id");
             checkPresent(roles, "roles");
-            checkKey(
-                    List.of("switch", "sequencer", "gateway").containsAll(roles),
-                    "roles",
-                    "expected any of switch, sequencer and gateway, but found " + roles);
             checkPresent(url, "url");
             checkPresent(peerAddress, "peer_address");
         }
@@ -96,8 +92,7 @@ public record ClusterFile(
                         + nodes.stream().map(Node::id).toList() + "."));
     }
 
-    /** Returns the nodes that have {@code role}: {@code switch}, {@code sequencer} or {@code gateway}. */
-    public List<Node> getNodesWithRole(String role) {
+    public List<Node> getNodesWithRole(NodeRole role) {
         return nodes.stream().filter(node -> node.roles().contains(role)).toList();
     }
 

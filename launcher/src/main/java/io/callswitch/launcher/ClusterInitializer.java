@@ -9,7 +9,6 @@ import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.Secrets;
 import io.callswitch.server.config.ConfigFiles;
 import io.callswitch.server.config.NodeConfig;
-import io.callswitch.server.http.Json;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
@@ -177,7 +176,7 @@ public final class ClusterInitializer {
         ObjectNode config = sharedConfig
                 .objectNode()
                 .put("node_id", node.id())
-                .putPOJO("roles", cluster.getNode(node.id()).roles())
+                .putPOJO("roles", node.roles())
                 .put("data_dir", ClusterDirectory.DATA_DIRECTORY);
         sharedConfig.deepCopy().forEachEntry(config::putIfAbsent);
         // An advertised name need not be one of the machine's own addresses, for example behind NAT.
@@ -189,9 +188,7 @@ public final class ClusterInitializer {
 
         Path file = directory.getConfigFile(node.id());
         PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
-        PrivateFiles.writeFile(
-                directory.getJvmOptionsFile(node.id()),
-                JvmCommands.formatOptionsFile(cluster.getNode(node.id()).roles()));
+        PrivateFiles.writeFile(directory.getJvmOptionsFile(node.id()), JvmCommands.formatOptionsFile(node.roles()));
         TlsFiles tls = NodeConfig.read(List.of(file)).tls();
         if (tls != null) {
             var _ = tls.createClientContext();
@@ -232,10 +229,9 @@ public final class ClusterInitializer {
 
     private static ClusterFile.Node describeNode(NodePlan node, boolean tls, ClusterDirectory directory) {
         ClusterNode member = node.toClusterNode(tls);
-        List<String> roles = node.roles().stream().map(Json::formatEnum).toList();
         String dataDirectory = directory.getDataDirectory(node.id()).toString();
         return new ClusterFile.Node(
-                node.id(), roles, member.getUrl(), member.getPeerAddress(), 0, dataDirectory, List.of());
+                node.id(), node.roles(), member.getUrl(), member.getPeerAddress(), 0, dataDirectory, List.of());
     }
 
     private static void requireProtection(NodePlan node, boolean hasTlsOrOptOut) {

@@ -1,7 +1,7 @@
 package io.callswitch.launcher;
 
-import io.callswitch.protocol.proto.Role;
 import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.NodeRole;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,15 +50,21 @@ public record ClusterPlan(List<NodePlan> nodes, int shardCount, TlsPlan tls, Map
         }
         List<NodePlan> nodes = new ArrayList<>();
         for (int index = 0; index < switchHosts.size(); index++) {
-            addNode(nodes, "switch-" + (index + 1), List.of(Role.SWITCH), switchHosts.get(index), basePort);
+            addNode(nodes, "switch-" + (index + 1), List.of(NodeRole.SWITCH), switchHosts.get(index), basePort);
         }
         for (int index = 0; index < gatewayHosts.size(); index++) {
             boolean isSequencer = dedicatedHosts.isEmpty() && index < SEQUENCER_COUNT;
-            List<Role> roles = isSequencer ? List.of(Role.GATEWAY, Role.SEQUENCER) : List.of(Role.GATEWAY);
+            List<NodeRole> roles =
+                    isSequencer ? List.of(NodeRole.GATEWAY, NodeRole.SEQUENCER) : List.of(NodeRole.GATEWAY);
             addNode(nodes, "gateway-" + (index + 1), roles, gatewayHosts.get(index), basePort);
         }
         for (int index = 0; index < dedicatedHosts.size(); index++) {
-            addNode(nodes, "sequencer-" + (index + 1), List.of(Role.SEQUENCER), dedicatedHosts.get(index), basePort);
+            addNode(
+                    nodes,
+                    "sequencer-" + (index + 1),
+                    List.of(NodeRole.SEQUENCER),
+                    dedicatedHosts.get(index),
+                    basePort);
         }
         return new ClusterPlan(List.copyOf(nodes), DEFAULT_SHARD_COUNT, new TlsPlan.Disabled(), Map.of());
     }
@@ -75,7 +81,7 @@ public record ClusterPlan(List<NodePlan> nodes, int shardCount, TlsPlan tls, Map
         return new ClusterPlan(nodes, shardCount, tls, settings);
     }
 
-    private static void addNode(List<NodePlan> nodes, String id, List<Role> roles, String host, int basePort) {
+    private static void addNode(List<NodePlan> nodes, String id, List<NodeRole> roles, String host, int basePort) {
         int httpPort = basePort
                 + 1
                 + 2

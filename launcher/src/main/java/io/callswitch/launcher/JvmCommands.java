@@ -1,6 +1,7 @@
 package io.callswitch.launcher;
 
 import io.callswitch.server.NodeMain;
+import io.callswitch.server.config.NodeRole;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,11 +23,11 @@ public final class JvmCommands {
     private JvmCommands() {}
 
     /** Returns the initial content of {@link ClusterDirectory#getJvmOptionsFile}. */
-    static String formatOptionsFile(List<String> roles) {
+    static String formatOptionsFile(List<NodeRole> roles) {
         return """
             # This node's JVM options. Growing the heap delays requests, so -Xms should cover the peak. See docs/sizing.md.
             -Xms%dm
-            """.formatted(roles.equals(List.of("switch")) ? SWITCH_HEAP_MIB : FEED_REPLICA_HEAP_MIB);
+            """.formatted(roles.equals(List.of(NodeRole.SWITCH)) ? SWITCH_HEAP_MIB : FEED_REPLICA_HEAP_MIB);
     }
 
     /** {@code jvmOptions} come last, so they override the defaults. */

@@ -190,7 +190,11 @@ public final class LocalCluster implements AutoCloseable {
             requireFreePort(node.id(), config.peer().listen());
         }
         for (ClusterFile.Node node : cluster.nodes()) {
-            writeOverrides(node.id(), Map.of("peer", Map.of("dial_addresses", openRelays(node.id()))), settings);
+            // All nodes would warm up at once on this machine, with no live call that a cold node could stall.
+            writeOverrides(
+                    node.id(),
+                    Map.of("warm_up_new_cluster", false, "peer", Map.of("dial_addresses", openRelays(node.id()))),
+                    settings);
             dataDirectories.put(
                     node.id(), NodeConfig.read(getConfigFiles(node.id())).dataDir());
         }
@@ -227,8 +231,8 @@ public final class LocalCluster implements AutoCloseable {
         return addresses;
     }
 
-    private void writeOverrides(String name, Map<String, Object> addresses, Map<String, String> settings) {
-        ObjectNode overrides = ConfigFiles.toTree(addresses);
+    private void writeOverrides(String name, Map<String, Object> defaults, Map<String, String> settings) {
+        ObjectNode overrides = ConfigFiles.toTree(defaults);
         ConfigFiles.applySettings(overrides, settings);
         PrivateFiles.writeFile(
                 directory.getOverridesFile(name),

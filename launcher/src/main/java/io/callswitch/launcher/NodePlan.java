@@ -1,8 +1,8 @@
 package io.callswitch.launcher;
 
 import io.callswitch.protocol.proto.ClusterNode;
-import io.callswitch.protocol.proto.Role;
 import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.HostPort;
 import java.util.List;
 
@@ -12,7 +12,7 @@ import java.util.List;
  * @param host the name or address at which clients and other nodes reach it
  * @param failureDomain the machine, rack or zone; a shard's replicas go to distinct ones
  */
-public record NodePlan(String id, List<Role> roles, String host, int httpPort, int peerPort, String failureDomain) {
+public record NodePlan(String id, List<NodeRole> roles, String host, int httpPort, int peerPort, String failureDomain) {
     public NodePlan {
         if (!NodeConfig.isValidNodeId(id)) {
             throw new LaunchException("The node id \"" + id + "\" " + NodeConfig.NODE_ID_RULE + ".");
@@ -54,7 +54,7 @@ public record NodePlan(String id, List<Role> roles, String host, int httpPort, i
     ClusterNode toClusterNode(boolean tls) {
         return ClusterNode.newBuilder()
                 .setId(id)
-                .addAllRoles(roles)
+                .addAllRoles(NodeRole.toRoles(roles))
                 .setPeerAddress(getPeerAddress().toString())
                 .setUrl((tls ? "https://" : "http://") + getHttpAddress())
                 .setFailureDomain(failureDomain)

@@ -2,6 +2,7 @@ package io.callswitch.launcher;
 
 import static io.callswitch.server.config.InvalidKeyException.checkPresent;
 
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.peer.TrunkKey;
@@ -28,7 +29,7 @@ record TrunkConfig(
 
     static TrunkConfig createForCluster(ClusterFile cluster, String trunk, int keyVersion) {
         Map<String, HostPort> switchNodes = new LinkedHashMap<>();
-        cluster.getNodesWithRole("switch")
+        cluster.getNodesWithRole(NodeRole.SWITCH)
                 .forEach(node -> switchNodes.put(node.id(), HostPort.valueOf(node.peerAddress())));
         TrunkKey key = TrunkKey.deriveKey(cluster.trunkSecret(), trunk, keyVersion);
         return new TrunkConfig(trunk, cluster.clusterId(), key, cluster.tls(), switchNodes, /* recordFile= */ null);

@@ -3,8 +3,8 @@ package io.callswitch.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.callswitch.protocol.proto.Role;
 import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +68,7 @@ class ClusterInitializerTest {
         ClusterInitializer.initialize(
                 REMOTE_PLAN.withTls(new TlsPlan.Generated()).withSettings(Map.of("quotas.max_connections", "7")), root);
         ClusterInitializer.addNode(
-                root, new NodePlan("switch-9", List.of(Role.SWITCH), "c.example", 8001, 8002, "c"), null);
+                root, new NodePlan("switch-9", List.of(NodeRole.SWITCH), "c.example", 8001, 8002, "c"), null);
         NodeConfig config = NodeConfig.read(List.of(root.resolve("switch-9/node.yaml")));
         assertThat(config.nodeId()).isEqualTo("switch-9");
         assertThat(config.peer().listen().port()).isEqualTo(8002);
@@ -82,7 +82,7 @@ class ClusterInitializerTest {
 
     private static List<String> getSequencerIds(ClusterPlan plan) {
         return plan.nodes().stream()
-                .filter(node -> node.roles().contains(Role.SEQUENCER))
+                .filter(node -> node.roles().contains(NodeRole.SEQUENCER))
                 .map(NodePlan::id)
                 .toList();
     }

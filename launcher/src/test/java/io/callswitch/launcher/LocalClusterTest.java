@@ -30,6 +30,7 @@ class LocalClusterTest {
     private static ClusterPlan plan;
     private static LocalCluster cluster;
     private static ApiClient api;
+    private static String firstStartLog;
 
     @BeforeAll
     static void startCluster() {
@@ -39,6 +40,7 @@ class LocalClusterTest {
                 .withTls(new TlsPlan.Generated());
         cluster = LocalCluster.start(plan, root, OPTIONS);
         api = new ApiClient(ClusterFile.read(root.resolve("cluster.json")));
+        firstStartLog = PrivateFiles.readFile(cluster.getLogFile("switch-1"));
     }
 
     @AfterAll
@@ -46,6 +48,11 @@ class LocalClusterTest {
         api.close();
         cluster.close();
         ports.close();
+    }
+
+    @Test
+    void skipsTheWarmUpAtItsFirstStart() {
+        assertThat(firstStartLog).contains("Listening on").doesNotContain("Finished the warm-up");
     }
 
     @Test

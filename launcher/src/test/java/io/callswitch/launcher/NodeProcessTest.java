@@ -48,6 +48,13 @@ class NodeProcessTest {
     }
 
     @Test
+    void warmsUpAtTheFirstStartOfItsCluster() {
+        await().atMost(ApiClient.TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(root.resolve("first.log")).content().contains("Finished the warm-up"));
+    }
+
+    @Test
     void servesMetricsAndExitsNormallyOnSigterm() throws Exception {
         try (var body = URI.create(node.url() + "/metrics").toURL().openStream()) {
             assertThat(body.readAllBytes())

@@ -3,7 +3,7 @@ package io.callswitch.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.callswitch.protocol.proto.Role;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.TlsFiles;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +36,7 @@ class ProvidedCertificateTest {
     @Test
     void addsANodeOnlyWithACertificateThatNamesItsHost() {
         initializeCluster(issueCertificate("first", "a.example", "b.example"));
-        var node = new NodePlan("switch-2", List.of(Role.SWITCH), "c.example", 7401, 7402, "c");
+        var node = new NodePlan("switch-2", List.of(NodeRole.SWITCH), "c.example", 7401, 7402, "c");
 
         assertThatThrownBy(() -> ClusterInitializer.addNode(root, node, null))
                 .hasMessageContaining("matching c.example");

@@ -100,7 +100,7 @@ final class NodeServer implements AutoCloseable {
             network.registerMetrics(metrics);
             // Seeds come first, so that the addresses in the node's stored state replace them.
             cluster.seeds().forEach((nodeId, address) -> network.addPeer(nodeId, address.toString()));
-            var roles = config.roles().stream().map(NodeRole::toRole).toList();
+            var roles = NodeRole.toRoles(config.roles());
             return new Node(
                     environment, roles, cluster.shardCount(), config.settings(), List.copyOf(deliverySchedulers));
         });
@@ -119,10 +119,8 @@ final class NodeServer implements AutoCloseable {
     }
 
     private void warmUpProcess() {
-        // A new local cluster has no live call to stall, and all its nodes would warm up at once on one machine.
-        boolean newLocalCluster =
-                node.isFirstStartOfCluster() && config.peer().listen().isLoopback();
-        if (!newLocalCluster && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
+        boolean enabled = config.warmUpNewCluster() || !node.isFirstStartOfCluster();
+        if (enabled && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
             LOGGER.info("Finished the warm-up");
         }
         warm = true;

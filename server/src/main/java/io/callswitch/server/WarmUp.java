@@ -77,7 +77,7 @@ final class WarmUp {
         String token = Secrets.generateToken();
         ClusterNode member = ClusterNode.newBuilder()
                 .setId(NAME)
-                .addAllRoles(config.roles().stream().map(NodeRole::toRole).toList())
+                .addAllRoles(NodeRole.toRoles(config.roles()))
                 .setPeerAddress(ANY_LOOPBACK_PORT.toString())
                 .setUrl("http://" + ANY_LOOPBACK_PORT)
                 .setFailureDomain(NAME)
@@ -112,6 +112,7 @@ final class WarmUp {
                 new NodeConfig.Peer(ANY_LOOPBACK_PORT, Map.of()),
                 /* tls= */ null,
                 /* allowPlaintext= */ false,
+                /* warmUpNewCluster= */ false,
                 new NodeConfig.Quotas(100, 100_000),
                 new NodeConfig.Threads(1, 0, 0, 0),
                 realConfig.logLevel(),

@@ -7,6 +7,7 @@ import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.launcher.LocalCluster;
 import io.callswitch.server.ProcessLifecycle;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.Sockets;
 import java.net.URI;
@@ -38,7 +39,7 @@ public final class TargetCluster implements AutoCloseable {
     public TargetCluster(ClusterFile clusterFile, @Nullable LocalCluster localCluster) {
         this.clusterFile = clusterFile;
         this.localCluster = localCluster;
-        entryNodeUrls = Stream.concat(getUrls("switch").stream(), getUrls("gateway").stream())
+        entryNodeUrls = Stream.concat(getUrls(NodeRole.SWITCH).stream(), getUrls(NodeRole.GATEWAY).stream())
                 .distinct()
                 .toList();
         client = configureClient(scheduler).build();
@@ -85,7 +86,7 @@ public final class TargetCluster implements AutoCloseable {
 
     /** Returns the switch nodes, which are also the first entry nodes, in the same order. */
     public List<String> getSwitchNodeIds() {
-        return clusterFile.getNodesWithRole("switch").stream()
+        return clusterFile.getNodesWithRole(NodeRole.SWITCH).stream()
                 .map(ClusterFile.Node::id)
                 .toList();
     }
@@ -97,9 +98,9 @@ public final class TargetCluster implements AutoCloseable {
     /** Returns the URL of the gateway {@code nodeId}, or of every gateway if that is null. */
     public List<URI> getGatewayUrls(@Nullable String nodeId) {
         if (nodeId == null) {
-            return getUrls("gateway");
+            return getUrls(NodeRole.GATEWAY);
         }
-        if (!clusterFile.getNode(nodeId).roles().contains("gateway")) {
+        if (!clusterFile.getNode(nodeId).roles().contains(NodeRole.GATEWAY)) {
             throw new LaunchException(
                     "A consumer group names the gateway " + nodeId + ", which does not have that role.");
         }
@@ -132,14 +133,14 @@ public final class TargetCluster implements AutoCloseable {
         ClientBuilder builder = CallswitchClient.builder()
                 .token(clusterFile.token())
                 .nodeUrls(entryNodeUrls)
-                .gatewayUrls(getUrls("gateway"))
+                .gatewayUrls(getUrls(NodeRole.GATEWAY))
                 .eventLoops(clientScheduler.getEventLoop(), Sockets.getChannelClass());
         return clusterFile.tls() == null
                 ? builder
                 : builder.caCertificate(clusterFile.tls().caCertificate());
     }
 
-    private List<URI> getUrls(String role) {
+    private List<URI> getUrls(NodeRole role) {
         return clusterFile.getNodesWithRole(role).stream()
                 .map(node -> URI.create(node.url()))
                 .toList();

@@ -11,6 +11,7 @@ import io.callswitch.launcher.ChildProcess;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LocalCluster;
+import io.callswitch.server.config.NodeRole;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -189,7 +190,7 @@ public final class PathBenchmark {
     /** Discards the body, so that the time is the gateway's and not the JSON parser's. */
     private void downloadSnapshot(String query) {
         HttpRequest request = HttpRequest.newBuilder(
-                        getUrls(cluster, "gateway").getFirst().resolve("/v1/snapshot" + query))
+                        getUrls(cluster, NodeRole.GATEWAY).getFirst().resolve("/v1/snapshot" + query))
                 .header("Authorization", "Bearer " + cluster.getClusterFile().token())
                 .version(HttpClient.Version.HTTP_1_1)
                 .build();
@@ -231,13 +232,13 @@ public final class PathBenchmark {
     private static CallswitchClient createClient(LocalCluster cluster, CommandTransport transport) {
         return CallswitchClient.builder()
                 .token(cluster.getClusterFile().token())
-                .nodeUrls(getUrls(cluster, "switch"))
-                .gatewayUrls(getUrls(cluster, "gateway"))
+                .nodeUrls(getUrls(cluster, NodeRole.SWITCH))
+                .gatewayUrls(getUrls(cluster, NodeRole.GATEWAY))
                 .commandTransport(transport)
                 .build();
     }
 
-    private static List<URI> getUrls(LocalCluster cluster, String role) {
+    private static List<URI> getUrls(LocalCluster cluster, NodeRole role) {
         return cluster.getClusterFile().getNodesWithRole(role).stream()
                 .map(node -> URI.create(node.url()))
                 .toList();

@@ -1,6 +1,5 @@
 package io.callswitch.cli.cluster;
 
-import io.callswitch.cli.support.CommandException;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
@@ -8,7 +7,7 @@ import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.ClusterInitializer;
 import io.callswitch.launcher.NodePlan;
-import io.callswitch.protocol.proto.Role;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.TlsFiles;
 import java.net.URI;
 import java.util.List;
@@ -41,7 +40,7 @@ public final class AddNodeCommand implements Runnable {
             defaultValue = "switch",
             paramLabel = "ROLE",
             description = "Any of switch, sequencer and gateway.")
-    private List<Role> roles;
+    private List<NodeRole> roles;
 
     @Option(
             names = "--host",
@@ -69,9 +68,6 @@ public final class AddNodeCommand implements Runnable {
 
     @Override
     public void run() {
-        if (roles.contains(Role.ROLE_UNSPECIFIED) || roles.contains(Role.UNRECOGNIZED)) {
-            throw new CommandException("--roles accepts switch, sequencer and gateway.");
-        }
         var directory = new ClusterDirectory(connection.getClusterFile().resolveSibling(""));
         ClusterFile cluster = connection.readCluster();
         int httpPort = port == null ? findFreePort(cluster) : port;

@@ -3,6 +3,7 @@ package io.callswitch.cli.support;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.ClientBuilder;
 import io.callswitch.launcher.ClusterFile;
+import io.callswitch.server.config.NodeRole;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,7 +85,7 @@ public final class ConnectionOptions {
         ClusterFile cluster = readCluster();
         ClientBuilder builder = CallswitchClient.builder()
                 .nodeUrls(getUrls(cluster.nodes()))
-                .gatewayUrls(getUrls(cluster.getNodesWithRole("gateway")))
+                .gatewayUrls(getUrls(cluster.getNodesWithRole(NodeRole.GATEWAY)))
                 .token(token == null ? cluster.token() : token);
         return cluster.tls() == null ? builder : builder.sslContext(cluster.createSslContext());
     }

@@ -71,9 +71,7 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
                 : nodeId;
         return ClusterNode.newBuilder()
                 .setId(nodeId)
-                .addAllRoles(fields.requireEnums("roles", List.of(NodeRole.values())).stream()
-                        .map(NodeRole::toRole)
-                        .toList())
+                .addAllRoles(NodeRole.toRoles(fields.requireEnums("roles", List.of(NodeRole.values()))))
                 .setPeerAddress(parsePeerAddress(fields).toString())
                 .setUrl(fields.requireString(
                         "url", "https?://[\\w.:\\[\\]-]{1,300}", "http://host:port or https://host:port"))

@@ -1,6 +1,8 @@
 package io.callswitch.server.config;
 
 import io.callswitch.protocol.proto.Role;
+import java.util.List;
+import java.util.Locale;
 
 /** The roles that a configuration can name. */
 public enum NodeRole {
@@ -8,7 +10,13 @@ public enum NodeRole {
     SEQUENCER,
     GATEWAY;
 
-    public Role toRole() {
-        return Role.valueOf(name());
+    public static List<Role> toRoles(List<NodeRole> roles) {
+        return roles.stream().map(role -> Role.valueOf(role.name())).toList();
+    }
+
+    /** Returns the name in configuration files and the API. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
     }
 }
