@@ -26,7 +26,8 @@ derives it from the events. A leg grows by 10 bytes, and by 10 more once it has 
 
 - Without a tolerance, a `ringing` from a clock 50 ms behind would be impossible, and if an outage delayed it, the whole outage would
   become the correction. So errors of up to 1 s cause none.
-- The rule makes the owner's clock the reference. When the receipt precedes the leg's last billed time, that clock is the one that
+- The rule makes the owner's clock the reference, which is the [median of the nodes' clocks](cluster-time.md).
+  When the receipt precedes the leg's last billed time, that clock is the one that
   jumped, and the trunk's time stands.
 - `hold_ms` could exceed `talk_ms` with correct clocks too, when commands held a leg whose hangup was delayed. It is now limited.
 

@@ -3,7 +3,6 @@ package io.callswitch.calls;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
-import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
 
@@ -28,9 +27,7 @@ public record Transition(
     /** Returns a transition that only publishes {@code event}. */
     public static Transition ofEvent(Event event) {
         var block = new WireWriter(event.getSerializedSize());
-        int start = block.beginContent();
-        block.copyFields(WireMessage.wrapContent(event.toByteString(), WireEvent.LAST_FIELD), 1, WireEvent.LAST_FIELD);
-        block.endContent(start);
+        block.appendDelimited(event.toByteString());
         return new Transition(block.toByteString(), 1, List.of(), List.of(), CommandResult.getDefaultInstance());
     }
 

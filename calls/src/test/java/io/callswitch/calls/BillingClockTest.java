@@ -47,6 +47,20 @@ class BillingClockTest {
     }
 
     @Test
+    void keepsClockCorrectionThroughJoinAndSplit() {
+        trunkMillis -= 300_000;
+        sendSignalAfter(5_000, "answer");
+        String conferenceCallId = node.sendCommand(
+                        createCall(), "{'type':'conference','role':'barge','other_call_id':'" + callId + "'}")
+                .get("call_id")
+                .asString();
+        node.sendCommand(conferenceCallId, "{'type':'leave_conference','leg_id':'" + callId + "-1'}");
+        sendSignalAfter(500_000, "hangup");
+
+        assertThat(getDurations()).containsExactly(0L, 500_000L, 505_000L);
+    }
+
+    @Test
     void keepsTimesOfDelayedSignalsFromSlightlySlowClock() {
         trunkMillis -= 50;
         node.advanceTime(90_000);

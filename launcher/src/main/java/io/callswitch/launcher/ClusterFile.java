@@ -8,6 +8,7 @@ import io.callswitch.transport.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,10 @@ public record ClusterFile(
             checkPresent(peerAddress, "peer_address");
         }
 
+        public URI getUri() {
+            return URI.create(url);
+        }
+
         Node withProcess(long pid, List<String> command) {
             return new Node(id, roles, url, peerAddress, pid, dataDir, command);
         }
@@ -94,6 +99,10 @@ public record ClusterFile(
 
     public List<Node> getNodesWithRole(NodeRole role) {
         return nodes.stream().filter(node -> node.roles().contains(role)).toList();
+    }
+
+    public List<URI> getUris(NodeRole role) {
+        return getNodesWithRole(role).stream().map(Node::getUri).toList();
     }
 
     /** Returns a context that trusts the cluster's certificate authority, or the JDK's if the cluster has none. */

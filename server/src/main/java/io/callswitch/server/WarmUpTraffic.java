@@ -43,6 +43,7 @@ final class WarmUpTraffic {
                 // This call's event is also the backlog that makes the consumers catch up.
                 http.getCall(http.createCall(Command.originate("100")).join().getCallId())
                         .join();
+                // A round with no consumers leaves a longer backlog for the next.
                 List<EventConsumer> consumers = withConsumers && round % 3 != 1 ? startConsumers(http) : List.of();
                 runCalls(webSocket);
                 consumers.forEach(EventConsumer::close);

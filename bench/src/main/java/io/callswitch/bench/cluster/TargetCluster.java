@@ -39,7 +39,8 @@ public final class TargetCluster implements AutoCloseable {
     public TargetCluster(ClusterFile clusterFile, @Nullable LocalCluster localCluster) {
         this.clusterFile = clusterFile;
         this.localCluster = localCluster;
-        entryNodeUrls = Stream.concat(getUrls(NodeRole.SWITCH).stream(), getUrls(NodeRole.GATEWAY).stream())
+        entryNodeUrls = Stream.concat(
+                        clusterFile.getUris(NodeRole.SWITCH).stream(), clusterFile.getUris(NodeRole.GATEWAY).stream())
                 .distinct()
                 .toList();
         client = configureClient(scheduler).build();
@@ -98,13 +99,13 @@ public final class TargetCluster implements AutoCloseable {
     /** Returns the URL of the gateway {@code nodeId}, or of every gateway if that is null. */
     public List<URI> getGatewayUrls(@Nullable String nodeId) {
         if (nodeId == null) {
-            return getUrls(NodeRole.GATEWAY);
+            return clusterFile.getUris(NodeRole.GATEWAY);
         }
         if (!clusterFile.getNode(nodeId).roles().contains(NodeRole.GATEWAY)) {
             throw new LaunchException(
                     "A consumer group names the gateway " + nodeId + ", which does not have that role.");
         }
-        return List.of(URI.create(clusterFile.getNode(nodeId).url()));
+        return List.of(clusterFile.getNode(nodeId).getUri());
     }
 
     /** Configures a client that runs on {@code clientScheduler}. */
@@ -133,16 +134,10 @@ public final class TargetCluster implements AutoCloseable {
         ClientBuilder builder = CallswitchClient.builder()
                 .token(clusterFile.token())
                 .nodeUrls(entryNodeUrls)
-                .gatewayUrls(getUrls(NodeRole.GATEWAY))
+                .gatewayUrls(clusterFile.getUris(NodeRole.GATEWAY))
                 .eventLoops(clientScheduler.getEventLoop(), Sockets.getChannelClass());
         return clusterFile.tls() == null
                 ? builder
                 : builder.caCertificate(clusterFile.tls().caCertificate());
-    }
-
-    private List<URI> getUrls(NodeRole role) {
-        return clusterFile.getNodesWithRole(role).stream()
-                .map(node -> URI.create(node.url()))
-                .toList();
     }
 }

@@ -12,7 +12,6 @@ import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LocalCluster;
 import io.callswitch.server.config.NodeRole;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -71,7 +70,7 @@ public final class PathBenchmark {
         timer.timeTask("Snapshot of all calls", () -> downloadSnapshot(""));
         timer.timeTask("Snapshot of one queue in 75", () -> downloadSnapshot("?queues=queue-1"));
         timer.timeTask("Search of all calls", () -> downloadSnapshot("?search=5551234&limit=100"));
-        timer.timeOperations("Journal of a random call", 1_000, 1, _ -> client.getJournal(pickCall(callIds), 0));
+        timer.timeOperations("Journal of a random call", 1_000, 1, _ -> client.getJournal(drawCallId(callIds), 0));
         timeCommands("Command on one busy call, 64 at once", client, callIds.subList(0, 1), 10_000 * scale, 64);
         timer.timeOperations("Journal of the busy call", 1, 1, _ -> client.getJournal(callIds.getFirst(), 0));
         timeColdCatchUp(directory);
@@ -173,11 +172,11 @@ public final class PathBenchmark {
                 name,
                 count,
                 concurrency,
-                _ -> sender.sendCommand(pickCall(callIds), Command.setAttributes(Map.of("score", random.nextLong())))
+                _ -> sender.sendCommand(drawCallId(callIds), Command.setAttributes(Map.of("score", random.nextLong())))
                         .thenApply(CommandResult::getSequence));
     }
 
-    private String pickCall(List<String> callIds) {
+    private String drawCallId(List<String> callIds) {
         return callIds.get(random.nextInt(callIds.size()));
     }
 
@@ -189,8 +188,10 @@ public final class PathBenchmark {
 
     /** Discards the body, so that the time is the gateway's and not the JSON parser's. */
     private void downloadSnapshot(String query) {
-        HttpRequest request = HttpRequest.newBuilder(
-                        getUrls(cluster, NodeRole.GATEWAY).getFirst().resolve("/v1/snapshot" + query))
+        HttpRequest request = HttpRequest.newBuilder(cluster.getClusterFile()
+                        .getUris(NodeRole.GATEWAY)
+                        .getFirst()
+                        .resolve("/v1/snapshot" + query))
                 .header("Authorization", "Bearer " + cluster.getClusterFile().token())
                 .version(HttpClient.Version.HTTP_1_1)
                 .build();
@@ -232,15 +233,9 @@ public final class PathBenchmark {
     private static CallswitchClient createClient(LocalCluster cluster, CommandTransport transport) {
         return CallswitchClient.builder()
                 .token(cluster.getClusterFile().token())
-                .nodeUrls(getUrls(cluster, NodeRole.SWITCH))
-                .gatewayUrls(getUrls(cluster, NodeRole.GATEWAY))
+                .nodeUrls(cluster.getClusterFile().getUris(NodeRole.SWITCH))
+                .gatewayUrls(cluster.getClusterFile().getUris(NodeRole.GATEWAY))
                 .commandTransport(transport)
                 .build();
-    }
-
-    private static List<URI> getUrls(LocalCluster cluster, NodeRole role) {
-        return cluster.getClusterFile().getNodesWithRole(role).stream()
-                .map(node -> URI.create(node.url()))
-                .toList();
     }
 }

@@ -9,7 +9,6 @@ import io.callswitch.launcher.ClusterInitializer;
 import io.callswitch.launcher.NodePlan;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.TlsFiles;
-import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -82,7 +81,7 @@ public final class AddNodeCommand implements Runnable {
         // An earlier attempt may have written the directory and then failed to reach the cluster.
         ClusterFile.Node node = cluster.nodes().stream()
                 .filter(existing -> existing.id().equals(nodeId)
-                        && URI.create(existing.url()).getHost().equals(host))
+                        && existing.getUri().getHost().equals(host))
                 .findFirst()
                 .orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan, providedFiles));
         connection.excludeNode(nodeId);
@@ -109,7 +108,7 @@ public final class AddNodeCommand implements Runnable {
 
     private int findFreePort(ClusterFile cluster) {
         return cluster.nodes().stream()
-                .map(node -> URI.create(node.url()))
+                .map(ClusterFile.Node::getUri)
                 .filter(url -> host.equals(url.getHost()))
                 .mapToInt(url -> url.getPort() + 2)
                 .max()

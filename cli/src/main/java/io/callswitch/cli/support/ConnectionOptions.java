@@ -84,8 +84,8 @@ public final class ConnectionOptions {
     private ClientBuilder configureFromFile() {
         ClusterFile cluster = readCluster();
         ClientBuilder builder = CallswitchClient.builder()
-                .nodeUrls(getUrls(cluster.nodes()))
-                .gatewayUrls(getUrls(cluster.getNodesWithRole(NodeRole.GATEWAY)))
+                .nodeUrls(cluster.nodes().stream().map(ClusterFile.Node::getUri).toList())
+                .gatewayUrls(cluster.getUris(NodeRole.GATEWAY))
                 .token(token == null ? cluster.token() : token);
         return cluster.tls() == null ? builder : builder.sslContext(cluster.createSslContext());
     }
@@ -97,9 +97,5 @@ public final class ConnectionOptions {
         ClientBuilder builder =
                 CallswitchClient.builder().gatewayUrls(gatewayUrls).token(token);
         return caCertificate == null ? builder : builder.caCertificate(caCertificate);
-    }
-
-    private static List<URI> getUrls(List<ClusterFile.Node> nodes) {
-        return nodes.stream().map(node -> URI.create(node.url())).toList();
     }
 }

@@ -85,15 +85,19 @@ public final class GatewayRoutes {
     }
 
     private static StreamFormat parseFormat(Exchange exchange) {
-        String format = Objects.requireNonNullElse(exchange.getQueryParameter("format"), "json");
-        if (!format.equals("json") && !format.equals("cloudevents")) {
-            throw Inputs.createInvalidRequest("\"format\" must be \"json\" or \"cloudevents\".");
-        }
-        String compression = Objects.requireNonNullElse(exchange.getQueryParameter("compression"), "none");
-        if (!compression.equals("none") && !compression.equals("zstd")) {
-            throw Inputs.createInvalidRequest("\"compression\" must be \"none\" or \"zstd\".");
-        }
         return new StreamFormat(
-                exchange.isWebSocketUpgrade(), format.equals("cloudevents"), compression.equals("zstd"));
+                exchange.isWebSocketUpgrade(),
+                parseChoice(exchange, "format", "json", "cloudevents"),
+                parseChoice(exchange, "compression", "none", "zstd"));
+    }
+
+    /** Returns whether the query parameter {@code name} is {@code alternative}. */
+    private static boolean parseChoice(Exchange exchange, String name, String defaultValue, String alternative) {
+        String value = Objects.requireNonNullElse(exchange.getQueryParameter(name), defaultValue);
+        if (!value.equals(defaultValue) && !value.equals(alternative)) {
+            throw Inputs.createInvalidRequest(
+                    "\"%s\" must be \"%s\" or \"%s\".".formatted(name, defaultValue, alternative));
+        }
+        return value.equals(alternative);
     }
 }

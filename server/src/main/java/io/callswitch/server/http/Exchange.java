@@ -57,10 +57,6 @@ public final class Exchange {
         return request.headers().get(name);
     }
 
-    public byte[] getBody() {
-        return request.body();
-    }
-
     /** Parses the body as a JSON object, whatever its {@code Content-Type}. An empty body is an empty object. */
     public JsonNode readJsonObject() {
         return RequestJson.parseObject(request.body().length == 0 ? new byte[] {'{', '}'} : request.body());

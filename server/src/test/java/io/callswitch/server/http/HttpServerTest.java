@@ -78,7 +78,10 @@ class HttpServerTest {
         new TicketRoutes(tickets).register(router);
         router.addRoute(HttpMethod.POST, "/v1/echo", Scope.COMMANDS, exchange -> {
             long delayMicros = exchange.readJsonObject().path("delay").asLong(0);
-            scheduler.schedule(delayMicros, () -> exchange.respondJson(200, exchange.getBody()));
+            scheduler.schedule(
+                    delayMicros,
+                    () -> exchange.respondJson(
+                            200, exchange.readJsonObject().toString().getBytes(UTF_8)));
         });
         router.addRoute(
                 HttpMethod.GET,

@@ -47,7 +47,7 @@ final class TrunkSignals {
                 .setTrunk(trunkName)
                 .build();
         var attempt = new LocalAttempt(request, peerId);
-        pendingBytes += estimateSizeBytes(signal);
+        pendingBytes += attempt.sizeBytes;
         if (pendingBytes <= maxPendingBytes) {
             localOwners.accept(attempt);
         } else {
@@ -59,6 +59,7 @@ final class TrunkSignals {
         return ATTEMPT_OVERHEAD_BYTES
                 + signal.getText().length()
                 + signal.getUserData().length()
+                + signal.getCallId().length()
                 + signal.getLegId().length()
                 + signal.getDigit().length()
                 + signal.getPlaybackId().length();
@@ -67,10 +68,12 @@ final class TrunkSignals {
     private final class LocalAttempt implements Attempt {
         private final Request request;
         private final String peerId;
+        private final int sizeBytes;
 
         LocalAttempt(Request request, String peerId) {
             this.request = request;
             this.peerId = peerId;
+            this.sizeBytes = estimateSizeBytes(request.getSignal());
         }
 
         @Override
@@ -80,14 +83,14 @@ final class TrunkSignals {
 
         @Override
         public void confirmSignal() {
-            pendingBytes -= estimateSizeBytes(request.getSignal());
+            pendingBytes -= sizeBytes;
             sendConfirmation();
         }
 
         @Override
         public void sendReply(Reply.Builder reply) {
             if (reply.hasFailure()) {
-                pendingBytes -= estimateSizeBytes(request.getSignal());
+                pendingBytes -= sizeBytes;
                 handleFailure(reply.getFailure());
             } else {
                 sendRedirect();
@@ -97,7 +100,7 @@ final class TrunkSignals {
         /** The router may run the signal on this node at once, which must not happen inside the owner that replies. */
         @Override
         public void sendRedirect() {
-            pendingBytes -= estimateSizeBytes(request.getSignal());
+            pendingBytes -= sizeBytes;
             scheduler.runAtCycleEnd(() -> router.submitRequest(request.toBuilder(), reply -> {
                 if (reply.hasFailure()) {
                     handleFailure(reply.getFailure());
