@@ -7,7 +7,7 @@ gateway all need the same last seconds, and most match 2% of them. Neither may d
 
 The setup is that of [fan-out](fan-out.md), with 100 live streams at 25,000 events/s. The storm adds 5 unfiltered and 145 filtered streams, each
 about 1 s behind. The machine's load average was 27 to 56 on 8 cores, so a thread had a quarter of a core or less. These runs found failures; they do
-not show the attainable speed, nor each change's own gain.
+not show the attainable speed. The [last section](#each-change-alone) has each change's own gain.
 
 ## Attempts
 
@@ -105,3 +105,52 @@ larger reads. All had 0 violations.
 With all changes, `reconnect-storm` stalled for 1.3 s at `--scale 0.2`, and for 2.5 s at 0.4 with compression. **The goal of 1 s is missed.** The
 gateways that take the storm have served no stream before it, and in the harness a first storm often took more than twice as long as a second.
 So uncompiled code is a likely cause. A longer warm-up was not tried.
+
+## Each change alone
+
+These are [ablations](ablations.md) on one delivery thread with its HTTP server, a mock feed at 25,000 events/s and 100 live streams. Both
+storms are 150 compressed streams, spread over 1 s of the feed. Cells are the seconds until all streams are live; a run ended after 3. The
+unchanged code ran twice in each run.
+
+| Without | Storm, 1 s behind | Storm, 5 s behind |
+| --- | --- | --- |
+| Nothing | 1.9, 0.66, 0.61; 2.8, 0.71, 0.85 | >3, 2.4, 2.9; >3, >3, 2.9 |
+| Signatures (attempts 2 and 4) | >3, >3, >3 | >3, >3, >3 |
+| Compact pages for filtered readers (3) | 1.2, 0.73, 0.55 | >3, 1.9, 1.9 |
+| The priority reader's capacity and read-ahead (5) | 1.6, 0.69, 0.47 | >3, >3, >3 |
+| Its selection (6), so the nearest reader has priority | 1.4, 0.59, 0.54 | >3, 3.0, >3 |
+| One-page turns (6) | 1.4, 0.96, 0.51 | >3, 1.9, 1.5 |
+| Shared rendered events (6) | 1.8, 0.78, 0.59 | >3, >3, 2.2 |
+| A budget that grows with the live bytes | 2.2, 1.1, 0.96 | >3, 3.0, 2.6 |
+| A budget that grows with the live writes | >3, 0.76, 0.69 | No result, >3, >3 |
+| Framing and compression on workers | >3, 1.3, 0.89 | >3, 2.9, >3 |
+| One write per turn | 2.4, 2.4, 0.58 | >3, >3, 2.2 |
+| Read-ahead for a reader with a full socket | 2.0, 0.72, 0.62 | >3, >3, >3 |
+
+| One unfiltered reader, 20 s behind, without | Compressed | Plain |
+| --- | --- | --- |
+| Nothing | 1.1, 0.88, 0.63; 1.0, 0.83, 0.73 | 0.66, 0.37, 0.44; 0.80, 0.43, 0.43 |
+| The priority reader's capacity and read-ahead | 2.1, 1.2, 1.1 | 1.9, 0.69, 0.62 |
+| Framing and compression on workers | >3, 0.99, 1.1 | 1.2, 0.46, 0.47 |
+| A budget that grows with the live bytes | 1.1, 0.73, 0.72 | 0.79, 0.44, 0.44 |
+| A budget that grows with the live writes | 1.3, 0.89, 0.85 | 1.0, 0.42, 0.40 |
+| Read-ahead for a reader with a full socket | 1.1, 0.91, 0.82 | 1.0, 0.44, 0.44 |
+
+Most of those differences are within the noise, so the simulation counted the work of 270 filtered streams. Ranges cover the three seeds.
+
+| Without | Count | Readers spread over | Unchanged | Without the change |
+| --- | --- | --- | --- | --- |
+| Compact pages | Growth of the live heap, MB | 1 s | 24-26 | 80-82 |
+| The priority reader's capacity | Pages read | 1 s | 175-205 | 230-255 |
+| | | 20 s | 2,610-3,660 | Unfinished after 7,500 |
+| Its selection | Pages read | 1 s | 175-205 | 284-324 |
+| | | 20 s | 2,610-3,660 | Unfinished after 7,500 |
+| Shared rendered events | Events rendered, thousands | 1 s | 36-38 | 78-81 |
+| One write per turn | Writes, thousands | 1 s | 14-15 | 24-25 |
+| One-page turns | Writes, thousands | 1 s | 14-15 | 3.6-4.2 |
+
+- **One-page turns do not speed up a storm.** They cause four times the writes and save no rendering. They stay for the live streams, whose
+  p99 in the first storm was 71, 36 and 24 ms and 101, 64 and 43 with them, and 80, 124 and 55 without. That is weak evidence.
+- Compact pages save memory and no time: the longer storm was faster without them.
+- The larger budgets are meant for a saturated thread. They do nothing for one reader on an idle host, and the storms only hint at a gain.
+- Read-ahead for a full socket shows no gain. It is only the order of two statements.

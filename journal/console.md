@@ -13,8 +13,8 @@ Measured over HTTP with 40,000 calls (about 150 bytes of attributes each), on 8 
 | The same with no search text | 32 KB | 13-16 ms (15 runs) |
 
 The gateway searches, on its snapshot worker. Chromium reported no task over 50 ms while typing. A text index was not built,
-because every event would pay for it. Each request still copies the list of live calls on the core thread, so this page
-refreshes every five seconds instead of every second. That copy was not timed by itself.
+because every event would pay for it. Each request then copied the list of live calls on the core thread, so this page
+refreshes every five seconds instead of every second. [Live calls on demand](event-store.md#live-calls-on-demand) later moved that copy to a worker.
 
 ## Latency plots
 

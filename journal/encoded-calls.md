@@ -40,7 +40,7 @@ and pre-touched heaps. A cell is µs per event, summed over the three core threa
 
 - **A** edits encoded calls, applies entries in place, and runs a trunk's signal with no router. Only this column has the
   same pacing as the first two. The later ones include replication in rounds, which wakes the thread more often.
-- **B** also delays directive acknowledgments by 40 ms and trims JSON parsing. Neither has a gain above the noise by itself.
+- **B** also delays directive acknowledgments by 40 ms and trims JSON parsing. Both gains are below this table's noise; see [the last section](#each-change-alone).
 - **C** also makes a follower apply up to 128 entries of a shard together, which halves that step.
 
 A third final run summed to 41.0 of 82. A third run of the old build collapsed, with 503 elections and a p99 of 17 s. No run of a new build did.
@@ -97,6 +97,23 @@ Three nodes with 24 shards at scale 0.125 have the load of three of 24 at `shift
 **The goal of 256 MiB is missed at a sustained peak.** By arithmetic, a day of creation ids adds 26 MB a node at the average
 rate, and 212 MB at the peak.
 
-A snapshot now shares closed calls and creation ids instead of copying them; its own gain was not measured. Compressing closed
+A snapshot now shares closed calls and creation ids instead of [copying them](#each-change-alone). Compressing closed
 calls would save an estimated 25 MB, for 1-2% of the core thread, and still miss the goal. Only reading both from disk would
 meet it, which was not built.
+
+## Each change alone
+
+These are [ablations](ablations.md).
+
+| Change | Quantity | With | Without |
+| --- | --- | --- | --- |
+| Acknowledgments of directives wait 40 ms | A trunk's messages/s to 3 nodes | 5,475-5,540 | 7,107-7,179 |
+| | To 24 nodes | 11,720-11,735 | 20,694-20,708 |
+| A request's tree is built without `readTree` | µs per 296-byte command, in a loop | 1.7, 1.7, 1.2 | 2.1, 2.0, 1.8 |
+| | After a sleep of 1 ms | 9.2, 6.1, 5.9 | 14.2, 8.6, 7.6 |
+| | Allocated bytes | 2,384 | 3,504 |
+| A snapshot shares closed calls and creation ids | µs to encode it | 8.6, 8.2, 5.1 | 445, 422, 354 |
+| | Allocated KB | 15 | 3,610 |
+
+The messages were counted in the simulation, at 12,500 signals and 12,500 commands a second, each command with one directive. The snapshot
+has 2.5 MB of closed calls, 72,000 creation ids and no live call.

@@ -34,7 +34,7 @@ A third of the shift change (25,000 events/s, 3 unfiltered and 97 filtered strea
 
 The first guess of 30,000 was wrong. It added more than a millisecond in two of three pairs and saved no CPU that could be told from noise. A
 filtered stream gets an event only every 2.3 ms, so a 2 ms round merges few writes. The default became 60,000, which this load should not reach.
-It remained as a bound for broadcasts and for a gateway that holds every consumer; that value was calculated, not measured.
+It remained as a bound for broadcasts and for a gateway that holds every consumer; the [last section](#the-budget-alone) measures both.
 
 Single runs with the budget at 30,000:
 
@@ -72,3 +72,23 @@ the next one. In a whole cluster at `--scale 0.5`, one run each, the p50 and p99
 `desktops` at full scale on 32 cores had a p99 of 109 ms in one run, and of 18 ms in a second that was made to profile it. The goal is 20. In the
 slow run the generator's own delay was 22 ms instead of 1.6, and the cause was not found. In the other, a gateway's delivery threads used 1.0 core,
 of which socket writes were 36% and filter matching 21%.
+
+## The budget alone
+
+An [ablation](ablations.md) on one delivery thread with real sockets, and a mock feed that commits every millisecond. Samples last 3 s. Latency runs
+from the commit to an unfiltered reader.
+
+| Load | Budget, writes/s | Thousand writes/s | Cores | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 100 streams, 25,000 events/s | None | 20, 19, 27 | 0.39, 0.40, 0.32 | 2.0, 2.2, 0.3 | 35, 24, 0.6 |
+| | 60,000 | 19, 20, 27 | 0.41, 0.41, 0.39 | 2.4, 2.0, 0.3 | 22, 15, 0.7 |
+| | **30,000** | 17, 17, 22 | 0.34, 0.36, 0.27 | 2.8, 2.6, 1.2 | 24, 20, 3.0 |
+| 300 streams, 25,000 events/s | None | 42, 79, 79 | 0.70, 0.75, 0.69 | 7.7, 0.3, 0.3 | 277, 1.9, 1.9 |
+| | 60,000 | 39, 50, 50 | 0.60, 0.61, 0.77 | 4.8, 2.0, 2.3 | 39, 4.0, 4.5 |
+| | **30,000** | 34, 50, 50 | 0.58, 0.63, 0.49 | 6.6, 2.2, 2.2 | 29, 8.4, 4.1 |
+| 100 unfiltered streams, 5,000 events/s | None | 46, 99, 99 | 0.62, 0.66, 0.78 | 3.4, 0.4, 0.6 | 27, 4.0, 1.7 |
+| | 60,000 | 34, 49, 50 | 0.49, 0.35, 0.47 | 2.9, 1.4, 1.3 | 16, 3.3, 1.9 |
+| | **30,000** | 21, 25, 25 | 0.33, 0.23, 0.25 | 4.0, 3.0, 2.9 | 20, 5.0, 4.9 |
+
+The default of 30,000 saves 0.3-0.5 cores in a broadcast, for up to 2.6 ms at the median. With 100 mostly filtered streams it saves 0.05 cores,
+and 60,000 saves nothing.

@@ -47,7 +47,22 @@ again. With one overloaded switch node, the two action threads used 1.4 cores wh
 traces of cancelled attempts.
 
 Retries now share a token bucket that successes refill, a socket counts as half-open only after 10 s with no message, and an
-attempt is a plain object rather than a future. The overloaded run was not repeated to the end, so this gain is not measured.
+attempt is a plain object rather than a future.
+
+In [ablations](ablations.md), one client sent 40,000 commands in 8 s to a mock node, by WebSocket. The refusing node accepts 2,500 a second and answers
+the others with `overloaded`. The stalling node handles 5,000 a second in order, but only in every other second, and always answers probes.
+
+| Node | Without | Attempts, thousands | Confirmed, thousands | The client thread's CPU, s |
+| --- | --- | --- | --- | --- |
+| Refusing | Nothing | 67 | 20.0 | 1.9, 1.4, 1.5 |
+| | The token bucket | 364, 532, 458 | 19.0, 19.7, 19.4 | 4.4, 4.4, 5.2 |
+| Stalling | Nothing | 50 | 15.4 | 1.3, 1.2, 0.8 |
+| | The token bucket | 87-88 | 14.3 | 1.4, 0.8, 1.0 |
+| | The 10 s before a socket is half-open | 47 | 2.5 | 0.8, 0.7, 0.7 |
+| | Plain attempts, so each has a future | 50 | 15.4 | 1.3, 1.1, 1.0 |
+
+A single figure is that of all three runs. Plain attempts gain nothing measurable once the other two changes make cancellations rare. They stay
+because a future would need as much code.
 
 ## Leaving a paused gateway sooner
 

@@ -24,8 +24,8 @@ One switch node with 192 shards, until `/healthz` answers, three alternating run
 | Also `G1ExpandByPercentOfAvailable=0` and `MaxTenuringThreshold=1` | 312-516 | 130-213 | 4.0-6.3 | 3,273 |
 
 The guess was that G1's eager expansion caused the RSS, since only about 190 MiB stayed in use after a collection. Limiting it
-multiplied the pauses, the run fell behind its load and had 191 elections, and the RSS did not drop. The two options were not
-measured separately, and the machine's other load may explain part of the difference.
+multiplied the pauses, the run fell behind its load and had 191 elections, and the RSS did not drop. The machine's other load may
+explain part of the difference. Neither option was adopted for G1, which [ZGC replaced](#replacing-g1).
 
 About 50 s after the start, the C2 compiler thread still used more CPU than the core thread, on a switch node and on a gateway. A benchmark
 with a shorter warm-up therefore measures mostly compilation.
@@ -78,10 +78,10 @@ initial heap for each role, which is touched at the start. `HeapSizer` had four 
 
 | Fault | Evidence | Change | After |
 | --- | --- | --- | --- |
-| A burst raised the headroom without bound | 9.7 GiB for six nodes at full scale | Cap it at the retained size plus 128 MiB | 4.0 GiB, together with less allocation in the feed |
-| The limit followed every fluctuation, so memory was released and committed again | By the code | Ignore a decrease of less than a third | Not measured by itself |
+| A burst raised the headroom without bound | 9.7 GiB for six nodes at full scale | Cap it at the retained size plus 128 MiB | 4.0 GiB, together with less allocation in the feed; [alone](#each-change-alone) |
+| The limit followed every fluctuation, so memory was released and committed again | By the code | Ignore a decrease of less than a third | [Half the collections, but no fewer page faults](#each-change-alone) |
 | Garbage in the old generation counted as retained | RSS of 410-546 MiB after 10 minutes, with 82 MB live | Size by major cycles, and start one when half of the headroom is used | 397-417 MiB |
-| Proactive major cycles doubled the number of collections | 69 major and 64 minor cycles on a gateway | `-XX:-ZProactive` | Not measured by itself |
+| Proactive major cycles doubled the number of collections | 69 major and 64 minor cycles on a gateway | `-XX:-ZProactive` | [A third of the collector's CPU](#each-change-alone) |
 
 A cycle costs more than its pauses. Afterwards the first call of each compiled method runs a barrier, which was 2-3% of the samples
 of a core thread, in bursts.
@@ -117,3 +117,18 @@ The p99 column means little, because the cluster on the upper 16 cores was usual
   with a timer instead its collector used two to three times the CPU.
 - **Wrong guess:** an AOT cache with method profiles, trained on the benchmark itself, would shorten the cold start. The longest latency of the first
   seconds was 1,386 and 1,404 ms with it, and 1,467 without.
+
+## Each change alone
+
+In these [ablations](ablations.md), a process with a switch node's options and `HeapSizer` keeps 80 MB of arrays alive. For 10 minutes it allocates
+10-40 MB/s, at a new random rate every 10 s, and then 300 MB/s for 15 s. All twelve processes ran at once on a busy 8-core machine. Cells are three
+seeds, and only the last column includes the burst.
+
+| Without | Major cycles | Minor cycles | Collector's CPU, s | Page faults, thousands | Mean RSS, MiB | Highest RSS, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| Nothing | 17, 24, 31 | 167, 184, 249 | 0.9, 0.9, 1.1 | 54, 41, 34 | 282, 267, 256 | 420, 484, 645 |
+| Ignoring small decreases | 64, 67, 66 | 369, 366, 370 | 1.8, 1.7, 1.6 | 39, 24, 32 | 256, 249, 248 | 434, 466, 402 |
+| `-XX:-ZProactive` | 164, 184, 163 | 86, 126, 63 | 2.8, 3.0, 2.7 | 45, 34, 45 | 275, 250, 290 | 426, 474, 477 |
+| The cap on the headroom | 32, 33, 35 | 233, 246, 222 | 1.0, 1.1, 1.1 | 32, 33, 34 | 299, 249, 254 | 1,044, 2,222, 1,141 |
+
+**Wrong guess:** that ignoring small decreases saves page faults. It saves collections instead, for 8-26 MiB of RSS.

@@ -22,8 +22,8 @@ over only 8 MiB. So cache misses probably explain the gap, and a profile with no
 - *Catch-up never converges.* Multi-second latencies at scale 0.3 on one virtual machine coincided with stalls of the generator
   itself. A first touch of a page cost about 19 µs there, against 3 µs on the benchmark machine.
 - *Longer cycles save most of the CPU.* From 500 to 2,000 µs the core thread went from 0.43 to 0.39 cores at scale 0.3. With 192
-  shards, a cycle rarely has two entries of one shard. The default is now 1,000 µs, which probably accounts for much of the p50's rise
-  from 8 to 13 ms; that was not measured by itself.
+  shards, a cycle rarely has two entries of one shard. The default became 1,000 µs, while the p50 rose from 8 to 13 ms.
+  [Rounds](latency-breakdown.md#immediate-against-paced) later replaced paced cycles, which had cost 4.9 ms at the median and saved 0.6 cores against them.
 - *A larger cache of rendered pages fixes `broadcast`'s start.* With 64 pages instead of 20, its p99 at scale 0.2 was still 5.7 s. The
   fill ran at over three times the workload's rate. A fill of 60 s gave 31 ms, and the cache stayed at 20.
 
@@ -35,7 +35,18 @@ over only 8 MiB. So cache misses probably explain the gap, and a profile with no
 | A cycle read up to 1 MiB from each client socket, so heartbeats were late | `rolling-drain` at full scale had 1,273 elections and a 76 s stall | 64 KiB per client or trunk socket and cycle |
 
 After the second change, `rolling-drain` had no election and a 529 ms stall. That run also had 24 cores instead of 16 and a quieter
-host, so neither change's own gain is known.
+host, so [ablations](ablations.md) later separated the two:
+
+| Change | Quantity | With | Without |
+| --- | --- | --- | --- |
+| The resend budget | Signals that the trunk sends, per second | 12,018-12,067 | 53,330-55,042 |
+| | Commands that the router resends, per second | 1,001-1,006 | 10,164-10,738 |
+| 64 KiB per socket and cycle | The longest interval of a 100 ms timer, ms | 184, 136, 139 | 342, 276, 273 |
+| | Requests read, thousands per second | 37, 40, 39 | 39, 39, 39 |
+
+The first two rows are from the simulation, with 10,000 signals and 10,000 commands a second, and every reply 1 s late. In the others, eight
+sockets flood a real event loop, whose handler spins for 25 µs per 250 bytes. A peer counts as failed after 500 ms without a heartbeat. The SDK's
+budget is in [its entry](java-sdk-failover.md#retries-under-overload).
 
 ## Refusing by queueing delay
 

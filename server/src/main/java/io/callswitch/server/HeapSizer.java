@@ -62,7 +62,7 @@ final class HeapSizer {
         // A minor cycle leaves the old generation's garbage, which must not count as retained.
         retainedBytes = afterMajorCycle ? heap.getUsed() : Math.min(retainedBytes, heap.getUsed());
         long heapBytes = Math.clamp(computeHeapBytes(retainedBytes, bytesPerSecond), heap.getInit(), heap.getMax());
-        // Memory that is released and then touched again costs page faults, so small decreases are ignored.
+        // Ignoring small decreases halves the number of collections; see journal/node-jvm.md.
         if (heapBytes > softMaxBytes || heapBytes < softMaxBytes * 2 / 3) {
             softMaxBytes = heapBytes;
             options.setVMOption("SoftMaxHeapSize", Long.toString(heapBytes));

@@ -1,0 +1,97 @@
+package io.callswitch.delivery;
+
+import io.callswitch.calls.json.EventJson;
+import io.callswitch.delivery.filter.IndexedField;
+import io.callswitch.feed.EventBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A page whose events are all rendered once, by the first thread that needs them. Thread-safe. */
+final class RenderedPage extends EventPage {
+    /** Not a monitor, because a contended one keeps its object alive in young collections; see journal/json-rendering.md. */
+    private final Lock lock = new ReentrantLock();
+
+    private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();
+    private final Map<PageEncoder, byte[]> bytesByEncoder = new ConcurrentHashMap<>();
+    private final List<PageEncoder> expectedEncoders;
+    private int jsonByteCount;
+    private volatile @Nullable List<FeedEvent> events;
+
+    /** {@link #prepare} applies {@code expectedEncoders}. */
+    RenderedPage(EventBatch batch, List<PageEncoder> expectedEncoders) {
+        super(batch);
+        this.expectedEncoders = expectedEncoders;
+    }
+
+    List<FeedEvent> getEvents() {
+        List<FeedEvent> rendered = events;
+        return rendered != null ? rendered : callLocked(this::renderEvents);
+    }
+
+    @Override
+    void prepare() {
+        getEvents();
+        expectedEncoders.forEach(this::encodeOnce);
+    }
+
+    /** The caller must not modify the result. */
+    byte[] encodeOnce(PageEncoder encoder) {
+        byte[] bytes = bytesByEncoder.get(encoder);
+        return bytes != null
+                ? bytes
+                : callLocked(() -> bytesByEncoder.computeIfAbsent(encoder, _ -> encoder.encodeEvents(getEvents())));
+    }
+
+    /** Must be called after {@link #getEvents}. */
+    int getJsonByteCount() {
+        return jsonByteCount;
+    }
+
+    @Override
+    FeedEvent getEvent(int index, ScanBudget budget) {
+        return getEvents().get(index);
+    }
+
+    @Override
+    long[] getSignatures(IndexedField field, ScanBudget budget) {
+        return signaturesByField.computeIfAbsent(field, _ -> {
+            budget.chargeScan(getEventCount(), 0);
+            return computeSignatures(field);
+        });
+    }
+
+    private long[] computeSignatures(IndexedField field) {
+        return getEvents().stream()
+                .mapToLong(event -> field.computeSignature(event.getKeys()))
+                .toArray();
+    }
+
+    private <T> T callLocked(Supplier<T> task) {
+        lock.lock();
+        try {
+            return task.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private List<FeedEvent> renderEvents() {
+        List<FeedEvent> rendered = events;
+        if (rendered == null) {
+            rendered = new ArrayList<>(getEventCount());
+            var renderer = new EventJson(); ablation.A.renders+=getEventCount();
+            for (int index = 0; index < getEventCount(); index++) {
+                rendered.add(new FeedEvent(getFirstOffset() + index, getEncodedEvent(index), renderer));
+                jsonByteCount += rendered.getLast().getJson().length;
+            }
+            events = rendered;
+        }
+        return rendered;
+    }
+}
