@@ -11,6 +11,7 @@ import io.callswitch.delivery.StreamRequest;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.CallState;
@@ -30,6 +31,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
     private static final List<String> SWITCH_MAJORITY = List.of("switch-1", "switch-2");
@@ -117,6 +120,28 @@ class RecoveryTest {
 
         assertThat(getErrorCode(cluster.sendCommand("", originate))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
         assertThat(getErrorCode(cluster.sendCommand(call.getCallId(), enqueue))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+    }
+
+    /** The seed lacks the conference, has its first call, or has a later call that the last join supersedes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void expiresConferenceIdWhoseNewestCallSeedLacks(int seedJoinCount) {
+        String targetId = traffic.createCall().getCallId();
+        for (int index = 0; index < seedJoinCount; index++) {
+            targetId = addParticipant(targetId);
+        }
+        simulation.runFor(SECOND);
+        isolateNodes("switch-3");
+        String conferenceId = addParticipant(targetId);
+        Command enqueue =
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build();
+        getValue(cluster.sendCommand(conferenceId, enqueue));
+        simulation.runFor(SECOND);
+        loseDisksAndRecover(SWITCH_MAJORITY);
+
+        assertThat(getErrorCode(cluster.sendCommand(conferenceId, enqueue))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        String unusedId = CallIds.formatConferenceId(traffic.createCall().getCallId());
+        assertThat(getErrorCode(cluster.sendCommand(unusedId, enqueue))).isEqualTo(ErrorCode.CALL_NOT_FOUND);
     }
 
     @Test
@@ -225,6 +250,14 @@ class RecoveryTest {
                 .extracting(event -> Map.entry(event.getCallId(), event.hasCall()))
                 .containsExactly(Map.entry(live.getCallId(), true), Map.entry(ended.getCallId(), false));
         traffic.verifyAndEndCalls();
+    }
+
+    /** Returns the conference id. */
+    private String addParticipant(String targetId) {
+        Command join = traffic.createCommand(Command.Type.CONFERENCE)
+                .setOtherCallId(traffic.createCall().getCallId())
+                .build();
+        return getValue(cluster.sendCommand(targetId, join)).getConferenceId();
     }
 
     private void isolateNodes(String... nodeIds) {

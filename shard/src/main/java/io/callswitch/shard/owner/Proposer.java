@@ -129,7 +129,10 @@ final class Proposer implements CallContext {
     /** Returns whether an id that does not resolve may once have existed. */
     boolean isForgotten(String targetId) {
         long number = CallIds.parseCallNumber(targetId);
-        return number <= lastCallNumber && !isKnown(findCall(number));
+        WireCall call = findCall(number);
+        // After a recovery, a conference's first call can be stored although the conference's newest call is unknown.
+        boolean startedConference = call != null && call.getConferenceId().equals(targetId);
+        return number <= lastCallNumber && (startedConference || !isKnown(call));
     }
 
     /** An abandoned call has sequence 0, and counts as forgotten. */
