@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
@@ -56,8 +57,10 @@ final class PeerRun {
         long measurementStartMicros = startMicros + RunClock.toMicros(plan.warmUpSeconds());
         long endMicros = measurementStartMicros + RunClock.toMicros(plan.durationSeconds());
         var arrivals = new Arrivals(eventsPerSecond, startMicros, endMicros, plan.round());
-        var publication = new FutureTask<>(() -> publisher.publishEvents(arrivals), true);
-        Thread.ofPlatform().name("publisher").daemon().start(publication);
+        List<FutureTask<Boolean>> publications = IntStream.range(0, broker.getProducerCount())
+                .mapToObj(index -> new FutureTask<>(() -> publisher.publishEvents(arrivals, index), true))
+                .toList();
+        publications.forEach(Thread.ofPlatform().name("publisher-", 1).daemon()::start);
         try {
             clock.sleepUntil(measurementStartMicros);
             clock.startMeasurement();
@@ -71,13 +74,15 @@ final class PeerRun {
             clientUsage.takeSample();
             clock.endMeasurement();
             long undeliveredCount = waitForDeliveries(arrivals.streamMicros().count() * receivers.size());
-            if (publication.state() == Future.State.FAILED) {
-                throw new LaunchException(
-                        "The publisher failed: " + publication.exceptionNow(), publication.exceptionNow());
+            for (Future<Boolean> publication : publications) {
+                if (publication.state() == Future.State.FAILED) {
+                    throw new LaunchException(
+                            "The publisher failed: " + publication.exceptionNow(), publication.exceptionNow());
+                }
             }
             return createMeasurement(arrivals, serverUsage, clientUsage, undeliveredCount);
         } finally {
-            publication.cancel(true);
+            publications.forEach(publication -> publication.cancel(true));
         }
     }
 

@@ -89,6 +89,11 @@ public final class KafkaBroker implements Broker {
     }
 
     @Override
+    public int getProducerCount() {
+        return producers.size();
+    }
+
+    @Override
     public int findLeaderIndex() {
         var topics = servers.retryRequest(
                 "describe the topic",

@@ -6,6 +6,7 @@ import io.callswitch.bench.workload.Workload;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -17,19 +18,22 @@ public final class EventFactory {
 
     private final SplittableRandom random;
     private final int keyCount;
+    private final long keySeed;
     private final List<byte[]> templates;
 
     public EventFactory(Workload workload, int keyCount, int meanEventBytes, long seed) {
         this.keyCount = keyCount;
         random = new SplittableRandom(seed).split();
+        keySeed = random.nextLong();
         var values = new RandomValues(new TrafficPlan(workload, 1, 3, TrafficPlan.sumPhaseSeconds(workload)), random);
         templates = IntStream.range(0, TEMPLATE_COUNT)
                 .mapToObj(index -> createTemplate(index, values, meanEventBytes, workload.payload()))
                 .toList();
     }
 
-    int drawKey() {
-        return random.nextInt(keyCount);
+    /** Returns the events' keys, the same ones on every call. */
+    PrimitiveIterator.OfInt iterateKeys() {
+        return new SplittableRandom(keySeed).ints(0, keyCount).iterator();
     }
 
     byte[] createEvent(EventHeader header) {

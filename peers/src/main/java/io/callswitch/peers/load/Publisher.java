@@ -4,6 +4,7 @@ import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.peers.broker.Broker;
 import java.util.LongSummaryStatistics;
+import java.util.PrimitiveIterator;
 import org.HdrHistogram.Histogram;
 
 /** Publishes each event at its scheduled time, or as soon after it as the broker's client accepts it. */
@@ -13,7 +14,6 @@ public final class Publisher {
     private final RunClock clock;
     private final Histogram schedulingDelays = Latency.createHistogram();
     private final LongSummaryStatistics eventSizes = new LongSummaryStatistics();
-    private int nextId;
 
     public Publisher(Broker broker, EventFactory events, RunClock clock) {
         this.broker = broker;
@@ -21,11 +21,16 @@ public final class Publisher {
         this.clock = clock;
     }
 
-    /** Blocks until the last arrival, or until the thread is interrupted. */
-    public void publishEvents(Arrivals arrivals) {
-        arrivals.streamMicros()
-                .takeWhile(_ -> !Thread.currentThread().isInterrupted())
-                .forEachOrdered(this::publishEvent);
+    /** Publishes one producer's events. Blocks until the last arrival, or until the thread is interrupted. */
+    public void publishEvents(Arrivals arrivals, int producerIndex) {
+        PrimitiveIterator.OfLong times = arrivals.streamMicros().iterator();
+        PrimitiveIterator.OfInt keys = events.iterateKeys();
+        for (int id = 0; times.hasNext() && !Thread.currentThread().isInterrupted(); id++) {
+            var header = new EventHeader(id, keys.nextInt(), times.nextLong());
+            if (header.key() % broker.getProducerCount() == producerIndex) {
+                publishEvent(header);
+            }
+        }
     }
 
     public synchronized double getMeanEventBytes() {
@@ -36,11 +41,10 @@ public final class Publisher {
         return Latency.fromHistogram(schedulingDelays);
     }
 
-    private void publishEvent(long scheduledMicros) {
-        var header = new EventHeader(nextId++, events.drawKey(), scheduledMicros);
+    private void publishEvent(EventHeader header) {
         byte[] event = events.createEvent(header);
-        clock.sleepUntil(scheduledMicros);
-        recordEvent(scheduledMicros, event.length);
+        clock.sleepUntil(header.scheduledMicros());
+        recordEvent(header.scheduledMicros(), event.length);
         broker.publishEvent(header.id(), header.key(), event);
     }
 
