@@ -11,7 +11,7 @@ driver of the real classes. The switches and drivers are not in the repository, 
 | Times | A 32-core AMD EPYC virtual machine: nine drivers at once, each pinned to 2 or 4 cores | Three runs, each with all variants |
 | Counts of messages, bytes and pages | The deterministic simulation, in which computing takes no time | Seeds 1 to 3 |
 
-Cells list the three runs in order. **The host withheld CPU time in the first run**, and to a lesser degree in some of the second.
+An entry says where its method differs. Cells list the three runs in order. **The host withheld CPU time in the first run**, and to a lesser degree in some of the second.
 
 | Entry | A clear gain | Little or none, or not the intended one |
 | --- | --- | --- |
@@ -19,7 +19,7 @@ Cells list the three runs in order. **The host withheld CPU time in the first ru
 | [Encoded calls](encoded-calls.md#each-change-alone) | Shared snapshots, delayed acknowledgments | JSON parsing |
 | [Event store](event-store.md#live-calls-on-demand) | | The unsorted call index |
 | [Fan-out](fan-out.md#the-budget-alone) | The write budget, in a broadcast | The same with 100 mostly filtered streams |
-| [Sequencing](feed-sequencing.md) | Paced progress reports | |
+| [Sequencing](feed-sequencing.md) | Paced progress reports, blocks | |
 | [Generator](generator-cpu.md#each-change-alone) | Fewer threads, the weight array, time parsing | The collector, huge pages, compact headers |
 | [Java SDK](java-sdk-failover.md#retries-under-overload) | The retry budget, the half-open timeout | Attempts without futures |
 | [Node's JVM](node-jvm.md#each-change-alone) | No proactive cycles, the cap on the headroom | Ignoring small decreases |

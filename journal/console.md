@@ -14,7 +14,7 @@ Measured over HTTP with 40,000 calls (about 150 bytes of attributes each), on 8 
 
 The gateway searches, on its snapshot worker. Chromium reported no task over 50 ms while typing. A text index was not built,
 because every event would pay for it. Each request then copied the list of live calls on the core thread, so this page
-refreshes every five seconds instead of every second. [Live calls on demand](event-store.md#live-calls-on-demand) later moved that copy to a worker.
+refreshes every five seconds instead of every second. The core thread no longer makes that copy: a worker [computes the live calls](event-store.md#live-calls-on-demand).
 
 ## Latency plots
 

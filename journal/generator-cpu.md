@@ -83,7 +83,7 @@ unfiltered one never read. The unfiltered one now stops last, and no run since h
 
 These [ablations](ablations.md) ran `shift-change` at scale 0.2, each generator on 4 cores with its own switch node and gateway. Samples last 19 s,
 from about 25 s after the first call. Cells are percent of a core, without the compiler's threads. Each group of rows ran at the same time. The runs
-marked \* had the machine's last four cores, which were slower whatever ran there.
+marked \* had the machine's last four cores, which in the second and third runs were slower for every variant.
 
 | Variant | Process | Consumers | Actions | Collector |
 | --- | --- | --- | --- | --- |

@@ -23,7 +23,7 @@ over only 8 MiB. So cache misses probably explain the gap, and a profile with no
   itself. A first touch of a page cost about 19 µs there, against 3 µs on the benchmark machine.
 - *Longer cycles save most of the CPU.* From 500 to 2,000 µs the core thread went from 0.43 to 0.39 cores at scale 0.3. With 192
   shards, a cycle rarely has two entries of one shard. The default became 1,000 µs, while the p50 rose from 8 to 13 ms.
-  [Rounds](latency-breakdown.md#immediate-against-paced) later replaced paced cycles, which had cost 4.9 ms at the median and saved 0.6 cores against them.
+  [Rounds](latency-breakdown.md#immediate-against-paced) later replaced paced cycles: in one comparison, their median was 4.9 ms lower, on 0.6 more cores.
 - *A larger cache of rendered pages fixes `broadcast`'s start.* With 64 pages instead of 20, its p99 at scale 0.2 was still 5.7 s. The
   fill ran at over three times the workload's rate. A fill of 60 s gave 31 ms, and the cache stayed at 20.
 
