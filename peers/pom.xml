@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>callswitch-peers</artifactId>
-  <description>Compares callswitch with Kafka and NATS JetStream. Not part of the distribution.</description>
+  <description>Compares callswitch with Kafka and NATS JetStream, and measures its feed in isolation. Not part of the distribution.</description>
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>

@@ -31,20 +31,21 @@ public final class ServerMetrics {
                     Math.max(residentBytes, current.residentBytes),
                     electionCount + current.electionCount - base.electionCount);
         }
-
-        private static double parseValue(String text, String name) {
-            String prefix = name + " ";
-            return text.lines()
-                    .filter(line -> line.startsWith(prefix))
-                    .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
-                    .findFirst()
-                    .orElseThrow(() -> new IllegalStateException("/metrics has no " + name));
-        }
     }
 
     public ServerMetrics(TargetCluster cluster) {
         this.cluster = cluster;
         cluster.getNodeIds().forEach(nodeId -> totals.put(nodeId, Usage.ZERO));
+    }
+
+    /** Returns the metric {@code name}, which has no labels, from the {@code text} of a scrape. */
+    public static double parseValue(String text, String name) {
+        String prefix = name + " ";
+        return text.lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .findFirst()
+                .orElseThrow(() -> new IllegalStateException("/metrics has no " + name));
     }
 
     /** Scrapes every node. A node that is down keeps its totals. */

@@ -115,7 +115,7 @@ public final class TargetCluster implements AutoCloseable {
                 .failoverTimeout(Duration.ofMillis(retries.failoverTimeoutMs()));
     }
 
-    CompletableFuture<String> fetchMetrics(String nodeId) {
+    public CompletableFuture<String> fetchMetrics(String nodeId) {
         return Objects.requireNonNull(clientsByNodeId.get(nodeId))
                 .sendRequest("GET", "/metrics", null)
                 .thenApply(JsonNode::asString);
