@@ -3,11 +3,13 @@ package io.callswitch.feed;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.wire.WireMessage;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encoded {@code Event} messages with consecutive offsets, in one array. Immutable, so it may be passed to any thread.
@@ -21,8 +23,16 @@ public final class EventBatch {
 
     private final int firstIndex;
     private final int eventCount;
+    private final @Nullable EventBlock compressedBlock;
 
-    private EventBatch(long firstOffset, byte[] array, int[] positions, int firstIndex, int eventCount) {
+    private EventBatch(
+            long firstOffset,
+            byte[] array,
+            int[] positions,
+            int firstIndex,
+            int eventCount,
+            @Nullable EventBlock compressedBlock) {
+        this.compressedBlock = compressedBlock;
         this.firstOffset = firstOffset;
         this.array = array;
         this.positions = positions;
@@ -32,7 +42,7 @@ public final class EventBatch {
 
     /** Takes ownership of {@code block}, which has the format of {@link EventBlockBuilder}. */
     public EventBatch(long firstOffset, int eventCount, byte[] block) {
-        this(firstOffset, block, findPositions(block, eventCount), 0, eventCount);
+        this(firstOffset, block, findPositions(block, eventCount), 0, eventCount, null);
     }
 
     public EventBatch(long firstOffset, List<ByteString> events) {
@@ -97,7 +107,10 @@ public final class EventBatch {
     /** Returns the events from {@code fromIndex} to before {@code toIndex}, with no copy. */
     public EventBatch slice(int fromIndex, int toIndex) {
         Objects.checkFromToIndex(fromIndex, toIndex, eventCount);
-        return new EventBatch(firstOffset + fromIndex, array, positions, firstIndex + fromIndex, toIndex - fromIndex);
+        return toIndex - fromIndex == eventCount
+                ? this
+                : new EventBatch(
+                        firstOffset + fromIndex, array, positions, firstIndex + fromIndex, toIndex - fromIndex, null);
     }
 
     /** Returns the events whose offset is above {@code offset}. */
@@ -121,7 +134,18 @@ public final class EventBatch {
 
     /** Returns the same events, numbered from {@code offset}. */
     public EventBatch withFirstOffset(long offset) {
-        return offset == firstOffset ? this : new EventBatch(offset, array, positions, firstIndex, eventCount);
+        return offset == firstOffset
+                ? this
+                : new EventBatch(offset, array, positions, firstIndex, eventCount, compressedBlock);
+    }
+
+    /** Returns the same events, with a compressed form of {@link #getBlock} that a segment can store. */
+    public EventBatch withCompressedBlock(@Nullable EventBlock block) {
+        return new EventBatch(firstOffset, array, positions, firstIndex, eventCount, block);
+    }
+
+    public @Nullable EventBlock getCompressedBlock() {
+        return compressedBlock;
     }
 
     @Override

@@ -59,6 +59,10 @@ final class FeedLeader {
         return intake;
     }
 
+    EntryProposer getProposer() {
+        return proposer;
+    }
+
     void handlePublications(String senderId, PublicationMessage message) {
         for (PublishedEntry entry : PublishedEntry.decodeEntries(message.getPublication())) {
             if (!proposer.isFull() && intake.acceptEntry(senderId, entry)) {

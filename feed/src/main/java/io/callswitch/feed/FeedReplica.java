@@ -38,11 +38,22 @@ public final class FeedReplica implements Feed {
     private final ForwardedSubscriptions subscriptions;
 
     /** Creates the replica, which is unavailable and leaves the disk alone until {@link #createStateMachine}. */
-    public FeedReplica(Environment environment, Replication replication, FeedSettings settings, int shardCount) {
+    public FeedReplica(
+            Environment environment,
+            Replication replication,
+            FeedSettings settings,
+            int shardCount,
+            boolean servesSnapshots) {
         this.environment = environment;
         this.replication = replication;
-        store = new EventStore(environment, settings, this::updateStatus);
-        copier = new EventCopier(environment, store, this::getPeerIds, replication::isReachable, this::sendMessage);
+        store = new EventStore(environment, settings, servesSnapshots, this::updateStatus);
+        copier = new EventCopier(
+                environment,
+                store,
+                this::getPeerIds,
+                replication::isReachable,
+                nodeId -> nodeId.equals(replication.getLeaderId(Groups.FEED)),
+                this::sendMessage);
         availability = new Availability(environment, settings.leaderlessTimeoutMicros(), listeners);
         var forwarder = new OperationForwarder(
                 environment, settings.operationTimeoutMicros(), this::getAppliedBatchCount, this::sendToLeader);

@@ -65,24 +65,6 @@ public record FeedSettings(
                 segmentsPerCheckpoint);
     }
 
-    /** Returns the settings of a replica that serves no snapshots, and so needs few checkpoints. */
-    public FeedSettings withRareCheckpoints() {
-        return new FeedSettings(
-                retentionMicros,
-                maxStoredBytes,
-                maxDiskPercent,
-                segmentBytes,
-                blockBytes,
-                cacheBytes,
-                maxHoldbackBytes,
-                maxSubscriptions,
-                maxAckedOffsets,
-                operationTimeoutMicros,
-                leaderlessTimeoutMicros,
-                maxPlainBytesPerSecond,
-                8 * segmentsPerCheckpoint);
-    }
-
     public FeedSettings withSizes(long segmentBytes, int blockBytes, int cacheBytes, long maxHoldbackBytes) {
         return new FeedSettings(
                 retentionMicros,

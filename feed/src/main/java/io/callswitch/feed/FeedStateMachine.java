@@ -1,6 +1,7 @@
 package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.feed.codec.BlockRuns;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.codec.FeedEntries;
 import io.callswitch.feed.proto.FeedEntry;
@@ -89,7 +90,8 @@ final class FeedStateMachine implements StateMachine {
 
     @Override
     public void applyEntry(long index, long term, ByteString payload) {
-        FeedEntry entry = FeedEntries.decodeEntry(payload);
+        FeedEntry entry = FeedEntries.decodeEntry(
+                payload, leader == null ? null : leader.getProposer().takePlainEvents(payload));
         state.setClock(entry.getTimeMicros());
         if (state.isBehindGenerationOf(term)) {
             state.startGeneration(Generations.getGeneration(term));
@@ -118,14 +120,22 @@ final class FeedStateMachine implements StateMachine {
     }
 
     private void applyPublications(FeedEntry entry) {
+        var runs = new BlockRuns();
+        int sourcePosition = 0;
         for (PublishedEntry published : PublishedEntry.decodeEntries(entry.getPublication())) {
             if (published.gap() != null
                     && published.previousIndex() == state.getSequencer().getLastIndex(published.shard())) {
                 availability.reset();
                 state.expireAllOffsets();
             }
+            int blockPosition = releasedEvents.getByteCount();
             EventHeader refusedEvent =
                     state.getSequencer().takeEntry(published, entry.getMaxHoldbackBytes(), releasedEvents);
+            int publishedBytes = published.events().size();
+            if (releasedEvents.getByteCount() - blockPosition >= publishedBytes) {
+                runs.addRun(blockPosition, sourcePosition, publishedBytes);
+            }
+            sourcePosition += publishedBytes;
             if (refusedEvent != null) {
                 refusedEntryCount++;
             }
@@ -141,7 +151,9 @@ final class FeedStateMachine implements StateMachine {
         }
         if (releasedEvents.getEventCount() > 0) {
             EventBatch batch = state.assignOffsets(releasedEvents, entry.getTimeMicros());
-            store.appendEvents(state.getOffsets().toStoredBatch(batch));
+            store.appendEvents(state.getOffsets()
+                    .toStoredBatch(batch)
+                    .withCompressedBlock(runs.encodeBlock(batch.getBlock(), entry)));
             listener.onEvents(batch);
         }
     }

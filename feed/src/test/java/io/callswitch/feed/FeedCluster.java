@@ -40,13 +40,18 @@ final class FeedCluster {
     }
 
     FeedCluster(long seed, FeedSettings settings, int voterCount, int learnerCount) {
+        this(seed, settings, voterCount, learnerCount, /* servesSnapshots= */ true);
+    }
+
+    FeedCluster(long seed, FeedSettings settings, int voterCount, int learnerCount, boolean servesSnapshots) {
         simulation = new Simulation(seed);
         List<String> nodeIds = IntStream.rangeClosed(1, voterCount + learnerCount)
                 .mapToObj(number -> "gateway-" + number)
                 .toList();
         nodes = new ReplicationCluster(
                 simulation, nodeIds, ReplicationSettings.createSmall(), StorageSettings.createSmall(), node -> {
-                    var feed = new FeedReplica(node.environment(), node.replication(), settings, /* shardCount= */ 0);
+                    var feed = new FeedReplica(
+                            node.environment(), node.replication(), settings, /* shardCount= */ 0, servesSnapshots);
                     feed.addListener(new FeedListener() {
                         @Override
                         public void onEvents(EventBatch batch) {

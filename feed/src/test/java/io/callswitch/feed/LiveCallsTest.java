@@ -8,10 +8,26 @@ import org.junit.jupiter.api.Test;
 
 class LiveCallsTest {
     private static final String NODE_ID = "gateway-1";
+    private static final FeedSettings EXPIRING_SETTINGS = FeedCluster.SMALL_SETTINGS.withRetention(1_000_000, 1 << 30);
 
     @Test
-    void holdsLiveCallsInMemoryOnlyAfterTheFirstQuery() {
-        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS, 1, 0);
+    void restartedGatewayLoadsLiveCallsBeforeTheFirstQuery() {
+        var cluster = new FeedCluster(1, FeedSettings.createDefault(), 1, 0);
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(1_000_000);
+        cluster.getMachine(NODE_ID).crash();
+
+        cluster.startNodes();
+        cluster.simulation.runFor(5_000_000);
+
+        assertThat(cluster.getMetric(NODE_ID, "feed_checkpoints")).isZero();
+        assertThat(cluster.getMetric(NODE_ID, "feed_live_calls_loaded")).isOne();
+        assertSnapshot(cluster);
+    }
+
+    @Test
+    void sequencerHoldsLiveCallsInMemoryOnlyAfterTheFirstQuery() {
+        var cluster = new FeedCluster(1, EXPIRING_SETTINGS, 1, 0, /* servesSnapshots= */ false);
         cluster.publishRandomActions(3000);
         cluster.simulation.runFor(5_000_000);
         assertThat(cluster.getMetric(NODE_ID, "feed_checkpoints")).isPositive();
@@ -30,7 +46,7 @@ class LiveCallsTest {
 
     @Test
     void copiesTheOldestCheckpointFromAnotherReplicaIfItIsDamaged() {
-        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS.withRetention(1_000_000, 1 << 30));
+        var cluster = new FeedCluster(2, EXPIRING_SETTINGS, 3, 1, /* servesSnapshots= */ false);
         cluster.publishRandomActions(500);
         cluster.simulation.runFor(5_000_000);
         var disk = cluster.getMachine(NODE_ID).getDisk();

@@ -261,7 +261,7 @@ class ReplicaRecoveryTest {
     }
 
     private static void publishShortCalls(FeedCluster cluster) {
-        for (int count = 0; count < 1000; count++) {
+        for (int count = 0; count < 2000; count++) {
             cluster.script.endCall(cluster.script.createCall(count % 4));
         }
         cluster.waitUntilApplied();

@@ -55,10 +55,9 @@ public final class Node {
                 ? new FeedReplica(
                         environment,
                         replication,
-                        roles.contains(Role.GATEWAY)
-                                ? settings.feed()
-                                : settings.feed().withRareCheckpoints(),
-                        shardCount)
+                        settings.feed(),
+                        shardCount,
+                        /* servesSnapshots= */ roles.contains(Role.GATEWAY))
                 : null;
         gateway = feed != null && roles.contains(Role.GATEWAY) ? createGateway(feed, deliverySchedulers) : null;
         controller.start(new RoleActivity(shards, feed, gateway));

@@ -103,10 +103,9 @@ final class ActiveSegment implements Segment {
     }
 
     void appendBlock(EventBatch events) {
-        var block = EventBlock.newBuilder()
-                .setFirstOffset(lastOffset + 1)
-                .setEventCount(events.getEventCount())
-                .setEvents(events.getBlock());
+        EventBlock compressed = events.getCompressedBlock();
+        var block = compressed == null ? EventBlock.newBuilder().setEvents(events.getBlock()) : compressed.toBuilder();
+        block.setFirstOffset(lastOffset + 1).setEventCount(events.getEventCount());
         indexBlock(file.appendRecord(SegmentRecord.newBuilder().setBlock(block)), events);
         if (file.getSize() - syncedBytes >= MAX_SYNC_BYTES) {
             sync();

@@ -17,7 +17,7 @@ import java.util.Set;
 
 /** The joins and splits of one segment, and the ancestry of the calls that were live when it began. */
 final class Lineage {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private final List<Edge> edges;
     private final Set<String> liveTargetCallIds;

@@ -21,16 +21,27 @@ public final class ReplayPlanner {
     /** Expired segments wait for a checkpoint only while they are less than one part in this many of the store. */
     private static final int STORED_TO_EXPIRED_BYTES_RATIO = 8;
 
+    private static final int DISTANCE_FACTOR_WITHOUT_SNAPSHOTS = 8;
+
     private final SegmentRun run;
     private final SegmentDirectory directory;
     private final CallCheckpoints checkpoints;
     private final FeedSettings settings;
+    private final int segmentsPerCheckpoint;
+    private long replayedOffset;
 
-    ReplayPlanner(SegmentRun run, SegmentDirectory directory, CallCheckpoints checkpoints, FeedSettings settings) {
+    ReplayPlanner(
+            SegmentRun run,
+            SegmentDirectory directory,
+            CallCheckpoints checkpoints,
+            FeedSettings settings,
+            boolean servesSnapshots) {
         this.run = run;
         this.directory = directory;
         this.checkpoints = checkpoints;
         this.settings = settings;
+        segmentsPerCheckpoint =
+                settings.segmentsPerCheckpoint() * (servesSnapshots ? 1 : DISTANCE_FACTOR_WITHOUT_SNAPSHOTS);
     }
 
     /** Returns the last offset of the sealed segment after which a checkpoint is due, or 0. */
@@ -48,12 +59,14 @@ public final class ReplayPlanner {
             return expiredOffset;
         }
         long latestOffset = checkpoints.findFloor(run.getLastOffset() + 1);
-        long remainingBytes = settings.segmentsPerCheckpoint()
+        long distanceBytes = segmentsPerCheckpoint
                 * Math.max(settings.segmentBytes(), CHECKPOINTS_PER_SEGMENT * checkpoints.getSize(latestOffset));
+        long remainingBytes = distanceBytes;
         for (SealedSegment segment :
                 run.getSealedSegments().tailMap(latestOffset).values()) {
             remainingBytes -= segment.getSize();
-            if (remainingBytes <= 0) {
+            // A checkpoint behind the last replay would repeat that replay from the previous checkpoint.
+            if (remainingBytes <= (segment.getLastOffset() < replayedOffset ? -distanceBytes : 0)) {
                 return segment.getLastOffset();
             }
         }
@@ -66,6 +79,7 @@ public final class ReplayPlanner {
         if (checkpointOffset < run.getFirstOffset()) {
             throw discardFirstCheckpoint();
         }
+        replayedOffset = lastOffset;
         var end = new Position(run.getVersion(), lastOffset);
         if (current != null
                 && current.logVersion() == end.logVersion()
@@ -91,6 +105,7 @@ public final class ReplayPlanner {
 
     /** Removes the damaged data that {@code replay} has met. */
     public void handleDamage(Replay replay, Projection.Damage damage) {
+        replayedOffset = 0;
         if (replay.end.logVersion() != run.getVersion()) {
             return;
         }

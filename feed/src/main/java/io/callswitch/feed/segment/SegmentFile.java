@@ -2,6 +2,7 @@ package io.callswitch.feed.segment;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.codec.BlockRuns;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.runtime.DiskFile;
@@ -132,10 +133,7 @@ final class SegmentFile implements AutoCloseable {
     record StoredRecord(SegmentRecord content, long endPosition) {
         EventBatch toBatch() {
             EventBlock block = content.getBlock();
-            return new EventBatch(
-                    block.getFirstOffset(),
-                    block.getEventCount(),
-                    block.getEvents().toByteArray());
+            return new EventBatch(block.getFirstOffset(), block.getEventCount(), BlockRuns.decodeBlock(block));
         }
     }
 }

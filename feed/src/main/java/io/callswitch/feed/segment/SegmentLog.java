@@ -28,12 +28,12 @@ public final class SegmentLog {
     private final ReplayPlanner planner;
     private final FeedSettings settings;
 
-    public SegmentLog(Disk disk, FeedSettings settings) {
+    public SegmentLog(Disk disk, FeedSettings settings, boolean servesSnapshots) {
         directory = new SegmentDirectory(disk);
         transfer = new SegmentTransfer(directory);
         checkpoints = new CallCheckpoints(disk);
         run = new SegmentRun(directory, checkpoints, settings);
-        planner = new ReplayPlanner(run, directory, checkpoints, settings);
+        planner = new ReplayPlanner(run, directory, checkpoints, settings, servesSnapshots);
         this.settings = settings;
     }
 
@@ -82,13 +82,16 @@ public final class SegmentLog {
         long lastOffset = getLastOffset();
         for (EventBatch batch : batches) {
             while (batch.getFirstOffset() <= lastOffset + 1 && lastOffset < batch.getLastOffset()) {
-                EventBatch part = batch.sliceAfter(lastOffset)
-                        .sliceThrough(run.getDetachedOffset() - 1)
-                        .slicePrefix(settings.blockBytes() - blockBytes);
-                parts.add(part);
-                blockBytes += part.countBytes();
-                lastOffset = part.getLastOffset();
-                if (blockBytes >= settings.blockBytes() || lastOffset + 1 == run.getDetachedOffset()) {
+                EventBatch rest = batch.sliceAfter(lastOffset).sliceThrough(run.getDetachedOffset() - 1);
+                // Events that are already compressed get a block of their own, after that of any earlier parts.
+                boolean ownBlock = rest.getCompressedBlock() != null && rest.countBytes() >= settings.blockBytes() / 2;
+                if (!ownBlock || parts.isEmpty()) {
+                    EventBatch part = ownBlock ? rest : rest.slicePrefix(settings.blockBytes() - blockBytes);
+                    parts.add(part);
+                    blockBytes += part.countBytes();
+                    lastOffset = part.getLastOffset();
+                }
+                if (ownBlock || blockBytes >= settings.blockBytes() || lastOffset + 1 == run.getDetachedOffset()) {
                     run.appendBlock(parts);
                     parts.clear();
                     blockBytes = 0;
@@ -141,9 +144,9 @@ public final class SegmentLog {
     }
 
     /** Returns null unless a sealed segment begins at {@code firstOffset}. */
-    public @Nullable SegmentChunk readSegmentChunk(long firstOffset, long position, int maxBytes) {
+    public @Nullable SegmentChunk readSegmentChunk(long firstOffset, int chunkIndex, int chunkBytes) {
         SealedSegment segment = run.getSealedSegments().get(firstOffset);
-        return segment == null ? null : transfer.readChunk(segment, position, maxBytes);
+        return segment == null ? null : transfer.readChunk(segment, chunkIndex, chunkBytes);
     }
 
     /** Saves a chunk. After the last one, appends the segment if it is intact and fits before any detached one. */

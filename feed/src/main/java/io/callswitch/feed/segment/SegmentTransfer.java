@@ -14,23 +14,28 @@ record SegmentTransfer(SegmentDirectory directory) {
     private static final String SEGMENT_NAME = "copied-segment";
     private static final String CHECKPOINT_NAME = "copied-checkpoint";
 
-    /** Returns null if {@code position} is past the end, as after a repair of the segment during its copy. */
+    /** Returns null if {@code chunkIndex} is past the end, as after a repair of the segment during its copy. */
     @Nullable
-    SegmentChunk readChunk(SealedSegment segment, long position, int maxBytes) {
-        boolean ofNextCheckpoint = position >= segment.getSize();
-        long filePosition = ofNextCheckpoint ? position - segment.getSize() : position;
-        try (SegmentFile file =
-                directory.openSegment(ofNextCheckpoint ? segment.getLastOffset() + 1 : segment.getFirstOffset())) {
-            long remainingBytes = (ofNextCheckpoint ? file.readRecordSize(0) : segment.getSize()) - filePosition;
-            if (remainingBytes <= 0) {
+    SegmentChunk readChunk(SealedSegment segment, int chunkIndex, int chunkBytes) {
+        try (SegmentFile file = directory.openSegment(segment.getFirstOffset());
+                SegmentFile nextFile = directory.openSegment(segment.getLastOffset() + 1)) {
+            long checkpointBytes = nextFile.readRecordSize(0);
+            long segmentChunkCount = Math.ceilDiv(segment.getSize(), chunkBytes);
+            int chunkCount = Math.toIntExact(segmentChunkCount + Math.ceilDiv(checkpointBytes, chunkBytes));
+            if (chunkIndex >= chunkCount) {
                 return null;
             }
+            boolean ofNextCheckpoint = chunkIndex >= segmentChunkCount;
+            long filePosition = (ofNextCheckpoint ? chunkIndex - segmentChunkCount : chunkIndex) * chunkBytes;
+            long remainingBytes = (ofNextCheckpoint ? checkpointBytes : segment.getSize()) - filePosition;
+            byte[] content =
+                    (ofNextCheckpoint ? nextFile : file).readBytes(filePosition, Math.min(remainingBytes, chunkBytes));
             return SegmentChunk.newBuilder()
                     .setOfNextCheckpoint(ofNextCheckpoint)
                     .setFilePosition(filePosition)
-                    .setContent(UnsafeByteOperations.unsafeWrap(
-                            file.readBytes(filePosition, Math.min(remainingBytes, maxBytes))))
-                    .setLast(ofNextCheckpoint && remainingBytes <= maxBytes)
+                    .setContent(UnsafeByteOperations.unsafeWrap(content))
+                    .setLast(chunkIndex == chunkCount - 1)
+                    .setChunkCount(chunkCount)
                     .build();
         }
     }

@@ -26,6 +26,13 @@ public final class EntryProposer {
     private static final int MAX_ENTRY_BYTES = 192 << 10;
     private static final int MAX_QUEUED_BYTES = 32 << 20;
     private static final int MAX_COMPRESSING_ENTRIES = 32;
+
+    /** At a high rate, input waits this long for more, because each entry costs wake-ups, a sync and socket writes. */
+    private static final long COMPRESSION_INTERVAL_MICROS = 2_000;
+
+    /** At a high rate, the publishers' messages would otherwise wake the thread one by one. */
+    private static final long CYCLE_INTERVAL_MICROS = 500;
+
     private static final long RATE_WINDOW_MICROS = 100_000;
 
     private static final long MICROS_PER_SECOND = 1_000_000;
@@ -44,12 +51,14 @@ public final class EntryProposer {
     private final Map<String, BatchIdentity> lastBatchesByNode = new HashMap<>();
     private final Set<RecoveryStep> recoverySteps = new LinkedHashSet<>();
     private final ArrayDeque<ByteString> payloads = new ArrayDeque<>();
+    private final ArrayDeque<CompressedEntry> unappliedEntries = new ArrayDeque<>();
     private @Nullable Retention retention;
     private long queuedBytes;
     private long windowStartMicros;
     private long windowBytes;
     private boolean rateHigh;
     private int compressingCount;
+    private Scheduler.@Nullable Timer compressionDelay;
 
     public EntryProposer(
             Scheduler scheduler,
@@ -107,6 +116,14 @@ public final class EntryProposer {
         }
     }
 
+    /** Returns the plain events of the {@code payload} that is being applied, or null if it was not compressed here. */
+    public @Nullable ByteString takePlainEvents(ByteString payload) {
+        CompressedEntry oldest = unappliedEntries.peek();
+        return oldest != null && oldest.payload().equals(payload)
+                ? unappliedEntries.remove().plainEvents()
+                : null;
+    }
+
     private boolean hasInput() {
         return !shardEntries.isEmpty() || !operationBatches.isEmpty() || retention != null || !recoverySteps.isEmpty();
     }
@@ -126,18 +143,28 @@ public final class EntryProposer {
         }
     }
 
-    /** Input that arrives during a compression waits for its end, unless it fills an entry. */
+    /** Input that arrives during a compression waits for its end and for the interval, unless it fills an entry. */
     private boolean canTakeEntry() {
-        return compressingCount == 0
+        return (compressingCount == 0 && compressionDelay == null)
                 ? hasInput()
                 : compressingCount < MAX_COMPRESSING_ENTRIES && queuedBytes >= MAX_ENTRY_BYTES;
     }
 
     private void compressEntry(FeedEntry entry) {
         compressingCount++;
+        scheduler.paceCycles(CYCLE_INTERVAL_MICROS, RATE_WINDOW_MICROS);
+        if (compressionDelay != null) {
+            compressionDelay.cancel();
+        }
+        compressionDelay = scheduler.schedule(COMPRESSION_INTERVAL_MICROS, () -> {
+            compressionDelay = null;
+            resumeProposals();
+        });
         compressor.submit(() -> FeedEntries.encodeCompressed(entry), payload -> {
             compressingCount--;
             payloads.add(payload);
+            unappliedEntries.add(
+                    new CompressedEntry(payload, entry.getPublication().getEvents()));
             proposal.requestRun();
         });
     }
@@ -177,6 +204,8 @@ public final class EntryProposer {
         }
         return rateHigh;
     }
+
+    private record CompressedEntry(ByteString payload, ByteString plainEvents) {}
 
     private record BatchIdentity(long batchId, long previousBatchCount) {}
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.EventBlockBuilder;
+import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.runtime.Messages;
@@ -28,6 +29,7 @@ import java.util.function.IntToLongFunction;
 final class HoldbackQueue {
     private final Map<String, HeldCall> heldCalls = new HashMap<>();
     private final Int2IntOpenHashMap heldCallCountsByShard = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap heldCallCountsByIdHash = new Int2IntOpenHashMap();
     private final Map<Long, ByteString> heldEventsByArrival = new LinkedHashMap<>();
     private final Map<String, SortedSet<String>> joinTargetsBySource = new HashMap<>();
     private final Int2ObjectMap<TreeSet<IndexWait>> indexWaitsByShard = new Int2ObjectOpenHashMap<>();
@@ -43,8 +45,10 @@ final class HoldbackQueue {
         heldEvents.forEach(event -> holdEvent(EventHeader.parse(event), event));
     }
 
-    boolean holdsCallOfShard(int shard) {
-        return !heldCalls.isEmpty() && heldCallCountsByShard.get(shard) > 0;
+    /** Returns false only if no event of {@code entry} belongs to a held call or is a join, whose source may be held. */
+    boolean mayHoldCallOf(PublishedEntry entry) {
+        return heldCallCountsByShard.get(entry.shard()) > 0
+                && EventHeader.hasFirstEventOrCallIdHash(entry.events(), heldCallCountsByIdHash.keySet());
     }
 
     boolean mustHold(EventHeader header) {
@@ -115,9 +119,16 @@ final class HoldbackQueue {
 
     private HeldCall getOrAddCall(String callId) {
         return heldCalls.computeIfAbsent(callId, _ -> {
-            heldCallCountsByShard.addTo(CallIds.parseShard(callId), 1);
+            countHeldCall(callId, 1);
             return new HeldCall();
         });
+    }
+
+    private void countHeldCall(String callId, int change) {
+        heldCallCountsByShard.addTo(CallIds.parseShard(callId), change);
+        if (heldCallCountsByIdHash.addTo(callId.hashCode(), change) + change == 0) {
+            heldCallCountsByIdHash.remove(callId.hashCode());
+        }
     }
 
     private void addWait(RelatedCall source, String joinTargetId) {
@@ -160,7 +171,7 @@ final class HoldbackQueue {
             releaseHeldEvent(call.events.remove(), released);
         }
         heldCalls.remove(callId);
-        heldCallCountsByShard.addTo(CallIds.parseShard(callId), -1);
+        countHeldCall(callId, -1);
         SortedSet<String> joinTargetIds = joinTargetsBySource.get(callId);
         if (joinTargetIds != null) {
             callsToRecheck.addAll(joinTargetIds);

@@ -26,20 +26,28 @@ final class CopySource {
         if (request.getAfterOffset() + 1 < log.getFirstOffset()) {
             reply.setCheckpointChunk(readCheckpointChunk(log, request.getCheckpointPosition()));
         } else if (request.getAfterOffset() < log.getLastOffset()) {
-            CopyReply.SegmentChunk chunk = request.hasSegmentPosition()
-                    ? log.readSegmentChunk(request.getAfterOffset() + 1, request.getSegmentPosition(), chunkBytes)
+            CopyReply.SegmentChunk chunk = request.hasChunkIndex()
+                    ? log.readSegmentChunk(request.getAfterOffset() + 1, request.getChunkIndex(), chunkBytes)
                     : null;
             if (chunk != null) {
                 return reply.setSegmentChunk(chunk).build();
             }
-            // Ending at a segment's boundary lets the next request take a whole file.
-            EventBatch batch = log.readEvents(
-                    request.getAfterOffset(), log.findSegmentEnd(request.getAfterOffset() + 1), chunkBytes);
-            reply.setEvents(CopyReply.Events.newBuilder()
-                    .setEventCount(batch.getEventCount())
-                    .setBlock(batch.getBlock()));
+            reply.setEvents(readEvents(log, request.getAfterOffset(), request.getEventCount()));
         }
         return reply.build();
+    }
+
+    private CopyReply.Events readEvents(SegmentLog log, long afterOffset, int eventCount) {
+        // Ending at a segment's boundary lets the next request take a whole file.
+        long segmentEnd = log.findSegmentEnd(afterOffset + 1);
+        EventBatch batch = eventCount > 0
+                ? log.readEvents(afterOffset, Math.min(segmentEnd, afterOffset + eventCount), 2 * chunkBytes)
+                : log.readEvents(afterOffset, segmentEnd, chunkBytes);
+        return CopyReply.Events.newBuilder()
+                .setEventCount(batch.getEventCount())
+                .setBlock(batch.getBlock())
+                .setRemainingEventCount(segmentEnd - batch.getLastOffset())
+                .build();
     }
 
     private CopyReply.CheckpointChunk readCheckpointChunk(SegmentLog log, int position) {

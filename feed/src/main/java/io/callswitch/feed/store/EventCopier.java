@@ -9,41 +9,39 @@ import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Fills the first gap of the local store from another replica, one chunk at a time. A gap follows an installed snapshot
- * or a damaged segment.
+ * Fills the first gap of the local store from another replica. A gap follows an installed snapshot or a damaged segment.
+ * A transfer covers one checkpoint or the rest of one segment. Its first reply tells which requests remain.
  */
 public final class EventCopier {
-    private static final long REPLY_TIMEOUT_MICROS = 1_000_000;
     private static final long RETRY_DELAY_MICROS = 20_000;
-
-    /** Another source has different files, so a change of source discards a partly copied segment. */
-    private static final int MAX_ATTEMPTS_PER_SEGMENT_CHUNK = 5;
 
     private final Scheduler scheduler;
     private final EventStore store;
     private final Supplier<List<String>> peerIds;
     private final Predicate<String> isReachable;
-    private final BiConsumer<String, FeedMessage> sendMessage;
+    private final Predicate<String> isLeader;
+    private final CopyWindow window;
 
     /** The peers whose latest reply says that they miss the event after {@code gapOffset} too. */
     private final Set<String> peersWithSameGap = new HashSet<>();
 
     private long gapOffset = -1;
     private boolean busy;
-    private @Nullable CopyRequest request;
-    private int sourceNumber;
+    private final int firstSourceNumber;
+    private int sourceChangeCount;
     private ByteString checkpoint = ByteString.EMPTY;
     private long checkpointOffset;
-    private long segmentPosition;
 
     /** The gap at which a copied segment could not be installed, so that its events are copied instead. */
     private long rejectedSegmentGapOffset = -1;
@@ -58,13 +56,15 @@ public final class EventCopier {
             EventStore store,
             Supplier<List<String>> peerIds,
             Predicate<String> isReachable,
+            Predicate<String> isLeader,
             BiConsumer<String, FeedMessage> sendMessage) {
         scheduler = environment.scheduler();
         this.store = store;
         this.peerIds = peerIds;
         this.isReachable = isReachable;
-        this.sendMessage = sendMessage;
-        sourceNumber = scheduler.getRandom().nextInt();
+        this.isLeader = isLeader;
+        window = new CopyWindow(scheduler, isReachable, sendMessage, this::changeSource);
+        firstSourceNumber = scheduler.getRandom().nextInt();
         var metrics = environment.metrics();
         metrics.registerCounter(
                 "feed_copied_events", "Events copied from another replica's store.", () -> copiedEventCount);
@@ -90,34 +90,61 @@ public final class EventCopier {
         if (peersWithSameGap.containsAll(peers)) {
             busy = true;
             abandonedGapCount++;
-            store.abandonGap(this::finishChunk);
+            store.abandonGap(this::finishTransfer);
         } else if (!reachablePeers.isEmpty()) {
-            sendRequest(reachablePeers.get(Math.floorMod(sourceNumber, reachablePeers.size())), 1);
+            sendFirstRequest(selectSource(reachablePeers));
         }
     }
 
     public void handleReply(String senderId, CopyReply reply) {
-        if (!closeRequest(reply.getRequestId())) {
+        CopyRequest request = window.takeRequest(reply.getRequestId());
+        if (request == null) {
+            return;
+        }
+        if ((request.getChunkIndex() > 0 && !reply.hasSegmentChunk())
+                || (request.getEventCount() > 0 && !reply.hasEvents())) {
+            changeSource();
             return;
         }
         peersWithSameGap.remove(senderId);
         switch (reply.getContentCase()) {
-            case EVENTS -> {
-                var batch = new EventBatch(
-                        gapOffset + 1,
-                        reply.getEvents().getEventCount(),
-                        reply.getEvents().getBlock().toByteArray());
-                copiedEventCount += batch.getEventCount();
-                store.update(log -> log.appendEvents(List.of(batch)), this::finishChunk);
-            }
+            case EVENTS -> handleEvents(request, reply.getEvents());
             case CHECKPOINT_CHUNK -> handleCheckpointChunk(senderId, reply.getCheckpointChunk());
-            case SEGMENT_CHUNK -> handleSegmentChunk(senderId, reply.getSegmentChunk());
+            case SEGMENT_CHUNK -> handleSegmentChunk(request, reply.getSegmentChunk());
             case MISSING -> {
                 peersWithSameGap.add(senderId);
                 changeSource();
             }
             case CONTENT_NOT_SET -> changeSource();
         }
+    }
+
+    /** The leader comes last, because its threads and its link are the busiest. */
+    private String selectSource(List<String> reachablePeers) {
+        List<String> sourceIds = new ArrayList<>(reachablePeers);
+        Collections.rotate(sourceIds, firstSourceNumber);
+        sourceIds.sort(Comparator.comparing(isLeader::test));
+        return sourceIds.get(Math.floorMod(sourceChangeCount, sourceIds.size()));
+    }
+
+    private void handleEvents(CopyRequest request, CopyReply.Events events) {
+        int eventCount = events.getEventCount();
+        var batch = new EventBatch(
+                request.getAfterOffset() + 1, eventCount, events.getBlock().toByteArray());
+        copiedEventCount += eventCount;
+        // A short reply leaves a hole before the next one.
+        if (events.getRemainingEventCount() == 0 || eventCount < request.getEventCount() || !store.hasGap()) {
+            window.cancelRequests();
+        } else if (request.getEventCount() == 0) {
+            window.planRequests(
+                    Math.ceilDiv(events.getRemainingEventCount(), eventCount),
+                    index -> CopyRequest.newBuilder()
+                            .setAfterOffset(request.getAfterOffset() + (long) index * eventCount)
+                            .setEventCount(eventCount));
+        }
+        store.update(
+                log -> log.appendEvents(List.of(batch)),
+                window.isFinished() ? this::finishTransfer : window.reserveSlot());
     }
 
     private void handleCheckpointChunk(String senderId, CopyReply.CheckpointChunk chunk) {
@@ -131,78 +158,58 @@ public final class EventCopier {
             copiedCheckpointCount++;
             store.update(
                     log -> log.installCheckpoint(Messages.parseMessage(Checkpoint.parser(), received)),
-                    this::finishChunk);
+                    this::finishTransfer);
         } else {
             checkpoint = received;
-            sendRequest(senderId, 1);
+            sendFirstRequest(senderId);
         }
     }
 
-    private void handleSegmentChunk(String senderId, CopyReply.SegmentChunk chunk) {
-        segmentPosition += chunk.getContent().size();
+    private void handleSegmentChunk(CopyRequest request, CopyReply.SegmentChunk chunk) {
+        if (request.getChunkIndex() == 0) {
+            window.planRequests(
+                    chunk.getChunkCount() - 1, index -> request.toBuilder().setChunkIndex(index));
+        }
+        if (chunk.getLast() != window.isFinished()) {
+            // The source has repaired the segment, which changed its size.
+            changeSource();
+            return;
+        }
         long firstOffset = gapOffset + 1;
-        store.update(log -> log.addSegmentChunk(firstOffset, chunk), () -> {
-            if (!chunk.getLast()) {
-                sendRequest(senderId, MAX_ATTEMPTS_PER_SEGMENT_CHUNK);
-                return;
-            }
-            copiedEventCount += Math.max(0, store.getContiguousOffset() - gapOffset);
-            rejectedSegmentGapOffset = store.getContiguousOffset() == gapOffset ? gapOffset : -1;
-            finishChunk();
-        });
+        store.update(
+                log -> log.addSegmentChunk(firstOffset, chunk),
+                chunk.getLast() ? this::finishSegment : window.reserveSlot());
     }
 
-    private void sendRequest(String sourceId, int maxAttempts) {
-        long requestId = scheduler.getRandom().nextLong();
+    private void sendFirstRequest(String sourceId) {
         busy = true;
-        var builder = CopyRequest.newBuilder()
-                .setRequestId(requestId)
-                .setAfterOffset(gapOffset)
-                .setCheckpointPosition(checkpoint.size());
+        var request = CopyRequest.newBuilder().setAfterOffset(gapOffset).setCheckpointPosition(checkpoint.size());
         if (gapOffset != rejectedSegmentGapOffset) {
-            builder.setSegmentPosition(segmentPosition);
+            request.setChunkIndex(0);
         }
-        request = builder.build();
-        sendMessage.accept(
-                sourceId, FeedMessage.newBuilder().setCopyRequest(request).build());
-        scheduler.schedule(REPLY_TIMEOUT_MICROS, () -> {
-            if (!closeRequest(requestId)) {
-                return;
-            }
-            if (maxAttempts > 1 && isReachable.test(sourceId)) {
-                sendRequest(sourceId, maxAttempts - 1);
-            } else {
-                changeSource();
-            }
-        });
-    }
-
-    /** Returns whether {@code requestId} was the outstanding request. */
-    private boolean closeRequest(long requestId) {
-        if (request == null || request.getRequestId() != requestId) {
-            return false;
-        }
-        request = null;
-        return true;
+        window.startTransfer(sourceId, request);
     }
 
     private void changeSource() {
-        sourceNumber++;
-        discardPartialCopy();
-        scheduler.schedule(RETRY_DELAY_MICROS, () -> {
-            busy = false;
-            copyMissingEvents();
-        });
+        sourceChangeCount++;
+        checkpoint = ByteString.EMPTY;
+        window.cancelRequests();
+        // The empty update waits for the queued chunks, which may move the gap.
+        scheduler.schedule(RETRY_DELAY_MICROS, () -> store.update(_ -> {}, () -> busy = false));
     }
 
-    private void finishChunk() {
+    private void finishSegment() {
+        copiedEventCount += Math.max(0, store.getContiguousOffset() - gapOffset);
+        rejectedSegmentGapOffset = store.getContiguousOffset() == gapOffset ? gapOffset : -1;
+        finishTransfer();
+    }
+
+    private void finishTransfer() {
         busy = false;
         peersWithSameGap.clear();
-        discardPartialCopy();
-    }
-
-    private void discardPartialCopy() {
         checkpoint = ByteString.EMPTY;
-        segmentPosition = 0;
+        if (!store.hasGap()) {
+            sourceChangeCount = 0;
+        }
     }
 }

@@ -65,13 +65,14 @@ public final class EventStore {
     private int queuedRestartCount;
 
     /** Creates the store. {@code statusListener} runs after each task of the worker. */
-    public EventStore(Environment environment, FeedSettings settings, Runnable statusListener) {
+    public EventStore(
+            Environment environment, FeedSettings settings, boolean servesSnapshots, Runnable statusListener) {
         this.settings = settings;
         this.statusListener = statusListener;
         worker = environment.scheduler().createWorker("event-store");
-        segments = new SegmentLog(environment.disk(), settings);
+        segments = new SegmentLog(environment.disk(), settings, servesSnapshots);
         copySource = new CopySource(settings.blockBytes());
-        liveCalls = new LiveCallsReader(environment, this);
+        liveCalls = new LiveCallsReader(environment, this, servesSnapshots);
         var metrics = environment.metrics();
         metrics.registerGauge("feed_stored_bytes", "The size of the segments.", () -> status.storedBytes());
         metrics.registerGauge("feed_max_stored_bytes", "The size cap on the segments.", () -> status.maxStoredBytes());

@@ -20,15 +20,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes live calls from the stored events, on a worker of its own, for queries and for checkpoints. They stay in
- * memory and follow the feed only from the first query on, so a replica that gets none decodes few events.
+ * Computes live calls from the stored events, on a worker of its own, for queries and for checkpoints. Until its
+ * first query, a replica that serves snapshots follows the feed only at low rates, and any other replica not at all.
  */
 final class LiveCallsReader {
     private static final long TICK_MICROS = 500_000;
     private static final int MAX_WAITING_QUERIES = 1024;
     private static final int BLOCKS_PER_STEP = 16;
 
-    /** A checkpoint that nothing waits for uses at most a third of a core, so that it does not delay delivery. */
+    /** Up to 10,000 events/s, following the feed costs a few percent of a core. See journal/event-store.md. */
+    private static final long MAX_UNQUERIED_EVENTS_PER_TICK = 5_000;
+
+    /** A replay that nothing waits for uses at most a third of a core, so that it does not delay delivery. */
     private static final int PAUSE_TO_STEP_RATIO = 2;
 
     private static final Problem DAMAGE_PROBLEM =
@@ -38,6 +41,7 @@ final class LiveCallsReader {
     private final Scheduler scheduler;
     private final Disk disk;
     private final Worker worker;
+    private final boolean servesSnapshots;
 
     /** Only tasks on the worker use this. */
     private final Projection projection = new Projection();
@@ -51,9 +55,11 @@ final class LiveCallsReader {
     private boolean running;
     private boolean checkpointRanLast;
     private long checkpointCount;
+    private long previousTickOffset;
 
-    LiveCallsReader(Environment environment, EventStore store) {
+    LiveCallsReader(Environment environment, EventStore store, boolean servesSnapshots) {
         this.store = store;
+        this.servesSnapshots = servesSnapshots;
         scheduler = environment.scheduler();
         disk = environment.disk();
         worker = scheduler.createWorker("live-calls");
@@ -88,14 +94,18 @@ final class LiveCallsReader {
     }
 
     private void followFeed() {
-        if (running || position == null) {
+        boolean rateLow = store.getWrittenOffset() - previousTickOffset <= MAX_UNQUERIED_EVENTS_PER_TICK;
+        previousTickOffset = store.getWrittenOffset();
+        if (running) {
             return;
         }
-        if (!queried) {
+        if (queried || (servesSnapshots && rateLow)) {
+            if ((position == null ? 0 : position.offset()) < store.getWrittenOffset()) {
+                startQueries();
+            }
+        } else if (!servesSnapshots && position != null) {
             position = null;
             worker.execute(projection::clearCalls, () -> {});
-        } else if (position.offset() < store.getWrittenOffset()) {
-            startQueries();
         }
     }
 
@@ -161,7 +171,8 @@ final class LiveCallsReader {
                                 .handleDamage(replay, step.damage().get()),
                         onDamage);
             } else if (step.unfinished()) {
-                boolean paced = checkpointRanLast && waitingQueries.isEmpty() && !store.isDeletionOverdue();
+                boolean paced =
+                        (checkpointRanLast || !queried) && waitingQueries.isEmpty() && !store.isDeletionOverdue();
                 long pauseMicros =
                         Math.min(PAUSE_TO_STEP_RATIO * (scheduler.getMonotonicMicros() - startMicros), TICK_MICROS);
                 scheduler.schedule(paced ? pauseMicros : 0, () -> runReplay(replay, onSuccess, onDamage));

@@ -25,7 +25,10 @@ class FeedEntriesTest {
         random.nextBytes(events);
         FeedEntry.Builder entry = createEntry(events);
 
-        assertThat(FeedEntries.decodeEntry(FeedEntries.encodeCompressed(entry.build())))
+        assertThat(FeedEntries.decodeEntry(FeedEntries.encodeCompressed(entry.build())).toBuilder()
+                        .clearCompressedEvents()
+                        .clearFormatVersion()
+                        .build())
                 .isEqualTo(entry.build());
         assertThat(FeedEntries.decodeEntry(FeedEntries.encodeEntry(entry))).isEqualTo(entry.build());
     }

@@ -77,7 +77,8 @@ class SegmentLogTest {
         for (int count = 0; count < 3000; count++) {
             script.createCall(0);
         }
-        SegmentLog log = appendScript(new SegmentLog(disk, SETTINGS.withSizes(1 << 20, 256, 2048, 2048)));
+        SegmentLog log = appendScript(
+                new SegmentLog(disk, SETTINGS.withSizes(1 << 20, 256, 2048, 2048), /* servesSnapshots= */ true));
         log.removeThrough(1);
 
         assertThat(listSegmentFiles()).hasSize(2);
@@ -219,6 +220,20 @@ class SegmentLogTest {
     }
 
     @Test
+    void skipsACheckpointThatTheLastReplayHasPassed() {
+        SegmentLog log = openLog();
+        appendUntilCheckpointDue(log);
+        script.runRandomActions(simulation.getRandom(), 1);
+        assertLiveCalls(appendScript(log));
+        long replayedOffset = log.getLastOffset();
+        assertThat(log.getPlanner().findDueOffset()).isZero();
+
+        appendUntilCheckpointDue(log);
+
+        assertThat(log.getPlanner().findDueOffset()).isGreaterThan(replayedOffset);
+    }
+
+    @Test
     void computesADamagedLaterCheckpointAgain() {
         script.runRandomActions(simulation.getRandom(), 1000);
         SegmentLog log = appendScript(openLog());
@@ -294,12 +309,19 @@ class SegmentLogTest {
     }
 
     private SegmentLog openLog() {
-        return new SegmentLog(disk, SETTINGS);
+        return new SegmentLog(disk, SETTINGS, /* servesSnapshots= */ true);
     }
 
     private SegmentLog appendScript(SegmentLog log) {
         log.appendEvents(List.of(new EventBatch(1, script.getEvents())));
         return log;
+    }
+
+    private void appendUntilCheckpointDue(SegmentLog log) {
+        while (log.getPlanner().findDueOffset() == 0) {
+            script.runRandomActions(simulation.getRandom(), 1);
+            appendScript(log);
+        }
     }
 
     private List<String> listSegmentFiles() {

@@ -1,0 +1,138 @@
+package io.callswitch.feed.store;
+
+import io.callswitch.feed.proto.CopyRequest;
+import io.callswitch.feed.proto.FeedMessage;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pipelines the requests of one transfer, so that the source's reads, the network and the local writes overlap. Replies
+ * are taken in order, and a timeout repeats every unanswered request.
+ */
+final class CopyWindow {
+    private static final int MAX_WINDOW_SIZE = 8;
+    private static final long REPLY_TIMEOUT_MICROS = 1_000_000;
+
+    /** A slower reply shrinks the window, because heartbeats wait behind the chunks on the same connection. */
+    private static final long TARGET_REPLY_MICROS = 200_000;
+
+    /** Another source has different files, so a change of source discards a partly copied segment. */
+    private static final int MAX_ATTEMPTS_AFTER_FIRST_REPLY = 5;
+
+    private final Scheduler scheduler;
+    private final Predicate<String> isReachable;
+    private final BiConsumer<String, FeedMessage> sendMessage;
+    private final Runnable failureHandler;
+    private final ArrayDeque<SentRequest> unansweredRequests = new ArrayDeque<>();
+    private String sourceId = "";
+    private IntFunction<CopyRequest.Builder> requestFactory = _ -> CopyRequest.newBuilder();
+    private Scheduler.Timer replyTimeout = () -> {};
+    private int nextRequestIndex;
+    private long lastRequestIndex = -1;
+    private int remainingAttemptCount;
+    private int reservedSlotCount;
+    private int windowSize = 1;
+
+    CopyWindow(
+            Scheduler scheduler,
+            Predicate<String> isReachable,
+            BiConsumer<String, FeedMessage> sendMessage,
+            Runnable failureHandler) {
+        this.scheduler = scheduler;
+        this.isReachable = isReachable;
+        this.sendMessage = sendMessage;
+        this.failureHandler = failureHandler;
+    }
+
+    /** Sends the request with index 0. */
+    void startTransfer(String nextSourceId, CopyRequest.Builder firstRequest) {
+        cancelRequests();
+        sourceId = nextSourceId;
+        remainingAttemptCount = 1;
+        sendRequest(firstRequest);
+    }
+
+    /** Adds the requests with the indexes 1 to {@code requestCount}. */
+    void planRequests(long requestCount, IntFunction<CopyRequest.Builder> factory) {
+        nextRequestIndex = 1;
+        lastRequestIndex = requestCount;
+        requestFactory = factory;
+    }
+
+    /** Returns the oldest unanswered request if it has {@code requestId}, or else null. */
+    @Nullable
+    CopyRequest takeRequest(long requestId) {
+        SentRequest oldest = unansweredRequests.peek();
+        if (oldest == null || oldest.request().getRequestId() != requestId) {
+            return null;
+        }
+        unansweredRequests.remove();
+        boolean slow = scheduler.getMonotonicMicros() - oldest.sentAtMicros() > TARGET_REPLY_MICROS;
+        windowSize = Math.clamp(slow ? windowSize - 1L : windowSize + 1L, 1, MAX_WINDOW_SIZE);
+        remainingAttemptCount = MAX_ATTEMPTS_AFTER_FIRST_REPLY;
+        restartTimeout();
+        return oldest.request();
+    }
+
+    /** Counts a reply against the window until the caller has written it and runs the result. */
+    Runnable reserveSlot() {
+        reservedSlotCount++;
+        fillWindow();
+        return () -> {
+            reservedSlotCount--;
+            fillWindow();
+        };
+    }
+
+    /** Returns whether no further reply is expected. */
+    boolean isFinished() {
+        return unansweredRequests.isEmpty() && nextRequestIndex > lastRequestIndex;
+    }
+
+    void cancelRequests() {
+        lastRequestIndex = -1;
+        unansweredRequests.clear();
+        replyTimeout.cancel();
+    }
+
+    private void fillWindow() {
+        while (nextRequestIndex <= lastRequestIndex && unansweredRequests.size() + reservedSlotCount < windowSize) {
+            sendRequest(requestFactory.apply(nextRequestIndex++));
+        }
+    }
+
+    private void sendRequest(CopyRequest.Builder builder) {
+        CopyRequest request =
+                builder.setRequestId(scheduler.getRandom().nextLong()).build();
+        unansweredRequests.add(new SentRequest(request, scheduler.getMonotonicMicros()));
+        if (unansweredRequests.size() == 1) {
+            restartTimeout();
+        }
+        sendMessage.accept(
+                sourceId, FeedMessage.newBuilder().setCopyRequest(request).build());
+    }
+
+    private void restartTimeout() {
+        replyTimeout.cancel();
+        if (!unansweredRequests.isEmpty()) {
+            replyTimeout = scheduler.schedule(REPLY_TIMEOUT_MICROS, this::handleTimeout);
+        }
+    }
+
+    private void handleTimeout() {
+        windowSize = 1;
+        if (--remainingAttemptCount > 0 && isReachable.test(sourceId)) {
+            nextRequestIndex -= unansweredRequests.size();
+            unansweredRequests.clear();
+            fillWindow();
+        } else {
+            failureHandler.run();
+        }
+    }
+
+    private record SentRequest(CopyRequest request, long sentAtMicros) {}
+}
