@@ -10,7 +10,6 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.runtime.Messages;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.List;
 
@@ -26,9 +25,6 @@ public record EventHeader(
         int typeNumber,
         List<RelatedCall> sources,
         List<RelatedCall> targets) {
-    private static final int CALL_ID_TAG = (Event.CALL_ID_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-    private static final int SEQUENCE_TAG = (Event.SEQUENCE_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_VARINT;
-    private static final int STRING_HASH_MULTIPLIER = 31;
     private static final Parser<RelatedCalls> RELATED_CALLS_PARSER =
             DiscardUnknownFieldsParser.wrap(RelatedCalls.parser());
 
@@ -68,29 +64,6 @@ public record EventHeader(
             default -> sequence;
         };
         return new EventHeader(callId, sequence, liveSequence, typeNumber, List.of(), List.of());
-    }
-
-    /** Returns whether any event of {@code block} starts a call, or has a call id whose hash code is in {@code hashes}. */
-    public static boolean hasFirstEventOrCallIdHash(ByteString block, IntSet hashes) {
-        CodedInputStream input = block.newCodedInput();
-        try {
-            while (!input.isAtEnd()) {
-                int eventEnd = input.readRawVarint32() + input.getTotalBytesRead();
-                input.readTag();
-                input.checkLastTagWas(CALL_ID_TAG);
-                int hash = 0;
-                for (int remainingBytes = input.readRawVarint32(); remainingBytes > 0; remainingBytes--) {
-                    hash = STRING_HASH_MULTIPLIER * hash + input.readRawByte();
-                }
-                if (hashes.contains(hash) || input.readTag() != SEQUENCE_TAG || input.readUInt64() <= 1) {
-                    return true;
-                }
-                input.skipRawBytes(eventEnd - input.getTotalBytesRead());
-            }
-        } catch (IOException exception) {
-            throw new IllegalStateException("A block of " + block.size() + " bytes is malformed", exception);
-        }
-        return false;
     }
 
     public boolean hasSource(String sourceCallId) {

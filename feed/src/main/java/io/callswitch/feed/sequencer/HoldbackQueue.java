@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.EventBlockBuilder;
-import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.runtime.Messages;
@@ -29,7 +28,6 @@ import java.util.function.IntToLongFunction;
 final class HoldbackQueue {
     private final Map<String, HeldCall> heldCalls = new HashMap<>();
     private final Int2IntOpenHashMap heldCallCountsByShard = new Int2IntOpenHashMap();
-    private final Int2IntOpenHashMap heldCallCountsByIdHash = new Int2IntOpenHashMap();
     private final Map<Long, ByteString> heldEventsByArrival = new LinkedHashMap<>();
     private final Map<String, SortedSet<String>> joinTargetsBySource = new HashMap<>();
     private final Int2ObjectMap<TreeSet<IndexWait>> indexWaitsByShard = new Int2ObjectOpenHashMap<>();
@@ -45,10 +43,8 @@ final class HoldbackQueue {
         heldEvents.forEach(event -> holdEvent(EventHeader.parse(event), event));
     }
 
-    /** Returns false only if no event of {@code entry} belongs to a held call or is a join, whose source may be held. */
-    boolean mayHoldCallOf(PublishedEntry entry) {
-        return heldCallCountsByShard.get(entry.shard()) > 0
-                && EventHeader.hasFirstEventOrCallIdHash(entry.events(), heldCallCountsByIdHash.keySet());
+    boolean holdsCallOfShard(int shard) {
+        return !heldCalls.isEmpty() && heldCallCountsByShard.get(shard) > 0;
     }
 
     boolean mustHold(EventHeader header) {
@@ -119,16 +115,9 @@ final class HoldbackQueue {
 
     private HeldCall getOrAddCall(String callId) {
         return heldCalls.computeIfAbsent(callId, _ -> {
-            countHeldCall(callId, 1);
+            heldCallCountsByShard.addTo(CallIds.parseShard(callId), 1);
             return new HeldCall();
         });
-    }
-
-    private void countHeldCall(String callId, int change) {
-        heldCallCountsByShard.addTo(CallIds.parseShard(callId), change);
-        if (heldCallCountsByIdHash.addTo(callId.hashCode(), change) + change == 0) {
-            heldCallCountsByIdHash.remove(callId.hashCode());
-        }
     }
 
     private void addWait(RelatedCall source, String joinTargetId) {
@@ -171,7 +160,7 @@ final class HoldbackQueue {
             releaseHeldEvent(call.events.remove(), released);
         }
         heldCalls.remove(callId);
-        countHeldCall(callId, -1);
+        heldCallCountsByShard.addTo(CallIds.parseShard(callId), -1);
         SortedSet<String> joinTargetIds = joinTargetsBySource.get(callId);
         if (joinTargetIds != null) {
             callsToRecheck.addAll(joinTargetIds);

@@ -45,7 +45,7 @@ public final class Sequencer {
             return null;
         }
         Truncation gap = entry.gap();
-        if (entry.hasRemoteSource() || holdback.mayHoldCallOf(entry) || lostSources.hasTruncations()) {
+        if (entry.hasRemoteSource() || holdback.holdsCallOfShard(entry.shard()) || lostSources.hasTruncations()) {
             List<ByteString> events =
                     new EventBatch(0, entry.eventCount(), entry.events().toByteArray()).getEvents();
             // The live calls bound the events of a gap, and held joins may be waiting for them.
