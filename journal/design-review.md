@@ -99,3 +99,31 @@ delete code. The module tests and 300 simulation seeds check them.
 | The generator's payloads | Synthetic text for random characters | **An easier workload** wherever bytes are compressed. It compresses [about as well as English](load-generator.md), the peers get the same text, and `content: random` remains. Byte counts from before and after are not comparable. |
 | The checker of a partitioned run | Applies the rules about calls and legs only to its own interactions | As strict for the merged result, which needs every partition once. An id that names no other partition is checked by all. **One partition's verdict alone is not a full check.** |
 | `scripts/test` | `spotless:check test` for `clean verify`; suites run concurrently | As strict: packaging precedes it, and the linters compile everything again |
+
+## Third review
+
+It read most of what the performance work had added to `shard`, `calls`, `server`, `client`, `bench`, `checker` and the npm workspace,
+searched the tree for repeated runs of six lines and for methods with no caller, and searched the manual for caveats.
+
+| Finding | Result |
+| --- | --- |
+| The manual excused bills from a wrong trunk clock; `hold_ms` could exceed `talk_ms` | [Fixed](trunk-clocks.md) |
+| After a recovery, a conference id got 404 for 410 if its first call was still stored. The audit found it; reading `isForgotten` had not. | Fixed; `RecoveryTest` |
+| Render and catch-up workers leaked their compression contexts | A worker's thread now releases its thread-local values; `FrameCompressorTest` |
+| A node inferred a local cluster from its loopback address, and then skipped the warm-up | `LocalCluster` sets `warm_up_new_cluster`; `NodeProcessTest`, `LocalClusterTest` |
+| The memory limit on a trunk's pending signals omitted their call ids | Counted |
+| `EventBlockBuilder` and `Transition.ofEvent` each had their own length-prefixed append | Both use `WireWriter`, which now doubles. Stored messages still grow by an eighth. |
+| The launcher had roles as strings and as protocol enums, each with its own validation | `NodeRole` throughout |
+| Three lists of a cluster's URLs, two validations of a query parameter, two set-ups of relay tests | Merged |
+| `Exchange.getBody` | Deleted: only a test called it |
+| `PublicJson.parseEnvelope` beside the Java SDK's `EventHeader` | Kept: the checker must not share a parser with what it checks |
+| `JsonBuffer` beside `ResizableBytes` | Kept: they share one three-line method, and merging would make the array public |
+| The other 80 repeated runs | They match only by shape; the longest are field lists and constructors |
+
+Each new regression test was seen to fail with its fix reverted, including `WebSocketUpgradeTest` for an earlier fix.
+
+| Test | Change | Reason |
+| --- | --- | --- |
+| `CallEngineTest.billsFromSignalTimesAcrossJoin`, the checker's `ValidHistory` | The owner's clock advances before the signals arrive. The expected bills are the same. | They billed signals dated up to 9 s after their receipt. |
+| The checker's `BILL_MISMATCH` | Expects the corrected times. It skips the `ended_at` of a hangup signal if the leg is older than the history. | That leg's correction is unknown. `occurred_at` is still compared with the phone's record. |
+| `CommandLineTest`, an invalid `cluster.json` | Uses the role `swich` for `Switch`, and expects the valid roles in the error | Roles ignore case there, as in `node.yaml`. |

@@ -66,3 +66,21 @@ So the text is at the less compressible end of real data. The peer benchmark dra
   and read 0 during a stall. It now shows the second's deliveries; the result's timeline still goes by scheduled time.
 - An activity needs an idle conversation. In a 37 s outage with 600 calls, 10,287 found none. Queueing them would blame the
   cluster whenever a small workload's calls are merely busy, so they are reported as `skipped_activities`.
+
+## The stall of other calls
+
+A node's failure should not affect the calls of other nodes, but a fault's stall is the maximum over all actions. The first version of a
+separate figure started a measurement when the generator injected a fault. That is useless on separate machines, where faults come from
+outside. So the timeline has the figure for every switch node and second, and a fault's figure is derived from it.
+
+An action's stamp now names its entry node, and one unfiltered consumer follows owners and joins. It parses an action's event only if the
+latency exceeds the lowest of that second's maxima.
+
+| Fault | Stall, ms | Of other calls, ms |
+| --- | --: | --: |
+| Kill | 369 | 111 |
+| Pause | 570 | 51 |
+| Isolation | 627 | 66 |
+
+That is one run of `shift-change` at scale 0.05, with 3 switch nodes and 3 gateways on 8 cores that other work also loaded. With three nodes,
+every shard loses a replica in each fault.

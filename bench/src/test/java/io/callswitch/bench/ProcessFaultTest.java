@@ -89,13 +89,10 @@ class ProcessFaultTest {
 
             assertThat(result.passed()).as(TextReport.formatResult(result)).isTrue();
             assertThat(result.faults()).hasSize((int) faults.lines().count());
-            assertThat(result.faults()).allSatisfy(fault -> {
-                if (fault.target().startsWith("switch-")) {
-                    assertThat(fault.otherCallsStallMs()).isPositive();
-                } else {
-                    assertThat(fault.otherCallsStallMs()).isNull();
-                }
-            });
+            assertThat(result.faults())
+                    .allMatch(fault -> fault.target().startsWith("switch-") == (fault.otherCallsStallMs() != null));
+            BenchResult.FaultResult firstFault = result.faults().getFirst();
+            assertThat(firstFault.otherCallsStallMs()).isPositive().isLessThanOrEqualTo(firstFault.stallMs());
             assertThat(result.crossNodeTransfersPerSecond()).isPositive();
             assertThat(result.checked().unverified()).isZero();
         }

@@ -184,12 +184,12 @@ class CommandLineTest {
     void exitsWithStatus2AndNamesTheKeyOfAnInvalidFile() throws IOException {
         var file = Files.writeString(
                 workingDirectory.resolve("invalid.json"),
-                Files.readString(clusterFile).replace("\"switch\"", "\"Switch\""));
+                Files.readString(clusterFile).replace("\"switch\"", "\"swich\""));
 
         var result = CommandResult.runCommand(file, "status");
 
         assertThat(result.status()).isEqualTo(2);
-        assertThat(result.errors()).contains("invalid.json: nodes.0.roles", "[Switch]");
+        assertThat(result.errors()).contains("invalid.json: nodes.0.roles", "[switch, sequencer, gateway]");
     }
 
     private static JsonNode getNodeStatus(String nodeId) {
