@@ -94,6 +94,8 @@ public final class FeedBenchmark implements Callable<Integer> {
                         .afterOffset(0)
                         .handleOnIoThread()
                         .start(checker::checkEvent)) {
+            // The first scrape loads classes, which must not delay a measured event.
+            REPLICA_IDS.forEach(nodeId -> cluster.fetchMetrics(nodeId).join());
             startPublishers(processes);
             for (int step = 1; step <= warmUpSeconds; step++) {
                 offerLoad(cluster, eventsPerSecond * Math.min(1, 2.0 * step / warmUpSeconds), 1);
@@ -132,23 +134,27 @@ public final class FeedBenchmark implements Callable<Integer> {
 
     private void measureDelivery(TargetCluster cluster) throws IOException, InterruptedException {
         List<ThreadTimes> startTimes = readThreadTimes(cluster);
+        long startOffset = readStoredOffset(cluster, leaderId);
         var _ = checker.takeLatencies();
         long startMicros = OrderChecker.getClockMicros();
         offerLoad(cluster, eventsPerSecond, measuredSeconds);
         Histogram latencies = checker.takeLatencies();
         double seconds = (OrderChecker.getClockMicros() - startMicros) / 1e6;
+        long orderedCount = readStoredOffset(cluster, leaderId) - startOffset;
         List<ThreadTimes> endTimes = readThreadTimes(cluster);
         System.out.printf(
                 Locale.ROOT,
-                "Delivered %.0f events/s; p50 %.1f ms, p99 %.1f ms, maximum %.1f ms%nCPU microseconds per event:%n",
+                "Ordered %.0f events/s, delivered %.0f; p50 %.1f ms, p99 %.1f ms, maximum %.1f ms%n",
+                orderedCount / seconds,
                 latencies.getTotalCount() / seconds,
                 latencies.getValueAtPercentile(50) / 1e3,
                 latencies.getValueAtPercentile(99) / 1e3,
                 latencies.getMaxValue() / 1e3);
+        System.out.println("CPU microseconds per ordered event:");
         for (int index = 0; index < REPLICA_IDS.size(); index++) {
             String nodeId = REPLICA_IDS.get(index);
             System.out.println("  " + nodeId + (nodeId.equals(leaderId) ? " (leader): " : ": ")
-                    + endTimes.get(index).formatMicrosPerEvent(startTimes.get(index), latencies.getTotalCount()));
+                    + endTimes.get(index).formatMicrosPerEvent(startTimes.get(index), orderedCount));
         }
     }
 
@@ -162,29 +168,33 @@ public final class FeedBenchmark implements Callable<Integer> {
 
     private void measureCatchUp(TargetCluster cluster) throws InterruptedException {
         String followerId = REPLICA_IDS.get(leaderId.equals(REPLICA_IDS.getFirst()) ? 1 : 0);
+        long pausedOffset = readStoredOffset(cluster, followerId);
         cluster.getLocalCluster().pauseNode(followerId);
-        long pausedOffset = checker.getLastOffset();
         offerLoad(cluster, eventsPerSecond, pauseSeconds);
         cluster.getLocalCluster().resumeNode(followerId);
         long startMicros = OrderChecker.getClockMicros();
-        long deliveredOffset;
-        double followerOffset;
+        long leaderOffset;
+        long followerOffset;
         do {
             offerLoad(cluster, eventsPerSecond, 0);
-            deliveredOffset = checker.getLastOffset();
-            String metrics = cluster.fetchMetrics(followerId).join();
-            followerOffset = ServerMetrics.parseValue(metrics, "callswitch_feed_end_offset")
-                    - ServerMetrics.parseValue(metrics, "callswitch_feed_missing_events");
-        } while (followerOffset < deliveredOffset
-                && OrderChecker.getClockMicros() - startMicros < DRAIN_TIMEOUT_MICROS);
+            leaderOffset = readStoredOffset(cluster, leaderId);
+            followerOffset = readStoredOffset(cluster, followerId);
+        } while (followerOffset < leaderOffset && OrderChecker.getClockMicros() - startMicros < DRAIN_TIMEOUT_MICROS);
         double seconds = (OrderChecker.getClockMicros() - startMicros) / 1e6;
         System.out.printf(
                 Locale.ROOT,
                 "%s %s after %.1f s, at %.0f events/s%n",
                 followerId,
-                followerOffset < deliveredOffset ? "has not caught up" : "caught up",
+                followerOffset < leaderOffset ? "has not caught up" : "caught up",
                 seconds,
                 (followerOffset - pausedOffset) / seconds);
+    }
+
+    /** Returns the offset through which {@code nodeId} has every event. */
+    private static long readStoredOffset(TargetCluster cluster, String nodeId) {
+        String metrics = cluster.fetchMetrics(nodeId).join();
+        return Math.round(ServerMetrics.parseValue(metrics, "callswitch_feed_end_offset")
+                - ServerMetrics.parseValue(metrics, "callswitch_feed_missing_events"));
     }
 
     private static void timeSnapshot(TargetCluster cluster) {
