@@ -194,7 +194,7 @@ was at 100% CPU when sampled without faults.
 In the second and third rows the feed had no majority. After the last power loss, nodes were ready 8 to 14 s after they started, and the
 two that were rebuilding after 20 and 54 s. The p99 was under 1 s again about 25 s after that loss. The lag of 110 s in runs 6 and 7 did not
 recur, but these gateways had 40 cores instead of 12, so the runs do not separate the code's gain from the hardware's.
-A drain took 17.5 s when the node's partner crashed, and at most 1.1 s otherwise.
+A drain took 17.5 s when the node's partner crashed, [as safety requires](controller.md#a-drain-whose-partner-crashes), and at most 1.1 s otherwise.
 
 ### Review of the commits after dc46aa4
 

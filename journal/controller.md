@@ -35,3 +35,13 @@ new peers. With 192 shards and 24 or 96 nodes it produces disjoint triples, so a
 peers. The cost is that a failed node's calls go to two nodes, each of which then owns 1.5 times its share. Random
 placement would spread that load, but a node would send about ten times as many messages at 24 nodes, and nearly any two
 failures would take some shard offline.
+
+## A drain whose partner crashes
+
+The [audit](audit.md) saw such a drain take 17.5 s. With one of three voters down, stopping the drained node would cost its shards their majority, so the drain
+must wait. In that audit a restarted node needed 8-14 s to become ready, and an earlier run with 16-19 s had the partner down for 6 s, which accounts for the time.
+
+`ControllerTest` now crashes the partner during the handoff. All shards still move to the third node, and the drain returns within 250 ms of the partner's readiness,
+so there is no other wait. Replacing the partner's replicas at once was rejected without a trial: it copies every shard to avoid a wait that stalls no call.
+
+The fault was in the reporting: `drain` printed "0 calls" with no reason until its 60 s timeout. It and `status` now name the awaited voter.

@@ -79,7 +79,7 @@ delete code. The module tests and 300 simulation seeds check them.
 | Three users of Zstandard | Kept: whole arrays in the feed, direct buffers in the gateway, a stream in the Java SDK |
 | `EventHeader` beside `WireMessage` | Kept: it uses the library's reader and stops at the type, where a view indexes every field |
 | Decoded overloads in `CallReducer` and `EventJson`, and `LiveCalls` | Kept: they delegate to the encoded code, and the tests of several modules share them |
-| The hand-written headers of `LogMessageCodec` [gained](replication-commit-path.md) 0.7 points of the core thread's profile, and nothing measurable in total | Not replaced: the alternative changes the wire format of the commit path, and was not measured on the final code |
+| The hand-written headers of `LogMessageCodec` [gained](replication-commit-path.md) 0.7 points of the core thread's profile, and nothing measurable in total | [Replaced](replication-commit-path.md#back-to-protocol-buffers) by generated code |
 
 ### Tests that changed with the code
 

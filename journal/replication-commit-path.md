@@ -69,3 +69,21 @@ the profile, its two hand-offs 19%, sockets 17% and parsing 3%. On a switch node
 
 One acknowledgment per batch, and one encoding for the wire and the disk, were therefore not built. Different peers hold different groups,
 so they cannot share a batch's bytes either.
+
+## Back to Protocol Buffers
+
+The flat headers needed 220 lines, a second queue per peer and a second dispatch path. `3c644e3` makes appends and replies ordinary group messages again;
+`614bf55` is the last commit with the hand-written codec. Payloads still share the received frame's memory. Only a configuration entry is copied, because it stays.
+
+A throwaway program built, encoded, copied, parsed and read batches on one thread, with the nodes' JVM options. Half of the messages were appends of one
+400-byte entry, and half were replies. The builds alternated on a busy 8-core machine. Figures are per message, for sender and receiver together.
+
+| Messages a batch | Thread CPU, ns: hand-written | Generated | Allocated bytes: hand-written | Generated | Wire bytes: hand-written | Generated |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 247, 333, 244 | 529, 680, 467 | 974 | 1,426 | 263 | 231 |
+| 32 | 158, 137, 116 | 310, 446, 315 | 655 | 1,232 | 256 | 224 |
+| 256 | 133, 111, 128 | 340, 435, 369 | 641 | 1,201 | 255 | 223 |
+
+Alone, the generated code takes two to four times as long. But 25,000 entries a second are at most 100,000 messages, so by calculation the whole cluster
+pays 0.015-0.035 of its 7.3-7.8 cores, under 0.5%. It allocates up to 58 MB/s more, which is 12% of [the switch nodes' rate](switch-cpu.md), and sends 3 MB/s less.
+The loop has warm caches, so a node's cost may be higher; whole clusters were not compared again, since their runs differ by more than that. The simpler code stays.

@@ -59,7 +59,21 @@ Kills miss their goal of 250 ms. Their figure includes the node's cold return 4 
 | --- | --- |
 | Repeating timers are aligned on the wall clock, so a node's ticks and its peers' heartbeats coincide | An idle core thread wakes 19 times a second instead of 54 |
 | That, and a healthy controller visits its groups every fifth tick | Six idle nodes take 0.21 cores instead of 0.29. The core thread is between 1 and 2%, so the goal is missed; ZGC's director wakes 100 times a second. |
-| Group ticks run in 32 slices, and followers apply their entries there | Not measured separately |
+| Group ticks run in 32 slices, and followers apply their entries there | At the peak, the core thread pauses for 0.3-0.4 ms at the p99 instead of about 3 ms, for more CPU in total; see below |
+
+A temporary patch switched the slicing alone, and took the thread CPU time of each slice with the entries that it applies. Reading that clock adds to the sliced total.
+
+| Run | | 32 slices | One slice |
+| --- | --- | --- | --- |
+| `StallMeter`, 192 shards, 24,000 actions/s, three alternating runs each | Median of a slice, µs | 27, 34, 33 | 1,697, 1,402, 1,418 |
+| | p99 of a slice, µs | 331, 368, 397 | 3,210, 2,755, 2,876 |
+| | Share of a core, per node | 1.9-2.3% | 1.4-1.8% |
+| `shift-change` at scale 0.1, 30 alternating seconds each | Median and p99 of a slice, µs | 45, 344 | 564, 1,646 |
+| | Share of a core, per node | 1.8% | 0.6% |
+| | Longest delivery latency of each 5 ms: median, p90 | 12.0, 23.2 ms | 11.4, 20.8 ms |
+
+So slicing gained no latency at a tenth of the peak. It stays for the peak, where a 3 ms pause is much of the 5 ms goal; delivery latency there was not compared.
+The run at scale 0.1, at a load average of 12 or more on 8 cores, had 0 elections and 0 violations.
 
 ## Two liveness bugs
 
