@@ -34,7 +34,11 @@ class CommandLineTest {
         ports = PortRange.reservePorts();
         clusterFile = workingDirectory.resolve("data/cluster.json");
         startCommand("up", "--base-port", String.valueOf(ports.getBasePort()), "--shards", "12");
-        await().atMost(TIMEOUT).until(() -> Files.exists(clusterFile));
+        await().atMost(TIMEOUT)
+                .until(() -> Files.exists(clusterFile) || !PROCESSES.getFirst().isAlive());
+        assertThat(clusterFile)
+                .as(Files.readString(workingDirectory.resolve("up.log")))
+                .exists();
     }
 
     @AfterAll
