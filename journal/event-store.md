@@ -71,7 +71,9 @@ stopped writing events while it made each segment's checkpoint.
 | Owners attach a call's state to every 16th event | Not built: about 14% more bytes on links that are the limit |
 | **Replay when asked, and for rare checkpoints** | Chosen. Each segment lists the calls that it closes, so a replay skips every event of a call that ends before the replay does. |
 
-The call index also became an unsorted list, which is sorted when its segment is sealed. Its own gain was not measured.
+The call index also became an unsorted list, which is sorted when its segment is sealed. In an [ablation](ablations.md) with 300,000 events of
+40,000 calls, an append took 57, 161 and 139 ns instead of 379, 430 and 385 at the peak's rate, and sealing 39-43 ns an event instead of 72-86. In
+exchange, a journal lookup scans a full active segment's index in 1.2-1.6 ms, where the hash table took under 0.01.
 
 Three replicas on one machine, with the [mock publisher](feed-replication.md) at 25,000 events/s, alternately. "After" has the concurrent
 changes to replication too, and commits more often.

@@ -19,8 +19,9 @@ Parsing the message, encoding the entry, parsing it again and sequencing took 0.
 (600,000 events of 275 bytes, 40,000 live calls, 2% joins, one action a range, a machine at load 29 on 8 cores). The
 budget at 250,000 events/s is 4 µs, which replication and the network share. Capturing the state took 0.6-1.3 ms.
 
-Progress reports to owners wait up to 20 ms. No event waits for one, and sending at each commit would cost a socket write
-per owner. This gain was not measured separately.
+Progress reports to owners wait up to 50 ms. No event waits for one, and sending at each commit would cost a socket write
+per owner. In an [ablation](ablations.md) at 25,000 events/s, the leader sent 60 reports a second instead of 1,702-1,750 to 3 owners, and 480 instead
+of 14,267-14,415 to 24.
 
 ## Forwarded operations
 
@@ -63,7 +64,9 @@ of that shard now gets one.
 **The gain at 25,000 events/s was not measurable.** Three core threads used 0.79 cores before and 0.83 after (one run each, on one
 machine, with a mock publisher). They spend it on system calls and wake-ups per commit; sequencing is now 5% of the leader's
 profile. The gain is at high rates: a follower's core thread used 0.28-0.32 cores at 50,000 events/s before, and 0.34 at 250,000 after.
-Replication changed between those two runs too.
+Replication changed between those two runs too, so both sequencers were later timed alone, on a million events with no join, alternately on a busy
+machine. Parsing and sequencing an event fell from 721, 433 and 408 ns to 142, 128 and 138 with 40,000 calls, and from 480, 718 and 697 to 129, 199
+and 137 with 400,000.
 
 The encoded event was not made smaller. Over half of it is application data, and compression removes most of the repeated
 ids at the rates where size matters.

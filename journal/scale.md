@@ -15,7 +15,9 @@ link carries.
 | LZ4 for entries of 2 KiB or more | 68 | 130 | 41% |
 | LZ4, and relays (chosen) | 44-61 | 72-76 | 41% |
 
-LZ4 gains little because the generator's application data is random text. Relays alone were not measured.
+LZ4 gains little because the generator's application data is random text. Relays alone were [counted later](ablations.md) in the simulation, as the
+[tree that replaced this design](feed-replication.md) and with no compression. The leader sent 56-57 MB/s instead of 85 at 25,000 events/s, and
+53-57 instead of 141-167 at 50,000.
 
 With relays, the leader keeps all replication state and only the route changes: one request per voter carries the entries and
 each learner's header. Raft already tolerates delayed and lost appends, so there is no new safety argument. Two designs were not

@@ -55,11 +55,16 @@ final class Timeline {
     /** Returns an offset up to which every event was sequenced no later than {@code timeMicros}. */
     long findLastOffsetBefore(long timeMicros, long endOffset) {
         long offset = 0;
+        long previousEndMicros = Long.MAX_VALUE;
         for (TimeSample sample : samples) {
             if (sample.getTimeMicros() + SAMPLE_INTERVAL_MICROS > timeMicros) {
-                return offset;
+                return previousEndMicros <= timeMicros ? sample.getFirstOffset() - 1 : offset;
             }
             offset = sample.getFirstOffset() - 1;
+            // Thinning bounds the time that a sample covers, even if the feed was idle for long after it.
+            long ageMicros = samples.getLast().getTimeMicros() - sample.getTimeMicros();
+            previousEndMicros =
+                    sample.getTimeMicros() + Math.max(SAMPLE_INTERVAL_MICROS, ageMicros / AGE_TO_INTERVAL_RATIO);
         }
         return endOffset;
     }

@@ -10,6 +10,15 @@ class TimelineTest {
     private final Timeline timeline = new Timeline(List.of());
 
     @Test
+    void expiresTheLastEventsBeforeAnIdlePeriod() {
+        timeline.recordTime(1, 0);
+        timeline.recordTime(11, 3200 * SECOND);
+
+        assertThat(timeline.findLastOffsetBefore(0, 20)).isZero();
+        assertThat(timeline.findLastOffsetBefore(100 * SECOND, 20)).isEqualTo(10);
+    }
+
+    @Test
     void keepsAWeekWithinItsErrorBoundInBoundedSamples() {
         long lastOffset = 7 * 86_400;
         for (long offset = 1; offset <= lastOffset; offset++) {
