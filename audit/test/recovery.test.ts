@@ -1,41 +1,14 @@
 import assert from "node:assert/strict";
-import { rmSync } from "node:fs";
 import { after, before, test } from "node:test";
-import { sendRequest } from "../src/client/http.js";
 import type { Snapshot } from "../src/client/model.js";
-import { waitUntil } from "../src/wait.js";
-import { Application } from "./support/application.js";
-import { Cluster, runCli } from "./support/cluster.js";
+import { Application, assertProblem } from "./support/application.js";
+import { Cluster } from "./support/cluster.js";
+import { eraseDisks, recoverNodes } from "./support/recovery.js";
 
 const cluster = new Cluster();
 const api = new Application(cluster);
 before(() => cluster.start("--shards=6"));
 after(() => cluster.remove());
-
-async function eraseDisks(nodeIds: string[]): Promise<void> {
-  const nodes = nodeIds.map((nodeId) => cluster.getNode(nodeId));
-  await Promise.all(nodes.map((node) => cluster.killNode(node)));
-  for (const node of nodes) rmSync(node.data_dir, { recursive: true });
-}
-
-/** Starts the nodes, runs `checkOffline` once `recover` has a plan, and accepts that plan. */
-async function recoverNodes(nodeIds: string[], checkOffline: () => Promise<void>): Promise<void> {
-  const runRecover = (...options: string[]) => runCli("recover", "--cluster", cluster.directory, ...options);
-  async function acceptPlan(): Promise<void> {
-    for (const nodeId of nodeIds) {
-      await waitUntil(`${nodeId} to listen`, () =>
-        sendRequest("GET", `${cluster.getNode(nodeId).url}/healthz`, {}).catch(() => undefined),
-      );
-    }
-    const planId = await waitUntil("a recovery plan", async () => {
-      const output = await runRecover().catch((error: { stderr: string }) => error.stderr);
-      return /--plan (\w+)/.exec(output)?.[1];
-    });
-    await checkOffline();
-    await runRecover("--yes", "--plan", planId);
-  }
-  await Promise.all([acceptPlan(), ...nodeIds.map((nodeId) => cluster.restartNode(cluster.getNode(nodeId)))]);
-}
 
 test("recovered shards continue the calls that the seed has, and end the others once with data_loss", async () => {
   const intact = await api.createCall();
@@ -47,9 +20,12 @@ test("recovered shards continue the calls that the seed has, and end the others 
   await api.waitForResultEvent(await api.runCommand(outdated.call_id, dial));
   const missing = await api.createCall();
   await api.waitForResultEvent(missing);
+  const [host, guest] = [await api.createCall(), await api.createCall()];
+  const conference = await api.runCommand(host.call_id, { type: "conference", other_call_id: guest.call_id });
+  await api.waitForResultEvent(await api.runCommand(conference.conference_id, dial));
 
-  await eraseDisks(["switch-1", "switch-2"]);
-  await recoverNodes(["switch-1", "switch-2", "switch-3"], async () => {
+  await eraseDisks(cluster, ["switch-1", "switch-2"]);
+  await recoverNodes(cluster, ["switch-1", "switch-2", "switch-3"], async () => {
     assert.equal((await api.readCall(intact.call_id)).status, "offline");
   });
 
@@ -66,6 +42,8 @@ test("recovered shards continue the calls that the seed has, and end the others 
     );
     assert.equal(journal.at(-1)!.data.reason, "data_loss");
   }
+  await api.waitForJournal(conference.call_id, "call.ended");
+  assertProblem(await api.sendCommand(conference.conference_id, dial), 410, "request_expired", "expired");
   const snapshot = await api.requireSuccess<Snapshot>("GET", "/v1/snapshot");
   assert.deepEqual(
     snapshot.calls.map((call) => call.call_id),
@@ -79,9 +57,9 @@ test("a subscription continues from its cursor through a recovery of the feed", 
   await api.requireSuccess("PUT", path, { filter: { call_ids: [call_id] }, start: "earliest" });
   await api.waitForJournal(call_id, 1);
 
-  await eraseDisks(["gateway-2", "gateway-3"]);
+  await eraseDisks(cluster, ["gateway-2", "gateway-3"]);
   await api.runCommand(call_id, { type: "start_recording" });
-  await recoverNodes(["gateway-2", "gateway-3"], async () => {
+  await recoverNodes(cluster, ["gateway-2", "gateway-3"], async () => {
     assert.equal((await api.openStream("sse", "/v1/events")).ready.type, "closing");
   });
 

@@ -10,14 +10,18 @@ import { Violations } from "./violations.js";
 
 /** Judges a history in which the client has hung up all its calls and every consumer has caught up. */
 export class Checker {
-  private readonly violations = new Violations();
-  private readonly feed = new FeedRules(this.violations);
-  private readonly actions = new ActionRules(this.violations);
+  private readonly feed: FeedRules;
+  private readonly actions: ActionRules;
   private readonly consumers = new Map<string, ConsumerRules>();
   private readonly checksums = [0];
   private readonly offsetsByCall = new Map<string, number[]>();
   private readonly queries: Extract<HistoryRecord, { kind: "snapshot" | "journal" }>[] = [];
   private stateCount = 0;
+
+  constructor(private readonly violations = new Violations()) {
+    this.feed = new FeedRules(violations);
+    this.actions = new ActionRules(violations);
+  }
 
   addRecord(record: HistoryRecord): void {
     switch (record.kind) {

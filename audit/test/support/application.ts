@@ -107,6 +107,18 @@ export class Application {
     return (await this.waitForJournal(reply.call_id, reply.sequence))[reply.sequence - 1]!;
   }
 
+  /** Runs a call in every shard, and returns an offset that follows all the events that were saved before. */
+  async waitForAllShards(): Promise<number> {
+    const { shard_count: shardCount } = await this.requireSuccess<{ shard_count: number }>("GET", "/v1/cluster");
+    const offsetsByShard = new Map<string, number>();
+    while (offsetsByShard.size !== shardCount) {
+      const { call_id: callId } = await this.createCall();
+      const { offset } = await this.waitForResultEvent(await this.runCommand(callId, { type: "hangup" }));
+      offsetsByShard.set(callId.split("-")[0]!, offset);
+    }
+    return Math.max(...offsetsByShard.values());
+  }
+
   /** Opens a stream, waits for its first message and collects the others. */
   async openStream(transport: Transport, path: string, headers = {}) {
     const events: CallEvent[] = [];
@@ -128,6 +140,7 @@ export class Application {
     return {
       ...stream,
       ready,
+      events,
       eventIds,
       waitForControl: (type: string) =>
         waitUntil(`${type} on ${path}`, () => controls.find((control) => control.type === type), 30_000),

@@ -40,10 +40,12 @@ export class Cluster {
   private readonly processes: ChildProcess[] = [];
   file!: ClusterFile;
 
+  constructor(private readonly options: { switchCount?: number; environment?: NodeJS.ProcessEnv } = {}) {}
+
   async start(...extraOptions: string[]): Promise<void> {
     const options = [
       "--nodes",
-      "3",
+      String(this.options.switchCount ?? 3),
       "--gateways",
       "3",
       "--data-dir",
@@ -53,14 +55,13 @@ export class Cluster {
     ];
     rmSync(this.filePath, { force: true });
     // The launcher starts as a script's background job does, with SIGINT ignored.
-    const launcher = spawn(
-      "bash",
-      ["-c", 'trap "" INT; exec "$0" up "$@"', LAUNCHER_PATH, ...options, ...extraOptions],
-      {
-        stdio: ["ignore", "ignore", "inherit"],
-      },
-    );
-    this.processes.push(launcher);
+    const launcher = this.startProcess("bash", [
+      "-c",
+      'trap "" INT; exec "$0" up "$@"',
+      LAUNCHER_PATH,
+      ...options,
+      ...extraOptions,
+    ]);
     await waitUntil("cluster.json", () => existsSync(this.filePath) || launcher.exitCode !== null, 300_000);
     this.file = JSON.parse(readFileSync(this.filePath, "utf8")) as ClusterFile;
   }
@@ -94,14 +95,20 @@ export class Cluster {
   }
 
   async restartNode(node: ClusterNode): Promise<void> {
-    const child = spawn(node.command[0]!, node.command.slice(1), { stdio: ["ignore", "ignore", "inherit"] });
-    this.processes.push(child);
+    const child = this.startProcess(node.command[0]!, node.command.slice(1));
     node.pid = child.pid!;
     await waitUntil(`the readiness of ${node.id}`, async () => {
       if (child.exitCode !== null) throw new Error(`${node.id} exited with status ${child.exitCode}`);
       const reply = await sendRequest("GET", `${node.url}/readyz`, {}).catch(() => undefined);
       return reply?.status === 200;
     });
+  }
+
+  private startProcess(command: string, args: string[]): ChildProcess {
+    const env = { ...process.env, ...this.options.environment };
+    const child = spawn(command, args, { env, stdio: ["ignore", "ignore", "inherit"] });
+    this.processes.push(child);
+    return child;
   }
 }
 
