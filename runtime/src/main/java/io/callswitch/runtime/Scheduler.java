@@ -38,12 +38,6 @@ public interface Scheduler {
         runAtCycleEnd(task);
     }
 
-    /**
-     * Allows the thread to start its cycles {@code intervalMicros} apart during the next {@code durationMicros}, so that
-     * many inputs share one wake-up. A scheduler whose wake-ups cost nothing ignores this.
-     */
-    default void paceCycles(long intervalMicros, long durationMicros) {}
-
     /** Creates a thread for blocking or long work, whose callbacks run on this scheduler. */
     Worker createWorker(String name);
 

@@ -52,8 +52,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     private volatile long cycleCount;
-    private long pacedIntervalMicros;
-    private long pacingEndMicros = Long.MIN_VALUE;
 
     private EventLoopScheduler(
             String name, long cycleIntervalMicros, long roundIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
@@ -195,12 +193,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
-    public void paceCycles(long intervalMicros, long durationMicros) {
-        pacedIntervalMicros = intervalMicros;
-        pacingEndMicros = getMonotonicMicros() + durationMicros;
-    }
-
-    @Override
     public Worker createWorker(String name) {
         var worker = new ThreadWorker(name, this);
         workers.add(worker);
@@ -225,7 +217,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     private void runCycles() {
         for (long cycle = 1; !eventLoop.isTerminated(); cycle++) {
-            long startMicros = getMonotonicMicros();
             eventLoop.run(getWaitNanos(), MAX_TASK_NANOS_PER_CYCLE);
             finishCycle();
             if (rounds.hasTasks() && rounds.getDelayNanos() <= 0) {
@@ -234,10 +225,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
             cycleCount = cycle;
             // A parked thread is not in epoll_wait, so neither packets nor submitted tasks cost a wake-up.
             LockSupport.parkNanos(cycleTokens.reserveToken(System.nanoTime()));
-            if (startMicros < pacingEndMicros) {
-                LockSupport.parkNanos(
-                        TimeUnit.MICROSECONDS.toNanos(startMicros + pacedIntervalMicros - getMonotonicMicros()));
-            }
         }
     }
 

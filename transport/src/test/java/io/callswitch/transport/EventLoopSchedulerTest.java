@@ -50,20 +50,6 @@ class EventLoopSchedulerTest {
     }
 
     @Test
-    void spacesItsCyclesWhileItIsPaced() {
-        long intervalMicros = 20_000;
-        scheduler.runAndWait(() -> scheduler.paceCycles(intervalMicros, 60_000_000));
-        long startMicros = scheduler.getMonotonicMicros();
-        long startCycle = scheduler.getCycleCount();
-
-        while (scheduler.getCycleCount() < startCycle + 10) {
-            scheduler.runAndWait(() -> {});
-        }
-
-        assertThat(scheduler.getMonotonicMicros() - startMicros).isGreaterThan(5 * intervalMicros);
-    }
-
-    @Test
     void runsWorkerCallbacksOnTheScheduler() {
         scheduler
                 .createWorker("disk")

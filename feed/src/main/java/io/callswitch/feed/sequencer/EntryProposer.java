@@ -30,9 +30,6 @@ public final class EntryProposer {
     /** At a high rate, input waits this long for more, because each entry costs wake-ups, a sync and socket writes. */
     private static final long COMPRESSION_INTERVAL_MICROS = 2_000;
 
-    /** At a high rate, the publishers' messages would otherwise wake the thread one by one. */
-    private static final long CYCLE_INTERVAL_MICROS = 500;
-
     private static final long RATE_WINDOW_MICROS = 100_000;
 
     private static final long MICROS_PER_SECOND = 1_000_000;
@@ -152,7 +149,6 @@ public final class EntryProposer {
 
     private void compressEntry(FeedEntry entry) {
         compressingCount++;
-        scheduler.paceCycles(CYCLE_INTERVAL_MICROS, RATE_WINDOW_MICROS);
         if (compressionDelay != null) {
             compressionDelay.cancel();
         }
