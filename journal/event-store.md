@@ -122,3 +122,20 @@ The [stalls every 6-9 s](scale.md#periodic-stalls-at-37500-eventss) reproduced o
 The guess that writeback delays the log's syncs was wrong: a separate process synced the same disk every 20 ms, and never took over
 9 ms in the first run. The worst stalls went with the growth of the heap, which the live calls and their checkpoints drove to 2 GiB. The two causes were not
 separated further.
+
+## The first snapshot
+
+A gateway's first request replayed up to 1 GiB of segments, which took 3-15 s.
+
+| Option | Result |
+| --- | --- |
+| Always follow the feed | 0.09 cores a gateway at 25,000 events/s, and so about one at 250,000 |
+| More frequent checkpoints | Not built: a replay skips only the calls that end within it, so the cost approaches the first row's |
+| **Follow it up to 10,000 events/s** | Chosen: 4.1 µs an event in one run, or 0.02 cores at the average load, and nothing at the peak |
+
+A request in the first minute after a start, or late in a peak, still waits. The gain with a full 1 GiB to replay was not timed.
+
+A replay could also pass a segment's end just as a checkpoint became due there. That checkpoint then started again from the previous
+one, while requests waited. It now moves to the next segment's end.
+
+[The store's cost at high rates](feed-throughput.md) has since been halved.

@@ -162,3 +162,5 @@ tunnel's share of the leader's machine from 1.1 to 1.7 cores, and the core threa
 
 In every run in which the leader was saturated, one follower fell behind, installed a snapshot and had not caught up when the measurement
 ended. It copied about 60,000 events/s. Until it catches up, the feed cannot survive the loss of another sequencer without a pause.
+
+Both problems were then studied with [the feed in isolation](feed-throughput.md).
