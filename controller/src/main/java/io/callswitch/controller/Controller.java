@@ -77,7 +77,7 @@ public final class Controller implements ClusterView {
                 settings,
                 queryId -> ControllerMessage.newBuilder().setReportQueryId(queryId));
         recovery = new ClusterRecovery(environment, replication, replica, settings);
-        speed = new NodeSpeed(storage, replication);
+        speed = new NodeSpeed(storage, replication, settings.tickMicros());
         peers = new PeerAvailability(environment, replication, settings);
         reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings);

@@ -3,12 +3,12 @@ package io.callswitch.controller;
 /** Detects persistent slowness in one sample per tick. The result lasts for a hold time after the last slow period. */
 final class SlownessDetector {
     static final long MIN_HOLD_MICROS = 10_000_000;
-    private static final int MIN_SLOW_SAMPLE_COUNT = 12;
     private static final int BACKOFF_FACTOR = 3;
 
     /** The consecutive fast samples that end a slow period. */
     private static final int RECOVERY_SAMPLE_COUNT = 4;
 
+    private final int minSlowSampleCount;
     private final long maxHoldMicros;
 
     /** One bit for each of the last 32 ticks, set if its sample was slow. */
@@ -18,7 +18,8 @@ final class SlownessDetector {
     private long slowUntilMicros = Long.MIN_VALUE;
 
     /** The hold time grows up to {@code maxHoldMicros} while slowness returns soon after each hold. */
-    SlownessDetector(long maxHoldMicros) {
+    SlownessDetector(int minSlowSampleCount, long maxHoldMicros) {
+        this.minSlowSampleCount = minSlowSampleCount;
         this.maxHoldMicros = maxHoldMicros;
     }
 
@@ -39,7 +40,7 @@ final class SlownessDetector {
     }
 
     boolean isInSlowPeriod() {
-        return Integer.bitCount(samples) >= MIN_SLOW_SAMPLE_COUNT
+        return Integer.bitCount(samples) >= minSlowSampleCount
                 && Integer.numberOfTrailingZeros(samples) < RECOVERY_SAMPLE_COUNT;
     }
 

@@ -50,15 +50,21 @@ class SlowLeaderTest {
     }
 
     @Test
-    void keepsLeadershipAfterOneSlowSecond() {
+    void movesLeadershipAfterRepeatedPausesButNotAfterOne() {
         String leaderId = getFeedLeaderId();
-        long term = getFeedTerm();
-        setSendDelay(leaderId, 60_000);
-        createCalls(1);
-        setSendDelay(leaderId, 100);
-        createCalls(4);
+        setSendDelay(leaderId, 20_000);
+        for (int pauseCount : List.of(1, 3)) {
+            assertThat(getFeedLeaderId()).isEqualTo(leaderId);
+            for (int count = 0; count < pauseCount; count++) {
+                createCalls(1);
+                cluster.simulation.getMachine(leaderId).pause();
+                cluster.simulation.runFor(300_000);
+                cluster.simulation.getMachine(leaderId).resume();
+            }
+            createCalls(4);
+        }
 
-        assertThat(getFeedTerm()).isEqualTo(term);
+        assertThat(getFeedLeaderId()).isNotEqualTo(leaderId);
     }
 
     @Test

@@ -1,18 +1,18 @@
 package io.callswitch.replication.group;
 
-/** Times one of a leader's proposals per tick, from the append until it is applied. */
+/** Times a leader's proposals, one at a time, from the append until the entry is applied. */
 final class CommitSampler {
     /** An event needs two commits, so slower ones endanger a delivery within 200 ms. */
     private static final long SLOW_COMMIT_MICROS = 50_000;
 
     private final NodeContext node;
 
-    /** The sampled entry, or 0. */
+    /** The entry that is being timed, or 0. */
     private long sampleIndex;
 
     private long proposedMicros;
-    private long appliedMicros;
-    private boolean applied;
+    private boolean appliedInTick;
+    private boolean slowInTick;
 
     CommitSampler(NodeContext node) {
         this.node = node;
@@ -22,33 +22,33 @@ final class CommitSampler {
         if (sampleIndex == 0) {
             sampleIndex = index;
             proposedMicros = node.scheduler.getMonotonicMicros();
-            applied = false;
         }
     }
 
     void onApplied(long index) {
         if (index == sampleIndex) {
-            appliedMicros = node.scheduler.getMonotonicMicros();
-            applied = true;
+            appliedInTick = true;
+            slowInTick |= isSampleSlow();
+            sampleIndex = 0;
         }
     }
 
     /**
-     * Adds the sample to the node's counts.
+     * Counts the group as slow if any sample since the previous tick was.
      *
      * @param hasSpareVoter whether more than a majority is reachable; otherwise one slow follower delays every commit
      */
     void onTick(boolean hasSpareVoter) {
-        if (sampleIndex != 0 && hasSpareVoter) {
-            long endMicros = applied ? appliedMicros : node.scheduler.getMonotonicMicros();
-            if (endMicros - proposedMicros >= SLOW_COMMIT_MICROS) {
-                node.slowCommitCount++;
-            } else if (applied) {
-                node.fastCommitCount++;
-            }
+        if (hasSpareVoter && (slowInTick || isSampleSlow())) {
+            node.slowGroupCount++;
+        } else if (appliedInTick) {
+            node.fastGroupCount++;
         }
-        if (applied) {
-            sampleIndex = 0;
-        }
+        appliedInTick = false;
+        slowInTick = false;
+    }
+
+    private boolean isSampleSlow() {
+        return sampleIndex != 0 && node.scheduler.getMonotonicMicros() - proposedMicros >= SLOW_COMMIT_MICROS;
     }
 }

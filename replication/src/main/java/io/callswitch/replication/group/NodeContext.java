@@ -32,8 +32,8 @@ final class NodeContext {
     final JobQueue catchUpReads;
     boolean avoidLeadership;
     int replicaCount;
-    long slowCommitCount;
-    long fastCommitCount;
+    long slowGroupCount;
+    long fastGroupCount;
     private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
 
     NodeContext(Environment environment, Storage storage, ReplicationSettings settings, PeerExchange exchange) {

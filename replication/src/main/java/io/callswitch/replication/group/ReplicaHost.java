@@ -77,9 +77,9 @@ public final class ReplicaHost implements PeerExchange.Listener {
     }
 
     public boolean pollSlowCommits() {
-        boolean slow = node.slowCommitCount > node.fastCommitCount;
-        node.slowCommitCount = 0;
-        node.fastCommitCount = 0;
+        boolean slow = node.slowGroupCount > node.fastGroupCount;
+        node.slowGroupCount = 0;
+        node.fastGroupCount = 0;
         return slow;
     }
 
