@@ -135,8 +135,8 @@ stayed 80-95% busy for 30 s, mostly compiling, and the next drain handed shards 
 ## A starved feed leader
 
 In one final run the leader's host took 1.5-2 of its 4 cores for 90 s, at about the time when 37 other machines were started. Deliveries
-were up to 5 s late, while the other sequencers were nearly idle. Leadership moves away from a slow disk, but not from a slow processor.
-The leader also kept sending seven copies, because 52 MB/s is below the threshold for relays. Neither was changed.
+were up to 5 s late, while the other sequencers were nearly idle. Leadership moved away from a slow disk, but not from a slow processor.
+The leader also kept sending seven copies, because 52 MB/s is below the threshold for relays. A slow leader [now hands off](slow-leaders.md).
 
 ## `quiet` on a new cluster
 

@@ -1,0 +1,55 @@
+# A leader that is slow but alive
+
+**Problem.** In [one run on 24 nodes](scale.md#a-starved-feed-leader), the feed leader's machine lost 41% of its CPU time to other
+tenants. Its heartbeats still arrived, so it kept leading, and the p99 was 2.5 s beside two idle sequencers.
+
+## What to detect
+
+| Signal | Verdict |
+| --- | --- |
+| Steal time, or time in the run queue | Not built. It misses a congested link, and a leader that held 150,000 events/s waited for a core 24% of the time. |
+| Late timers on the core thread | Not built. That run's bottleneck may have been the network tunnel, a separate process. |
+| Learners that lag | Not built. Overloaded gateways would move the leadership for no gain. |
+| **The time from a proposal until it is applied** | Chosen. It is the symptom itself, whatever the cause, and serves shards too. |
+
+Slow commits do not say whose fault they are, and a node that leads nothing looks fast. [The rules](../docs/replication.md#slow-leaders)
+therefore have to be harmless when the leader is not the cause:
+
+| Case | Without a rule | Rule |
+| --- | --- | --- |
+| One voter is down and the other is slow | The slow one would lead | Ignore a group with a bare majority |
+| The whole cluster is overloaded | The first node to notice would add its shards to the others' load | A successor has had no slow tick, and takes two leaderships per tick |
+| Every link is slow | The feed would rotate forever | The hold time triples with each recurrence |
+| Every node is slow, and one restarts | Its shards would never return | A slow node returns shards to another slow node |
+
+A transfer used to time out after 500 ms. A starved leader can have seconds of entries to commit first, and would refill its log after each
+timeout. Progress now restarts the timeout. Merely not counting the ticks with progress failed a test whose acknowledgments came 150 ms apart.
+
+## Measurements
+
+Eight nodes and the generator shared a noisy 8-core machine, with `shift-change` at scale 0.2. Just before or at the start of a measurement of 20 s,
+the feed's leader was confined to one core with 9 busy loops. Each row is one run, and all had 0 violations.
+
+| Detector | Seed | Handoff | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| None (`614bf55`) | 1 | None | 53 | 461 |
+| One commit per tick; 12 slow ticks of 32 (`c59ff68`) | 1 | **None** | 49 | 525 |
+| Commits timed continuously; 7 of 32; a late tick counts up to four times | 1 | After about 7 s | 20 | 341 |
+| The same | 2 | After about 3 s | 14 | 53 |
+| Missed ticks also count toward the next sample (`cb11d30`) | 1 | After about 2 s | 10 | 34 |
+
+The p99 flatters the last two rows: the seconds before the handoff had a p99 of 640-690 ms, and fell before the measurement.
+
+The first detector passed every simulated test, because those had a constant delay. A starved process instead stalls in bursts. It
+took its one sample while it was running, and a stall of 300 ms was one tick. The second had an ordering bug: after a stall, the controller's
+tick can run before the leader has counted the delayed commit.
+
+With 20 busy loops, the first detector seemed to work, with a p99 of 54 ms against 1,191. That was luck: the leader missed its heartbeats and an ordinary
+election replaced it.
+
+## Cost
+
+At the full peak on 8 cores, where everything is short of CPU, all three switch nodes counted as slow and there were about 100 transfers in
+the first minute. The p99 was 242 ms, against 225 in an earlier run without the detector.
+
+The consumers of a starved gateway stay on it, unless its syncs are slow too or it falls silent.
