@@ -20,7 +20,8 @@ was written from the public contract alone, without reading the checker, the loa
 | CLI options and errors, the fields of `bench --json`, `check`, `simulate`; surrogates, extreme numbers and times | By hand, once |
 | 40,000 calls and 25,000 events/s on 24 switch nodes; a drain within 60 s | The runs below |
 | The real 15-minute lifetime, quotas, `recover`, adding and removing nodes, tickets, revocation, compression | [The second audit](#the-second-audit) |
-| Not checked | The real 24-hour lifetimes, `recover` under load, and the latency, CPU and memory goals |
+| The 24-hour lifetimes with advanced clocks; `recover` under light load | [The audit of cb11d30](#the-audit-of-cb11d30) |
+| Not checked | 24 hours of real time, `recover` at the peak, and the latency, CPU and memory goals |
 
 ## Runs
 
@@ -158,7 +159,7 @@ No fault lost, repeated or reordered an event, and reading the rewritten code fo
 After the last power loss of run 12, all 300 consumers connected to the first gateway that returned. Half of them were behind for 20 s,
 while its two cores were over 90% busy. A drain still takes 14 to 17 s if the node's partner crashes, because it waits for that partner.
 
-## The final audit
+## The audit of ea3373d
 
 It ran on commit ea3373d, with the recorder, its rules and its timeouts unchanged. The cluster had 24 switch nodes of 2 cores,
 3 sequencers of 4 and 5 gateways of 8, on separate machines, with TLS and all 300 consumers.
@@ -213,3 +214,65 @@ Reading them found no safety fault.
 
 Wrong guess: that the saturated recorder would fail `progress`, as in run 4. A version with a process for each subscription was written
 during run 13, and discarded when the unchanged recorder finished on time.
+
+## The audit of cb11d30
+
+It repeated every fault of run 13 on the same schedule, with the recorder, its rules and its timeouts unchanged. The cluster had TLS and default
+settings, 24 switch nodes of 3 cores, 3 sequencers of 4 and 5 gateways of 4. Five generators replaced the one.
+
+| Run | Load | Faults | Events | Joins | The audit's actions | Violations | Longest delivery | Longest reply |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 15 | `shift-change`: 40,000 calls, 24,700 events/s | Overlapping | 6,867,946 | 148,595 | 167,111 | 0 | 37.5 s | 14.0 s |
+
+`bench` checked another 107 million deliveries, with no violation, unfinished action or unverified record. Every member was ready at the end.
+The only exits were those of the three nodes whose disks were full.
+
+| Faults | Longest delivery | In run 13 |
+| --- | --- | --- |
+| Crashes during drains, a 20 IOPS disk, clock jumps, empty disks | 2.6 s | 3.7 s |
+| The partition of 10 switch nodes and a sequencer | 12.9 s | 24.5 s |
+| The one-way cut while a sequencer rebuilds, then two crashes and four pauses | 20.6 s | 19.3 s |
+| `add-node` and `remove-node` under loss, with full disks; the recorder was still catching up | 5.7 s | 1.4 s |
+| The one-way cut of a switch node and a gateway | 2.0 s | 5.0 s |
+| Two power losses of every node, 30 s apart | **37.5 s** | 21.4 s |
+
+The last row is worse. The recorder had not caught up from the first power loss when the second came. The generators' maximum was 31.0 s, and
+their consumers were still over 10 s behind when the load ended, 35-45 s after the second loss. So this run does not show that they catch up under the peak load.
+The gateways had 20 cores instead of 40, which is the likely cause, but no run separates that from the code's changes.
+
+An empty sequencer was ready after 12 s instead of 36. A drain took 12.5 s when the node's partner crashed.
+
+### `recover` under load, and the 24-hour lifetimes
+
+Both are now [slow tests](../docs/audit.md#slow-tests) on one machine. The recovery test has 16 concurrent flows and about 13,000 events, far below the peak.
+Each test found a fault.
+
+| Found by | Fault | Fix |
+| --- | --- | --- |
+| Recovery of shards | A conference that the seed lacked was 404 `rejected`, even for the retry of a confirmed command | 410 `request_expired` (c6f5428) |
+| Lifetimes | The last 100 ms of events before an idle period expired only with the first event after it | They expire on time (d821e94) |
+
+No rule reported the 404s. They stood out in the verdict's counts of replies, and the test now forbids them. With either lifetime set to 22 hours, the
+lifetime test fails. The recovery test's exemptions were not checked with planted bugs.
+
+Wrong guesses:
+
+- That every reply after a recovery names an event in the feed. A successor in a healthy shard correctly returns the outcomes of its lost source.
+- That moving the wall clock would be enough. The feed ages events by the monotonic clock, so both must move, on all nodes at once.
+- That libfaketime 0.9.10 would do that. The nodes became ready under it, but `up` never finished starting. A library of two functions replaced it.
+
+### Review of the commits after 614bf55
+
+Reading the changes to replication, the controller, shards, bills and the feed found no safety fault. The launcher's refactoring and the new benchmarks were not reviewed.
+
+| Change | Why it is safe |
+| --- | --- |
+| Slow leaders hand off | It changes only when an ordinary transfer starts and times out. |
+| A refused pre-vote is answered again | A pre-vote changes no term or vote. |
+| Appends use Protocol Buffers | The checks of the term and of the relay are kept, and the tests drop the same messages. |
+| Segments reuse the leader's compression | Each shared run is compared byte for byte first. The peak is below the threshold, so `faults.test.ts` also ran once with a threshold of 1 kB/s: 17,623 events, 0 violations. |
+| Pipelined copies | Replies are taken in order, and a short one cancels the rest. |
+| Bills correct an impossible `occurred_at` | The event keeps the trunk's value, and the checker computes the bill separately. |
+
+Three checks became less strict. `ProcessFaultTest` requires a positive `other_calls_stall_ms` only for its first fault. `SlowLeaderTest` no longer requires
+that a leader stays after one slow second. The product's checker no longer compares a signal's `ended_at` for a leg whose creation it has not seen.

@@ -164,3 +164,137 @@ In every run in which the leader was saturated, one follower fell behind, instal
 ended. It copied about 60,000 events/s. Until it catches up, the feed cannot survive the loss of another sequencer without a pause.
 
 Both problems were then studied with [the feed in isolation](feed-throughput.md).
+
+## Figures of earlier commits
+
+These were the published figures of `0a3a948` and `375d0f2`. [Only some](../docs/performance-at-scale.md) were repeated on `cb11d30`.
+
+### Hardware and method
+
+| Set-up | Switch nodes | Sequencers | Gateways | Load generators |
+| --- | --- | --- | --- | --- |
+| A: workloads | 24 x 3 cores | 3 x 4 cores | 5 x 4 cores | 5 x 4 cores |
+| B: rates | 3 cores each | 3 x 4 cores | 5 x 8 cores | 5 x 8 cores |
+| C: 96 nodes | 24 x 3 and 72 x 2 cores | 3 x 4 cores | 10 x 8 cores | 10 x 8 cores |
+
+The machines are virtual, on shared AMD EPYC hosts, with 4 GiB per core. Their speeds differ by up to a factor of two, and some
+lose a fifth of their CPU time to other tenants. Their network is a software tunnel with a round trip of about 2 ms. It takes about
+as much CPU time as a node does, which "server cores" excludes.
+
+Every run used a new cluster with three replicas, synced disks and authentication. Consumers used the Java SDK, which
+[compresses](../docs/subscriptions.md#compression) the JSON streams. Set-up A has the default settings. No run is left out. Rows marked * are of commit
+`375d0f2`, on a second set of machines. The others are of `0a3a948`, which had no [warm-up](../docs/operations.md#warm-up) at a cluster's
+first start. Every run with a verdict had 0 violations and no unverified record.
+
+```sh
+./callswitch init --switch-hosts "$SWITCHES" --sequencer-hosts "$SEQUENCERS" --gateway-hosts "$GATEWAYS" --allow-plaintext
+./callswitch node --config data/switch-1/node.yaml     # likewise on every host
+./callswitch bench --cluster data/cluster.json --workload shift-change --start-at "$TIME" \
+  --partitions 5 --partition 1 --json 1.json           # likewise 2 to 5
+./callswitch merge-results [1-5].json
+```
+
+### `shift-change`, and the cost of TLS
+
+Set-up A, with 40,000 calls, 25,000 events/s, 500 transfers/s and 375,000 deliveries/s. Runs took 60 s, the unmarked ones
+alternated, and none had an election. The limit is a p99 of 200 ms.
+
+| | Seed | p50, ms | p99 | Transfers' p99 | Commands' p99 | First minute's p99 | Generator delay, p99 | Server cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Plaintext | 1 | 19 | 42 | 56 | 35 | 186 | 5 | 21.6 |
+| | 2 | 24 | 58 | 74 | 45 | 167 | 8 | 20.9 |
+| | 3 | 19 | 49 | 71 | 47 | 180 | 5 | 21.2 |
+| | 1* | 23 | 76 | 105 | 44 | 140 | 5 | 21.0 |
+| TLS | 1 | 936 | **2,460** | 2,501 | 42 | 4,428 | 6 | 21.1 |
+| | 2 | 20 | 54 | 73 | 52 | 312 | 10 | 22.4 |
+| | 3 | 23 | 58 | 78 | 51 | 208 | 10 | 22.6 |
+| | 1* | 21 | 55 | 74 | 39 | 182 | 8 | 22.4 |
+| | 2* | 23 | 55 | 71 | 42 | 293 | 7 | 21.6 |
+| | 3* | 25 | 61 | 75 | 40 | 168 | 8 | 22.7 |
+
+TLS costs about 5% more server CPU. In its first run, other tenants took 41% of the CPU time of the feed leader's machine.
+The feed's leadership did not yet leave a machine that was short of CPU, so every delivery was late.
+
+In the marked runs, the median switch node had an RSS of 355 MiB, or 400 with TLS, and the largest 485. The largest gateway had 778 MiB.
+
+### The other workloads
+
+Set-up A, one run each but for `quiet`. The limit is a p99 of 200 ms in the worst consumer group.
+
+| Workload | Deliveries/s | p50, ms | p99 | Server cores | Holds |
+| --- | --- | --- | --- | --- | --- |
+| `quiet`*, three seeds | 124-155 | 16-19 | 35, 34, 36 | 3.0-3.2 | Yes |
+| `quiet` without the warm-up | 134 | 18 | **279** | 3.6 | No |
+| `steady` | 74,000 | 13 | 29 | 12.7 | Yes |
+| `desktops` | 401,000 | 35 | 106 | 21.9 | Yes |
+| `broadcast` | 1,499,000 | 16 | 43 | 13.2 | Yes |
+
+### Faults at the peak
+
+Set-up A with the traffic of `shift-change`, one run each. Node faults came from outside `bench`, which ran with `--no-faults`: signals,
+the drain API and a routing rule that drops the peer port's packets.
+
+| Workload | Limit | Measured | Holds |
+| --- | --- | --- | --- |
+| `rolling-drain`, all 32 nodes | 60 s a drain | 0.2-0.6 s for a switch node with 2,030-3,210 calls; 1.0-1.1 s for a gateway | Yes |
+| | Stall 1 s | 0.10-0.48 s; the whole run's p99 was 72 ms | Yes |
+| `node-failure`, a switch node | Stall 3 s | Kill 0.30 s, pause 0.69 s, isolate 0.62 s | Yes |
+| `node-failure`, the feed's leader | Stall 3 s | Kill 0.38 s, pause 0.87 s, isolate 0.72 s | Yes |
+| `node-failure`, commands at the isolated node | `call_offline` in 2 s | One sent after 2 s got it at once. Four sent in the first 1.5 s got `outcome_unknown` after 1.8-1.9 s. | Yes |
+| `slow-consumer` | Others' p99 200 ms | 50 ms; the slow consumer caught up in 8.4 s | Yes |
+| | Memory flat | Gateways grew by 22-106 MiB and levelled off during the pause; one took 200 MiB more for the catch-up | Yes |
+| `reconnect-storm` | All resume in 5 s; commands p99 200 ms | Stall 1.4 s; commands 37 ms | Yes |
+
+`rolling-drain` had 50,000 calls, so that every switch node held over 2,000. A drain began every 14 s.
+
+### Highest rate
+
+Set-up B ran `shift-change` at several scales, with the [settings for high rates](../docs/sizing.md#higher-rates). Each row is one run with
+20 s of fill, 30 s of warm-up and 20 s measured. Bold marks the highest rate with a p99 under 200 ms.
+
+| Switch nodes | Events/s | p50, ms | p99 | Transfers' p99 | Server cores | CPU per event, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | **50,000** | 56 | 183 | 259 | 11.7 | 234 |
+| | 75,000 | | Overloaded | | | |
+| 6 | **75,000** | 55 | 163 | 235 | 16.4 | 219 |
+| | 100,000 | 111 | 628 | 831 | 18.6 | 185 |
+| 12 | **100,000** | 48 | 117 | 151 | 23.6 | 236 |
+| | 125,000 | 62 | 244 | 273 | 26.5 | 212 |
+| 24 | **150,000** | 65 | 176 | 203 | 36.9 | 246 |
+| | 175,000 | 154 | 1,242 | 1,267 | 39.6 | 226 |
+| | 200,000 | | Overloaded | | | |
+
+With 3 and 6 nodes, the limit is each switch node's core thread. With 12 and 24, the unfiltered streams fell behind first: the
+filtered ones had a p99 of 149 ms at 125,000 events/s and 261 ms at 175,000. The overloaded runs were stopped before their verdicts.
+
+### 96 switch nodes
+
+Set-up C, run in the same way, holds ten times the calls, and its switch nodes save ten times the events. The feed does not deliver
+that rate. None of these three rates had a p99 under 200 ms, and no lower one was tried.
+
+| Calls | Events/s offered | Delivered | p50, ms | p99 | Commands' p99 | Server cores | CPU per offered event, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 242,000 | 150,000 | 150,000 | 264 | 914 | 120 | 78 | 521 |
+| 336,000 | 200,000 | 157,000 | 10,900 | 14,000 | 134 | 86 | 432 |
+| 414,000 | 250,000 | 177,000 | 15,000-16,000 | 18,400-20,200 | 150-407 | 93 | 372 |
+
+The last row gives the range of eight generators, which found no violation. The other two were stopped before they wrote their results.
+
+The limit is the feed's leader. With 4 cores, its core thread was running or waiting for a core 90% of the time. In each run one
+other sequencer also fell over 10 s behind and installed a snapshot. Larger sequencers were not tried.
+
+At 250,000 events/s a switch node had an RSS of up to 0.9 GiB and a gateway 3.5 GiB, with initial heaps of 0.75 and 3 GiB.
+At 25,000 events/s, set-up A uses 850 µs per event.
+
+## Five runs on a fixed schedule
+
+The runs of `cb11d30` shared 29 core-hours with [an audit](audit.md#the-audit-of-cb11d30), which left them seven minutes. So they reused one cluster,
+and each had a fixed start time. Two guesses were wrong:
+
+- The schedule was sent 30 s after its base time, so the first run began 14-20 s late. The faults kept their times, and the two that slow the
+  feed's leader fell before their measurements.
+- A generator was given 17 s to finish one run and start the next. Four needed less and caught up. The fifth stayed 13-20 s behind the schedule, so it
+  ended each run's calls after the others had connected. Their `live_calls` therefore says 32,000, while the nodes' `callswitch_owned_calls` added up to
+  40,100-40,500. Its `quiet` result was not written before the machines were released.
+
+A barrier between the runs would have avoided both.

@@ -47,6 +47,20 @@ tick can run before the leader has counted the delayed commit.
 With 20 busy loops, the first detector seemed to work, with a p99 of 54 ms against 1,191. That was luck: the leader missed its heartbeats and an ordinary
 election replaced it.
 
+## On 24 switch nodes
+
+Commit `cb11d30` ran on [separate machines](../docs/performance-at-scale.md#a-slow-feed-leader), once for each fault and with 0 violations.
+
+| Fault on the feed leader's machine | Result | Longest latency, ms | p99, ms |
+| --- | --- | --- | --- |
+| None, from a cold start through 60 s at the peak | No transfer in any group | 138 in the measurement | 46 |
+| 64 busy loops on 4 cores | Its followers missed 8 ticks of heartbeats after 1.2 s, and elected another | 1,623 | 61 afterwards |
+| A link of 200 Mbit/s | The detector transferred the feed after about 4 s, or 2 s after the latency began to rise | 791 | |
+
+The busy loops were too strong to test the detector, as with 20 loops above: an older commit would probably have recovered in the same way.
+Only the link's cap exercised it. The original incident, a loss of 41%, was not reproduced, and there was no run without the detector.
+Both faults were meant to start inside a measurement, but the generators were late, so they started while the load was rising.
+
 ## Cost
 
 At the full peak on 8 cores, where everything is short of CPU, all three switch nodes counted as slow and there were about 100 transfers in
