@@ -274,5 +274,5 @@ Reading the changes to replication, the controller, shards, bills and the feed f
 | Pipelined copies | Replies are taken in order, and a short one cancels the rest. |
 | Bills correct an impossible `occurred_at` | The event keeps the trunk's value, and the checker computes the bill separately. |
 
-Three checks became less strict. `ProcessFaultTest` requires a positive `other_calls_stall_ms` only for its first fault. `SlowLeaderTest` no longer requires
-that a leader stays after one slow second. The product's checker no longer compares a signal's `ended_at` for a leg whose creation it has not seen.
+Three checks became less strict. `ProcessFaultTest` requires a positive `other_calls_stall_ms` only for its first fault. `SlowLeaderTest` requires
+that a leader stays after five slow ticks instead of ten, since the detector's threshold fell from 12 to 7. Neither check existed at 614bf55. The product's checker no longer compares a signal's `ended_at` for a leg whose creation it has not seen.

@@ -50,11 +50,24 @@ class SlowLeaderTest {
     }
 
     @Test
+    void keepsLeadershipAfterFiveSlowTicks() {
+        String leaderId = getFeedLeaderId();
+        long term = getFeedTerm();
+        setSendDelay(leaderId, 60_000);
+        traffic.runActions(250);
+        setSendDelay(leaderId, 100);
+        createCalls(4);
+
+        assertThat(getFeedTerm()).isEqualTo(term);
+    }
+
+    @Test
     void movesLeadershipAfterRepeatedPausesButNotAfterOne() {
         String leaderId = getFeedLeaderId();
+        long term = getFeedTerm();
         setSendDelay(leaderId, 20_000);
         for (int pauseCount : List.of(1, 3)) {
-            assertThat(getFeedLeaderId()).isEqualTo(leaderId);
+            assertThat(getFeedTerm()).isEqualTo(term);
             for (int count = 0; count < pauseCount; count++) {
                 createCalls(1);
                 cluster.simulation.getMachine(leaderId).pause();
