@@ -146,7 +146,7 @@ final class GroupReconciler {
     }
 
     private @Nullable String findPreferredLeader(ReplicatedLog log, Goal goal, Availability availability) {
-        if (availability.getCommitSpeed() == CommitSpeed.SLOW) {
+        if (log.getGroupId() == Groups.FEED && availability.getCommitSpeed() == CommitSpeed.SLOW) {
             for (String successorId : findSuccessors(log, goal)) {
                 if (peers.isPeerFast(successorId)) {
                     return successorId;
@@ -161,7 +161,7 @@ final class GroupReconciler {
             if (voterId.equals(nodeId)) {
                 break;
             }
-            if (peers.canReturnLeadership(voterId) && findCandidates(log).contains(voterId)) {
+            if (peers.isPeerStable(voterId) && findCandidates(log).contains(voterId)) {
                 return voterId;
             }
         }

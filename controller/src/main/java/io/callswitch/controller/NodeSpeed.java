@@ -13,7 +13,7 @@ final class NodeSpeed {
     /** A starved thread misses ticks, which count too. The cap keeps one long pause from being a slow period. */
     private static final int MAX_TICKS_PER_SAMPLE = 4;
 
-    /** A node that leads nothing has no commits to time, so each end of a hold is a trial that may delay calls. */
+    /** A node that does not lead has no commits to time, so its next leadership is a trial that may delay events. */
     private static final long MAX_COMMIT_HOLD_MICROS = 900_000_000;
 
     private final Storage storage;
@@ -34,7 +34,7 @@ final class NodeSpeed {
         syncs.addSample(storage.getSyncDelayMicros() >= SLOW_SYNC_MICROS, nowMicros);
         boolean slow = replication.pollSlowCommits();
         long missedTicks = Math.max(0, (nowMicros - previousTickMicros - tickMicros / 2) / tickMicros);
-        // After a pause, this tick can run before the leaders have counted the commits that the pause delayed.
+        // After a pause, this tick can run before the leader has reported the commits that the pause delayed.
         long sampleCount = slow ? Math.min(1 + missedTicks + uncountedMissedTicks, MAX_TICKS_PER_SAMPLE) : 1;
         for (int index = 0; index < sampleCount; index++) {
             commits.addSample(slow, nowMicros);

@@ -88,19 +88,11 @@ final class PeerAvailability {
                 && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
     }
 
-    /** Returns whether the peer can take leaderships from a node whose commits are slow. */
+    /** Returns whether the peer can take the feed from a node whose commits are slow. */
     boolean isPeerFast(String nodeId) {
         Observation observation = observations.get(nodeId);
         return observation != null
                 && observation.availability.getCommitSpeed() == CommitSpeed.FAST
-                && isPeerStable(nodeId);
-    }
-
-    /** Returns whether leaderships that are placed on the peer return to it. They do between two slow nodes too. */
-    boolean canReturnLeadership(String nodeId) {
-        Observation observation = observations.get(nodeId);
-        return observation != null
-                && (!isSlowLeader(observation.availability) || announced.getCommitSpeed() == CommitSpeed.SLOW)
                 && isPeerStable(nodeId);
     }
 

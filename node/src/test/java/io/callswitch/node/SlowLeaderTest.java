@@ -23,8 +23,7 @@ class SlowLeaderTest {
 
     @ParameterizedTest
     @ValueSource(longs = {60_000, 150_000, 300_000})
-    void delaysNoCallOnceLeadershipsHaveMoved(long delayMicros) {
-        setSendDelay("switch-3", delayMicros);
+    void delaysNoCallOnceTheFeedHasMoved(long delayMicros) {
         setSendDelay(getFeedLeaderId(), delayMicros);
         createCalls(4);
 
@@ -37,14 +36,10 @@ class SlowLeaderTest {
     }
 
     @Test
-    void returnsShardsOnceTheNodeIsFastAgain() {
+    void keepsShardsWhereTheyArePlaced() {
         List<String> placedOwnerIds = getOwnerIds();
         setSendDelay("switch-3", 100_000);
         createCalls(4);
-        assertThat(getOwnerIds()).doesNotContain("switch-3");
-
-        setSendDelay("switch-3", 100);
-        createCalls(15);
 
         assertThat(getOwnerIds()).isEqualTo(placedOwnerIds);
     }

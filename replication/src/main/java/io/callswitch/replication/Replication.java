@@ -39,7 +39,7 @@ public interface Replication {
     /** While true, this node campaigns later than its peers, so it wins only where no other replica can. */
     void setAvoidLeadership(boolean avoidLeadership);
 
-    /** Returns whether most of the active groups that this node leads have had a slow commit since the previous call. */
+    /** Returns whether a group that this node leads, and that needs immediate commits, was slow since the previous call. */
     boolean pollSlowCommits();
 
     /** Returns whether the disk has passed its witness check and every local replica has caught up. */

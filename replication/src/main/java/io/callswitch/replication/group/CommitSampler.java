@@ -11,7 +11,6 @@ final class CommitSampler {
     private long sampleIndex;
 
     private long proposedMicros;
-    private boolean appliedInTick;
     private boolean slowInTick;
 
     CommitSampler(NodeContext node) {
@@ -27,24 +26,18 @@ final class CommitSampler {
 
     void onApplied(long index) {
         if (index == sampleIndex) {
-            appliedInTick = true;
             slowInTick |= isSampleSlow();
             sampleIndex = 0;
         }
     }
 
     /**
-     * Counts the group as slow if any sample since the previous tick was.
+     * Reports slow commits if any sample since the previous tick was.
      *
      * @param hasSpareVoter whether more than a majority is reachable; otherwise one slow follower delays every commit
      */
     void onTick(boolean hasSpareVoter) {
-        if (hasSpareVoter && (slowInTick || isSampleSlow())) {
-            node.slowGroupCount++;
-        } else if (appliedInTick) {
-            node.fastGroupCount++;
-        }
-        appliedInTick = false;
+        node.commitsSlow |= hasSpareVoter && (slowInTick || isSampleSlow());
         slowInTick = false;
     }
 

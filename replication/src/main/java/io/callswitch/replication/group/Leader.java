@@ -100,10 +100,10 @@ final class Leader {
 
     long propose(ByteString payload) {
         log.appendProposal(payload);
-        commitSampler.onProposed(log.getLastIndex());
         unappliedBytes += payload.size();
         relayTree.addProposedBytes(payload.size());
         if (replica.needsImmediateCommits()) {
+            commitSampler.onProposed(log.getLastIndex());
             replica.work.requestFlush();
         } else if (log.getLastIndex() == releasedIndex + 1) {
             node.rounds.addLeader(this, /* needsLocalSync= */ voters.size() < 2);

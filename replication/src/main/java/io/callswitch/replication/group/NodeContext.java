@@ -32,8 +32,7 @@ final class NodeContext {
     final JobQueue catchUpReads;
     boolean avoidLeadership;
     int replicaCount;
-    long slowGroupCount;
-    long fastGroupCount;
+    boolean commitsSlow;
     private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
 
     NodeContext(Environment environment, Storage storage, ReplicationSettings settings, PeerExchange exchange) {

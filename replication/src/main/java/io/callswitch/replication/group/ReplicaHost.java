@@ -77,9 +77,8 @@ public final class ReplicaHost implements PeerExchange.Listener {
     }
 
     public boolean pollSlowCommits() {
-        boolean slow = node.slowGroupCount > node.fastGroupCount;
-        node.slowGroupCount = 0;
-        node.fastGroupCount = 0;
+        boolean slow = node.commitsSlow;
+        node.commitsSlow = false;
         return slow;
     }
 
