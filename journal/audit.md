@@ -218,7 +218,8 @@ during run 13, and discarded when the unchanged recorder finished on time.
 ## The audit of cb11d30
 
 It repeated every fault of run 13 on the same schedule, with the recorder, its rules and its timeouts unchanged. The cluster had TLS and default
-settings, 24 switch nodes of 3 cores, 3 sequencers of 4 and 5 gateways of 4. Five generators replaced the one.
+settings, 24 switch nodes of 3 cores, 3 sequencers of 4 and 5 gateways of 4. Five generators replaced the one. The next code change,
+`07d6d9a`, [stopped moving shards](slow-leaders.md#shards) for slow commits. It was audited only on one machine.
 
 | Run | Load | Faults | Events | Joins | The audit's actions | Violations | Longest delivery | Longest reply |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

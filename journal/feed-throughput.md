@@ -81,4 +81,5 @@ reply takes over 200 ms, since heartbeats share the connection. `CatchUpTest` co
 would block the source's core thread, and still leave each stage idle in turn.
 
 After a pause of 8 s at 100,000 events/s, a follower caught up in 2.5 s (428,000 events/s) instead of 4.5 s (284,000). That is one run each, over loopback on
-the busy 8-core machine, and includes the smaller segments. Catch-up at 250,000 events/s was not measured.
+the busy 8-core machine, and includes the smaller segments. At 250,000 events/s on 32 cores, with all four replicas on one disk,
+`cb11d30` caught up from a pause of 12 s in 5.0 s (861,000 events/s). That run had a p99 of 29 ms and 3.3 µs an event on the core thread, and all its 8.9 million events arrived in order.

@@ -144,7 +144,7 @@ whole machine idle apart from their 8 cores.
 ## Not established
 
 - Every figure is one short run. `s-p1-l0-preallocate` matched the best p99 while sharing the disk, and may win alone.
-- Kafka's highest rate is above 150,000 events/s on 8 cores, and above 400,000 on 32; the search was not run.
+- On 32 cores, Kafka [held 400,000 events/s and not 500,000](../docs/performance.md#rate). Its clients were the limit, so its brokers may carry more.
 - Whether a 500 ms session fences healthy brokers in a long run at the peak, and whether shorter ones still help.
 - The peers' events imitate callswitch's, but their compression ratios were not compared. That affects the LZ4 rows.
 - NATS had four candidates. Push consumers and more than three streams were not tried.

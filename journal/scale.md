@@ -298,3 +298,13 @@ and each had a fixed start time. Two guesses were wrong:
   40,100-40,500. Its `quiet` result was not written before the machines were released.
 
 A barrier between the runs would have avoided both.
+
+## Larger runs on one machine
+
+One run each of `ea3373d`, on the 32-core machine.
+
+| Workload | Result | Server cores |
+| --- | --- | --- |
+| The consumers of `broadcast` with the traffic of `shift-change`, `--threads 20` | p99 36 ms at 7.5 million deliveries/s | 8.6 |
+| `shift-change --nodes 24` | p50 12 ms, p99 39 ms | 18.3 |
+| `shift-change --nodes 96 --scale 0.2` | p50 9.6 ms, p99 54 ms | 19.6 |

@@ -10,10 +10,10 @@ tenants. Its heartbeats still arrived, so it kept leading, and the p99 was 2.5 s
 | Steal time, or time in the run queue | Not built. It misses a congested link, and a leader that held 150,000 events/s waited for a core 24% of the time. |
 | Late timers on the core thread | Not built. That run's bottleneck may have been the network tunnel, a separate process. |
 | Learners that lag | Not built. Overloaded gateways would move the leadership for no gain. |
-| **The time from a proposal until it is applied** | Chosen. It is the symptom itself, whatever the cause, and serves shards too. |
+| **The time from a proposal until it is applied** | Chosen. It is the symptom itself, whatever the cause. |
 
 Slow commits do not say whose fault they are, and a node that leads nothing looks fast. [The rules](../docs/replication.md#slow-leaders)
-therefore have to be harmless when the leader is not the cause:
+therefore have to be harmless when the leader is not the cause. At first they moved [shards](#shards) too:
 
 | Case | Without a rule | Rule |
 | --- | --- | --- |
@@ -61,9 +61,39 @@ The busy loops were too strong to test the detector, as with 20 loops above: an 
 Only the link's cap exercised it. The original incident, a loss of 41%, was not reproduced, and there was no run without the detector.
 Both faults were meant to start inside a measurement, but the generators were late, so they started while the load was rising.
 
-## Cost
+## Shards
 
-At the full peak on 8 cores, where everything is short of CPU, all three switch nodes counted as slow and there were about 100 transfers in
-the first minute. The p99 was 242 ms, against 225 in an earlier run without the detector.
+`cb11d30` also moved shards away from a node whose commits were slow. That helped a simulated switch node with a slow link. The guess that
+its rules made it harmless in an overload was wrong. The first sign was dismissed: at the full peak on 8 cores there were about 100 transfers
+in the first minute, but a p99 of 242 ms against 225 before.
 
-The consumers of a starved gateway stay on it, unless its syncs are slow too or it falls silent.
+Then `node-failure` on the 32-core machine had [stalls of 6.5 and 4.5 s](../docs/performance.md#failover), with 18,000 of 40,000 calls on one of three
+nodes. That host was busy: Kafka's run after it used 2.5 cores. `ea3373d` had these stalls there, in ms:
+
+| Failed process | Killed | Paused | Isolated |
+| --- | --- | --- | --- |
+| A switch node | 309, 196, 260 | 573, 545, 614 | 569, 522, 569 |
+| The feed's leader | 327, 381, 280 | 848, 856, 778 | 725, 659, 676 |
+| Kafka's leader | 1,002, 925, 933 | 736, 738, 948 | |
+
+To separate the host from the code, the first four faults of `node-failure` ran on an otherwise idle 8-core machine. Each row is one run, with 0 violations.
+
+| Scale | Moved for slow commits | Most calls on a failed node | p99, ms | First minute's p99 | Stalls |
+| --- | --- | --- | --- | --- | --- |
+| 0.6 | Nothing (`614bf55`) | 8,160 of 24,000 | 237 | 1,336 | 561-1,057 |
+| | The feed and shards (`cb11d30`) | 8,971 | 189 | 1,762 | 594-758 |
+| 0.85 | Nothing | 14,230 of 34,000 | 285 | 2,279 | 602-864 |
+| | The feed and shards | 17,953 | 322 | 6,197 | 860-1,139 |
+| | The same | **24,696** | 1,311 | 4,985 | 844-**7,147** |
+| | **Only the feed** (`07d6d9a`) | 16,187 | 299 | 2,984 | 762-983 |
+
+Near saturation, one node is slightly faster for a moment, takes the others' shards, and keeps them for their hold time. Its failure then
+moves most of the calls at once. So only the feed moves now, which shifts no load between switch nodes. The remaining imbalance probably comes from the
+older handoff for slow syncs.
+
+`reconnect-storm` on the 32-core machine had a command p99 of 318 ms with `cb11d30`, against 18 with `ea3373d`. The cause was not established. At
+scale 0.6 on 8 cores, one pair had 119 ms and a stall of 1,754 with `cb11d30`, against 87 and 1,131 with `614bf55`.
+
+## Not covered
+
+A switch node with a slow link keeps its shards. The consumers of a starved gateway stay on it, unless its syncs are slow too or it falls silent.

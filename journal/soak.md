@@ -29,6 +29,12 @@ the longest stall 0.73 s.
 Heap use includes garbage, so the lowest samples show a leak better: 130, 132, 138, 148, 138 and 146 MiB on `switch-1`, and 102, 92, 90, 90, 98 and 106
 on `gateway-1`. They do not exclude a leak of about 15 MiB an hour.
 
+## Half an hour on `cb11d30`
+
+The same load with 63 faults had 9.5 million events, no violation, a p99 of 64 ms and a longest stall of 1.2 s. The slowest recovery of a node took 12.6 s.
+The median RSS of each 6 minutes was 750, 569, 669, 618 and 620 MiB on `switch-1`, and 688, 748, 801, 863 and 796 on `gateway-1`. Their disk use and
+file descriptors were level.
+
 ## Two earlier, shorter runs
 
 `scripts/soak --scale 0.4`: 16,000 calls, 2,000 events/s and 300 consumers, with six nodes and the generator on one 8-core machine.
