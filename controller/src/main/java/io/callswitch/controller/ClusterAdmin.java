@@ -4,6 +4,7 @@ import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
@@ -15,6 +16,7 @@ import io.callswitch.runtime.Scheduler;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,7 @@ public final class ClusterAdmin {
     private final ChangeSubmitter submitter;
     private final ReportCollector collector;
     private final ControllerSettings settings;
-    private final int shardCount;
+    private final IntSupplier shardCount;
 
     ClusterAdmin(
             Environment environment,
@@ -41,7 +43,7 @@ public final class ClusterAdmin {
             ChangeSubmitter submitter,
             ReportCollector collector,
             ControllerSettings settings,
-            int shardCount) {
+            IntSupplier shardCount) {
         this.localNodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
         this.replica = replica;
@@ -53,8 +55,8 @@ public final class ClusterAdmin {
 
     /** Asks every reachable node for its current figures. Works without the controller's majority. */
     public void readStatus(Consumer<ClusterStatus> callback) {
-        collector.collectReports(
-                reports -> callback.accept(ClusterStatus.create(replica.getTopology(), shardCount, reports)));
+        collector.collectReports(reports ->
+                callback.accept(ClusterStatus.create(replica.getTopology(), shardCount.getAsInt(), reports)));
     }
 
     /** Succeeds once the node leads no group, serves no stream and can stop without costing a group its majority. */
@@ -86,6 +88,14 @@ public final class ClusterAdmin {
                 ? null
                 : "the replicas of node " + nodeId + " are still moving";
         changeTopology(topology -> TopologyChanges.startRemoval(topology, nodeId), completion, callback);
+    }
+
+    /** Sets the explicit values of {@code changes} together, and keeps the other settings. */
+    public void changeSettings(ClusterSettings changes, Consumer<Result<Long>> callback) {
+        changeState(
+                _ -> ControllerChange.newBuilder().addAllSettings(SettingsRegistry.encodeValues(changes)),
+                Completion.IMMEDIATE,
+                callback);
     }
 
     public void addToken(TokenRecord token, Consumer<Result<Long>> callback) {

@@ -5,10 +5,12 @@ import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Channel;
@@ -35,7 +37,7 @@ public final class Controller implements ClusterView {
     private final Environment environment;
     private final Replication replication;
     private final ControllerSettings settings;
-    private final int shardCount;
+    private final SettingsRegistry clusterSettings;
     private final ControllerReplica replica;
     private final ChangeSubmitter submitter;
     private final ReportCollector collector;
@@ -49,6 +51,7 @@ public final class Controller implements ClusterView {
     private final List<Runnable> changeListeners = new ArrayList<>();
     private List<ClusterNode> nodes = List.of();
     private Availability availability = Availability.getDefaultInstance();
+    private int shardCount;
     private boolean stopping;
     private boolean handingOff;
 
@@ -63,11 +66,10 @@ public final class Controller implements ClusterView {
             Storage storage,
             Replication replication,
             ControllerSettings settings,
-            int shardCount) {
+            ClusterSettings settingSeeds) {
         this.environment = environment;
         this.replication = replication;
         this.settings = settings;
-        this.shardCount = shardCount;
         replica = new ControllerReplica(storage);
         submitter = new ChangeSubmitter(environment, replication, replica, settings);
         collector = new ReportCollector(
@@ -76,20 +78,24 @@ public final class Controller implements ClusterView {
                 replica,
                 settings,
                 queryId -> ControllerMessage.newBuilder().setReportQueryId(queryId));
+        clusterSettings = new SettingsRegistry(settingSeeds, replica, submitter, collector);
         recovery = new ClusterRecovery(environment, replication, replica, settings);
         speed = new NodeSpeed(storage, replication, settings.tickMicros());
         peers = new PeerAvailability(environment, replication, settings);
         reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings);
-        admin = new ClusterAdmin(environment, replica, submitter, collector, settings, shardCount);
+        admin = new ClusterAdmin(environment, replica, submitter, collector, settings, this::getShardCount);
     }
 
     /** Connects to the stored peers. Call it before {@link Replication#start}, whose witness check needs them. */
     public void start(NodeActivity activity) {
-        connectPeers(replica.readStoredState().getTopology());
+        Topology storedTopology = replica.readStoredState().getTopology();
+        shardCount = Topologies.countShards(storedTopology);
+        connectPeers(storedTopology);
         CycleEndTask topologyUpdate = new CycleEndTask(environment.scheduler(), this::applyTopology);
         replica.addListener(() -> {
             tokens.setTokens(replica.getState().getTokensList());
+            shardCount = Topologies.countShards(replica.getTopology());
             topologyUpdate.requestRun();
         });
         environment
@@ -175,6 +181,17 @@ public final class Controller implements ClusterView {
     }
 
     @Override
+    public ClusterSettings getSettings() {
+        return clusterSettings.getSettings();
+    }
+
+    @Override
+    public boolean hasCurrentSettings() {
+        ReplicatedLog log = replication.getLog(Groups.CONTROLLER);
+        return clusterSettings.isSeeded() && log != null && log.isCaughtUp();
+    }
+
+    @Override
     public List<ClusterNode> getNodes() {
         return nodes;
     }
@@ -228,6 +245,7 @@ public final class Controller implements ClusterView {
                 .setQueryId(queryId)
                 .setStateVersion(replica.getState().getVersion())
                 .setAvailability(availability)
+                .addAllSettingSeeds(clusterSettings.encodeLocalSeeds())
                 .setCallCount(activity.getCallCount())
                 .setRecoveringShardCount(activity.getRecoveringShardCount())
                 .setConsumerCount(activity.getConsumerCount())
@@ -288,6 +306,9 @@ public final class Controller implements ClusterView {
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);
         monitor.onTick(nowMicros, isOnline());
+        if (environment.nodeId().equals(replication.getLeaderId(Groups.CONTROLLER))) {
+            clusterSettings.seedMissingValues();
+        }
     }
 
     private void updateAvailability(long nowMicros) {

@@ -37,6 +37,8 @@ final class ControllerReplica {
         }
         ControllerState.Builder result =
                 state.toBuilder().setVersion(state.getVersion() + 1).clearTokens();
+        result.clearSettings()
+                .addAllSettings(SettingsRegistry.mergeValues(state.getSettingsList(), change.getSettingsList()));
         if (change.hasTopology()) {
             result.setTopology(change.getTopology());
         }

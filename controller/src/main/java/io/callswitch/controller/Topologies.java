@@ -29,6 +29,12 @@ final class Topologies {
         return member.getNode().getRolesList().contains(role);
     }
 
+    static int countShards(Topology topology) {
+        return (int) topology.getPlacementsList().stream()
+                .filter(placement -> Groups.isShard(placement.getGroupId()))
+                .count();
+    }
+
     /** Returns the role whose nodes can be voters of a group. */
     static Role getVoterRole(int groupId) {
         return groupId == Groups.FEED ? Role.SEQUENCER : Role.SWITCH;

@@ -1,6 +1,7 @@
 package io.callswitch.controller;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
@@ -45,7 +46,8 @@ final class ControllerCluster {
     }
 
     static boolean isBalanced(ClusterStatus status) {
-        return status.offlineShardCount() == 0
+        return status.shardCount() == SHARD_COUNT
+                && status.offlineShardCount() == 0
                 && status.nodes().stream()
                         .allMatch(node -> node.state() == ClusterStatus.State.ONLINE
                                 && node.ownedShardCount()
@@ -60,7 +62,7 @@ final class ControllerCluster {
             var replication = new RaftReplication(environment, storage, ReplicationSettings.createSmall());
             replications.put(number, replication);
             var settings = ControllerSettings.createDefault().withLostNodeTimeoutMicros(20_000_000);
-            var controller = new Controller(environment, storage, replication, settings, SHARD_COUNT);
+            var controller = new Controller(environment, storage, replication, settings, ClusterSettings.DEFAULTS);
             controller.start(new IdleRole());
             replication.start(
                     log -> log.getGroupId() == Groups.CONTROLLER ? controller.createStateMachine() : new IdleRole());

@@ -4,12 +4,15 @@ import io.callswitch.controller.Controller;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedReplica;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.RaftReplication;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.CallRequests;
@@ -27,6 +30,7 @@ public final class Node {
     private final Environment environment;
     private final NodeSettings settings;
     private final boolean firstStartOfCluster;
+    private final DiskBudget diskBudget;
     private final Replication replication;
     private final Controller controller;
     private final CallRequests callRequests;
@@ -45,8 +49,9 @@ public final class Node {
         this.settings = settings;
         Storage storage = WalStorage.open(environment, settings.storage());
         firstStartOfCluster = storage.getRecoveredPosition().bootCount() == Genesis.BOOT_COUNT;
+        diskBudget = new DiskBudget(environment);
         replication = new RaftReplication(environment, storage, settings.replication());
-        controller = new Controller(environment, storage, replication, settings.controller(), shardCount);
+        controller = new Controller(environment, storage, replication, settings.controller(), createSeeds(settings));
         callRequests = new CallRequests(environment, replication, controller, settings.shard());
         shards = roles.contains(Role.SWITCH)
                 ? new ShardHost(environment, replication, controller, callRequests, settings.shard())
@@ -87,6 +92,10 @@ public final class Node {
         return controller;
     }
 
+    public DiskBudget getDiskBudget() {
+        return diskBudget;
+    }
+
     public Replication getReplication() {
         return replication;
     }
@@ -105,6 +114,17 @@ public final class Node {
                 environment.scheduler().getMonotonicMicros()
                         + settings.controller().stopTimeoutMicros(),
                 callback);
+    }
+
+    private static ClusterSettings createSeeds(NodeSettings settings) {
+        return ClusterSettings.DEFAULTS
+                .withValue(
+                        ClusterSetting.REQUEST_ID_LIFETIME,
+                        settings.shard().retention().outcomeMicros())
+                .withValue(
+                        ClusterSetting.CREATION_ID_LIFETIME,
+                        settings.shard().retention().creationMicros())
+                .withValue(ClusterSetting.TRUNK_TIMEOUT, settings.shard().trunkTimeoutMicros());
     }
 
     private Gateway createGateway(FeedReplica feedReplica, List<Scheduler> deliverySchedulers) {
@@ -132,11 +152,10 @@ public final class Node {
         if (log.getGroupId() == Groups.FEED && feed != null) {
             return feed.createStateMachine(log);
         }
-        if (Groups.isShard(log.getGroupId()) && log.getGroupId() < controller.getShardCount() && shards != null) {
+        if (Groups.isShard(log.getGroupId()) && shards != null) {
             return shards.createStateMachine(log);
         }
-        throw new IllegalStateException(
-                "node %s is a member of group %d, which its configured roles and shard_count exclude"
-                        .formatted(environment.nodeId(), log.getGroupId()));
+        throw new IllegalStateException("node %s is a member of group %d, which its configured roles exclude"
+                .formatted(environment.nodeId(), log.getGroupId()));
     }
 }

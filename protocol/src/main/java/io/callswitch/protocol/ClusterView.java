@@ -5,8 +5,21 @@ import java.util.List;
 
 /** What one node knows of the controller's state. It stays available while the controller is down. */
 public interface ClusterView {
-    /** Returns the shard count, which is fixed when the cluster is created. */
+    /** Returns the shard count, which is fixed when the cluster is created, or 0 while the disk has no state. */
     int getShardCount();
+
+    /**
+     * Returns the settings. Nodes learn of a change at different times, so a state machine must not read them while it
+     * applies an entry: the leader puts the value, or its effect, in the entry.
+     */
+    default ClusterSettings getSettings() {
+        return ClusterSettings.DEFAULTS;
+    }
+
+    /** Returns whether {@link #getSettings} is seeded and follows the controller's leader. Until then, delete nothing by it. */
+    default boolean hasCurrentSettings() {
+        return false;
+    }
 
     /** Returns the members, lowest node id first. Empty until a node with an empty disk has caught up. */
     List<ClusterNode> getNodes();
