@@ -8,7 +8,7 @@ import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.Result;
 import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.Replication;
-import io.callswitch.replication.proto.GroupRestart;
+import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StorageReport;
 import io.callswitch.runtime.Environment;
@@ -110,11 +110,11 @@ public final class ClusterRecovery {
                     "no majority of the switch nodes reserved generation " + requested.getGeneration());
         }
         LOG.warn("Recovering {} groups in generation {}", plan.groups().size(), requested.getGeneration());
-        groups.restartGroups(plan.groups().stream()
-                .map(group -> GroupRestart.newBuilder()
+        groups.seedGroups(plan.groups().stream()
+                .map(group -> GroupSeed.newBuilder()
                         .setGroupId(group.groupId())
                         .setGeneration(requested.getGeneration())
-                        .setSeedStorageId(group.seedStorageId())
+                        .setStorageId(group.seedStorageId())
                         .setCommitIndex(group.commitIndex())
                         .build())
                 .toList());

@@ -1,13 +1,13 @@
 package io.callswitch.replication;
 
-import io.callswitch.replication.proto.GroupRestart;
+import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StorageReport;
 import java.util.List;
 
-/** One node's part in restarting groups that have lost a majority of their disks. */
+/** One node's part in recovering groups whose majority of disks is lost or restored. */
 public interface GroupRecovery {
-    /** Describes each stored replica, including those that a restart has closed. */
+    /** Describes each stored replica, including those that a recovery has closed. */
     StorageReport inspectStorage();
 
     /**
@@ -16,6 +16,12 @@ public interface GroupRecovery {
      */
     void reserveGeneration(Reservation reservation, Runnable callback);
 
-    /** Spreads {@code restarts} to every node. Their generation must be reserved on a majority of the switch nodes. */
-    void restartGroups(List<GroupRestart> restarts);
+    /** Spreads {@code seeds} to every node. Their generation must be reserved on a majority of the switch nodes. */
+    void seedGroups(List<GroupSeed> seeds);
+
+    /** Returns whether the disk has passed its witness check, but its replicas stay closed because it is a copy. */
+    boolean isWaitingAsCopy();
+
+    /** Opens the replicas of a copy, of which the operator knows that it holds the original's last state. */
+    void confirmMove();
 }

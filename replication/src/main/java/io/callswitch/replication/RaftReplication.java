@@ -3,6 +3,8 @@ package io.callswitch.replication;
 import io.callswitch.replication.group.ReplicaHost;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
+import io.callswitch.replication.recovery.NodeRecovery;
+import io.callswitch.replication.recovery.RecoveryState;
 import io.callswitch.runtime.Environment;
 import io.callswitch.storage.Storage;
 import java.util.Collection;
@@ -14,18 +16,24 @@ import org.jspecify.annotations.Nullable;
 public final class RaftReplication implements Replication {
     private final Environment environment;
     private final ReplicaHost host;
+    private final NodeRecovery recovery;
     private final PeerExchange exchange;
 
     /** Takes a recovered {@code storage} that is not active yet. {@link #start} activates it. */
     public RaftReplication(Environment environment, Storage storage, ReplicationSettings settings) {
         this.environment = environment;
-        this.host = new ReplicaHost(environment, storage, settings);
+        var recoveryState = new RecoveryState(environment, storage);
+        this.host = new ReplicaHost(environment, storage, settings, recoveryState, recoveryState);
+        this.recovery = new NodeRecovery(environment, storage, recoveryState, host);
         this.exchange = host.getExchange();
     }
 
     @Override
     public void start(StateMachine.Factory factory) {
-        environment.scheduler().execute(() -> host.start(factory));
+        environment.scheduler().execute(() -> {
+            recovery.start();
+            host.start(factory);
+        });
     }
 
     @Override
@@ -89,6 +97,6 @@ public final class RaftReplication implements Replication {
 
     @Override
     public GroupRecovery getRecovery() {
-        return host.getRecovery();
+        return recovery;
     }
 }

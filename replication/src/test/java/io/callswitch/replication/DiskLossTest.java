@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.replication.group.Members;
 import io.callswitch.replication.group.RaftLog;
 import io.callswitch.replication.proto.GroupMember;
-import io.callswitch.replication.proto.GroupRestart;
+import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.StorageReport;
 import io.callswitch.replication.proto.StoredReplica;
 import io.callswitch.storage.Storage;
@@ -202,10 +202,10 @@ class DiskLossTest {
     private StoredReplica recoverGroup(String nodeId) {
         GroupRecovery recovery = scenario.cluster.getNode(nodeId).replication().getRecovery();
         StorageReport report = recovery.inspectStorage();
-        recovery.restartGroups(List.of(GroupRestart.newBuilder()
+        recovery.seedGroups(List.of(GroupSeed.newBuilder()
                 .setGroupId(GROUP)
                 .setGeneration(1)
-                .setSeedStorageId(report.getStorageId())
+                .setStorageId(report.getStorageId())
                 .build()));
         return report.getReplicas(0);
     }

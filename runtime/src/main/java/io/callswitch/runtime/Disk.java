@@ -34,6 +34,9 @@ public interface Disk {
 
     void syncDirectory(String path);
 
+    /** Returns an id that a file keeps through writes, renames and reboots, and that a copy of it does not have. */
+    String getFileId(String path);
+
     long getFreeBytes();
 
     /** Returns the size of the file system, which does not change when other programs fill it. */

@@ -24,6 +24,7 @@ public final class SimulatedDisk implements Disk {
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long operationsUntilPowerLoss = NO_POWER_LOSS;
     private long operationCount;
+    private int copyCount;
     private boolean stalled;
     private boolean syncFailing;
 
@@ -73,6 +74,11 @@ public final class SimulatedDisk implements Disk {
     public void syncDirectory(String path) {
         beginSync(path);
         tree.syncDirectory(path);
+    }
+
+    @Override
+    public String getFileId(String path) {
+        return "copy " + copyCount;
     }
 
     @Override
@@ -175,6 +181,12 @@ public final class SimulatedDisk implements Disk {
     /** Replaces the content with a backup, which stays usable. The machine must have no process. */
     public void restoreBackup(Backup backup) {
         tree = backup.tree.createSyncedCopy();
+    }
+
+    /** Like {@link #restoreBackup}, but copies the files instead of the disk's blocks, so they get other ids. */
+    public void restoreFiles(Backup backup) {
+        restoreBackup(backup);
+        copyCount++;
     }
 
     void losePower() {

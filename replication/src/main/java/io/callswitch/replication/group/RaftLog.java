@@ -56,7 +56,7 @@ public final class RaftLog {
         membersListener = listener;
     }
 
-    GroupStore getStore() {
+    public GroupStore getStore() {
         return store;
     }
 
@@ -167,7 +167,7 @@ public final class RaftLog {
                 LogEntry.newBuilder().setTerm(currentTerm).setPayload(payload).build());
     }
 
-    void truncateAfter(long index) {
+    public void truncateAfter(long index) {
         store.truncateAfter(index);
         configurations.tailMap(index, false).clear();
         updateMembers();

@@ -1,14 +1,13 @@
 package io.callswitch.replication.group;
 
-import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.replication.peer.Liveness;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
+import io.callswitch.replication.peer.RecoveryGossip;
 import io.callswitch.replication.proto.GroupMessage;
-import io.callswitch.replication.proto.GroupRestart;
 import io.callswitch.replication.proto.GroupVoters;
 import io.callswitch.replication.proto.RemovalReply;
 import io.callswitch.runtime.CycleEndTask;
@@ -27,28 +26,32 @@ public final class ReplicaHost implements PeerExchange.Listener {
     private final PeerExchange exchange;
     private final NodeContext node;
     private final CycleEndTask membersTask;
-    private final ReplicaRecovery recovery;
+    private final ReplicaGate gate;
     private final Int2ObjectMap<Replica> replicasById = new Int2ObjectOpenHashMap<>();
     private final List<GroupVoters> committedVotersAtStart = new ArrayList<>();
     private List<Replica> replicas = List.of();
     private StateMachine.@Nullable Factory factory;
-    private boolean restartsPending;
+    private boolean refreshPending;
 
-    public ReplicaHost(Environment environment, Storage storage, ReplicationSettings settings) {
-        this.exchange = new PeerExchange(environment, storage, settings.timing(), this);
+    public ReplicaHost(
+            Environment environment,
+            Storage storage,
+            ReplicationSettings settings,
+            ReplicaGate gate,
+            RecoveryGossip gossip) {
+        this.exchange = new PeerExchange(environment, storage, settings.timing(), gossip, this);
         this.node = new NodeContext(environment, storage, settings, exchange);
-        this.recovery = new ReplicaRecovery(environment.nodeId(), storage, exchange.getRestarts());
+        this.gate = gate;
         this.membersTask = new CycleEndTask(environment.scheduler(), this::publishMembers);
     }
 
     public void start(StateMachine.Factory stateMachineFactory) {
         factory = stateMachineFactory;
-        exchange.getRestarts().loadTable();
         List<GroupVoters> voters = new ArrayList<>();
         List<Liveness.Group> members = new ArrayList<>();
         for (int groupId : getStoredGroupIds(node.storage)) {
             RaftLog log = loadLog(groupId);
-            if (recovery.isCurrent(groupId, log.getTerm())) {
+            if (gate.isCurrent(groupId, log.getTerm())) {
                 voters.add(log.describeVotersAt(log.getMembersIndex()));
                 committedVotersAtStart.add(log.describeVotersAt(log.getCommitIndex()));
                 members.add(new Liveness.Group(log.getMembers().getAll(), /* hasTimeCriticalLearners= */ false));
@@ -57,13 +60,7 @@ public final class ReplicaHost implements PeerExchange.Listener {
         exchange.getLiveness().setGroupMembers(members);
         exchange.start(voters, () -> {
             node.storage.setCompactionListener(this::requestSnapshot);
-            for (int groupId : getStoredGroupIds(node.storage)) {
-                RaftLog log = loadLog(groupId);
-                if (recovery.isCurrent(groupId, log.getTerm())) {
-                    openReplica(groupId, log);
-                }
-            }
-            onRestartsChanged();
+            refreshReplicas();
             membersTask.requestRun();
         });
         node.scheduler.scheduleRepeating(node.settings.timing().tickMicros(), this::onTick);
@@ -86,10 +83,6 @@ public final class ReplicaHost implements PeerExchange.Listener {
         node.avoidLeadership = avoidLeadership;
     }
 
-    public GroupRecovery getRecovery() {
-        return recovery;
-    }
-
     public PeerExchange getExchange() {
         return exchange;
     }
@@ -107,7 +100,9 @@ public final class ReplicaHost implements PeerExchange.Listener {
     public void onGroupMessage(Peer sender, GroupMessage message) {
         int groupId = message.getGroupId();
         Replica replica = replicasById.get(groupId);
-        if (!recovery.isCurrent(groupId, message.getTerm()) || (replica != null && replica.isRemoved())) {
+        if (!gate.canOpenReplicas()
+                || !gate.isCurrent(groupId, message.getTerm())
+                || (replica != null && replica.isRemoved())) {
             return;
         }
         if (replica != null) {
@@ -135,7 +130,7 @@ public final class ReplicaHost implements PeerExchange.Listener {
     /** Opens a replica for a leader of {@code term}, unless this node was removed in a later term. */
     private @Nullable Replica openForLeader(int groupId, long term) {
         RaftLog log = loadLog(groupId);
-        if (!recovery.isCurrent(groupId, log.getTerm())) {
+        if (!gate.isCurrent(groupId, log.getTerm())) {
             log.clear(new LogPosition(0, 0));
             log = loadLog(groupId);
         }
@@ -158,32 +153,34 @@ public final class ReplicaHost implements PeerExchange.Listener {
         replicas.forEach(Replica::onPeersChanged);
     }
 
-    @Override
-    public void onRestartsChanged() {
-        restartsPending = false;
-        for (GroupRestart restart : exchange.getRestarts().getRestarts()) {
-            Replica replica = replicasById.get(restart.getGroupId());
-            if (replica == null || closeIfSuperseded(replica)) {
-                RaftLog log = loadLog(restart.getGroupId());
-                if (recovery.restartIfSeed(restart, log)) {
-                    openReplica(restart.getGroupId(), log);
+    /** Closes the replicas of earlier generations, and opens the stored replicas that the gate admits. */
+    public void refreshReplicas() {
+        refreshPending = false;
+        if (!exchange.isStarted() || !gate.canOpenReplicas()) {
+            return;
+        }
+        replicas.forEach(this::closeIfSuperseded);
+        gate.seedLogs(groupId -> !replicasById.containsKey(groupId));
+        for (int groupId : getStoredGroupIds(node.storage)) {
+            if (!replicasById.containsKey(groupId)) {
+                RaftLog log = loadLog(groupId);
+                if (gate.isCurrent(groupId, log.getTerm())) {
+                    openReplica(groupId, log);
                 }
             }
         }
     }
 
-    /** Returns whether the replica is of an earlier generation and has released its store. */
-    private boolean closeIfSuperseded(Replica replica) {
-        if (recovery.isCurrent(replica.getGroupId(), replica.getTerm())) {
-            return false;
+    private void closeIfSuperseded(Replica replica) {
+        if (gate.isCurrent(replica.getGroupId(), replica.getTerm())) {
+            return;
         }
         replica.close();
         if (replica.isWritingSnapshot()) {
-            restartsPending = true;
-            return false;
+            refreshPending = true;
+        } else {
+            dropReplica(replica);
         }
-        dropReplica(replica);
-        return true;
     }
 
     private void dropReplica(Replica replica) {
@@ -194,8 +191,8 @@ public final class ReplicaHost implements PeerExchange.Listener {
 
     private void onTick() {
         exchange.onTick();
-        if (restartsPending) {
-            onRestartsChanged();
+        if (refreshPending) {
+            refreshReplicas();
         }
         if (node.isDiskStalled()) {
             // The leaders of idle groups step down too.

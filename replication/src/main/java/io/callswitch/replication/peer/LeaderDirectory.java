@@ -23,7 +23,7 @@ public final class LeaderDirectory {
     private final String localNodeId;
     private final PeerTable peers;
     private final Outbox outbox;
-    private final RestartTable restarts;
+    private final RecoveryGossip recovery;
     private final CycleEndTask notificationTask;
     private final Int2LongMap localTerms = new Int2LongOpenHashMap();
     private final IntSet localStartingGroupIds = new IntOpenHashSet();
@@ -34,8 +34,8 @@ public final class LeaderDirectory {
 
     private record Claim(String nodeId, long term, boolean starting) {}
 
-    LeaderDirectory(Environment environment, PeerTable peers, Outbox outbox, RestartTable restarts) {
-        this.restarts = restarts;
+    LeaderDirectory(Environment environment, PeerTable peers, Outbox outbox, RecoveryGossip recovery) {
+        this.recovery = recovery;
         this.localNodeId = environment.nodeId();
         this.peers = peers;
         this.outbox = outbox;
@@ -76,7 +76,7 @@ public final class LeaderDirectory {
     }
 
     Announcement createAnnouncement() {
-        var announcement = Announcement.newBuilder().setVersion(version).addAllRestarts(restarts.getRestarts());
+        var announcement = Announcement.newBuilder().setVersion(version).addAllSeeds(recovery.getSeeds());
         for (Int2LongMap.Entry entry : localTerms.int2LongEntrySet()) {
             announcement.addGroups(LedGroup.newBuilder()
                     .setGroupId(entry.getIntKey())
@@ -88,7 +88,7 @@ public final class LeaderDirectory {
 
     /** Returns whether the led groups or their terms changed. */
     boolean replaceAnnouncement(Peer peer, Announcement announcement) {
-        restarts.addRestarts(announcement.getRestartsList());
+        recovery.addSeeds(announcement.getSeedsList());
         Int2LongMap previousTerms = peer.ledTerms;
         peer.announcementVersion = announcement.getVersion();
         peer.ledTerms = new Int2LongOpenHashMap(announcement.getGroupsCount());
@@ -114,7 +114,7 @@ public final class LeaderDirectory {
         sendAnnouncement();
     }
 
-    void sendAnnouncement() {
+    public void sendAnnouncement() {
         version++;
         for (Peer peer : peers.getPeers()) {
             if (peer.intervalTicks > 0) {

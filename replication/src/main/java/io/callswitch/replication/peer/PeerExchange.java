@@ -22,7 +22,7 @@ public final class PeerExchange {
     private final Outbox outbox;
     private final LeaderDirectory directory;
     private final Liveness liveness;
-    private final RestartTable restarts;
+    private final RecoveryGossip recovery;
     private final ClusterClock clock;
     private final WitnessedPositions witnessedPositions;
     private final WitnessCheck witnessCheck;
@@ -36,27 +36,25 @@ public final class PeerExchange {
         /** Called after a peer's reachability, storage id or announcement has changed. */
         void onPeersChanged();
 
-        /** Called after a group has got a new generation, once the groups are open. */
-        void onRestartsChanged();
-
         /** Returns the voters at the commit index of each local group, also before the groups are open. */
         List<GroupVoters> getCommittedVoters();
     }
 
-    public PeerExchange(Environment environment, Storage storage, Timing timing, Listener listener) {
+    public PeerExchange(
+            Environment environment, Storage storage, Timing timing, RecoveryGossip recovery, Listener listener) {
         this.environment = environment;
         this.storage = storage;
         this.listener = listener;
         this.outbox = new Outbox(environment, this::createHeader);
-        this.restarts = new RestartTable(storage, this::onRestartsChanged);
+        this.recovery = recovery;
         this.clock = new ClusterClock(environment.scheduler(), peers);
-        this.directory = new LeaderDirectory(environment, peers, outbox, restarts);
+        this.directory = new LeaderDirectory(environment, peers, outbox, recovery);
         this.liveness = new Liveness(environment, timing, peers, outbox, directory, () -> {
             clock.updateMedian();
             listener.onPeersChanged();
         });
         this.witnessedPositions = new WitnessedPositions(storage);
-        this.witnessCheck = new WitnessCheck(environment, storage, peers, timing.witnessTicks());
+        this.witnessCheck = new WitnessCheck(environment, storage, peers, recovery, timing.witnessTicks());
         environment
                 .metrics()
                 .registerCounter(
@@ -75,7 +73,6 @@ public final class PeerExchange {
         environment.network().addConnectionListener(liveness);
 
         witnessCheck.start(storedGroups, () -> {
-            restarts.startSaving();
             witnessedPositions.startSaving();
             callback.run();
             peers.getPeers().forEach(outbox::sendHeartbeat);
@@ -108,19 +105,13 @@ public final class PeerExchange {
         return liveness;
     }
 
-    public RestartTable getRestarts() {
-        return restarts;
+    /** Forgets the peers' positions, which a restore of their directories has moved back. */
+    public void clearWitnessedPositions() {
+        witnessedPositions.clearPositions();
     }
 
     public ClusterClock getClock() {
         return clock;
-    }
-
-    private void onRestartsChanged() {
-        directory.sendAnnouncement();
-        if (isStarted()) {
-            listener.onRestartsChanged();
-        }
     }
 
     private PeerBatch.Builder createHeader(Peer peer) {
@@ -137,6 +128,7 @@ public final class PeerExchange {
         if (peer.heartbeatQueued) {
             batch.setHeartbeat(liveness.createHeartbeat(peer)
                     .setStarted(isStarted())
+                    .setUnconfirmedCopy(recovery.isUnconfirmedCopy())
                     .addAllCommittedVoters(peer.heard && !peer.started ? listener.getCommittedVoters() : List.of())
                     .setWallMicros(environment.scheduler().getWallMicros())
                     .setWitnessedPosition(witnessedPositions.getPosition(peer.storageId)));

@@ -23,6 +23,7 @@ public final class WitnessCheck {
     private final String localNodeId;
     private final Storage storage;
     private final PeerTable peers;
+    private final RecoveryGossip recovery;
     private final Set<String> answeredNodeIds = new HashSet<>();
 
     /** For each stored group, its stored voters, or later ones that a peer knows to be committed. */
@@ -41,10 +42,11 @@ public final class WitnessCheck {
         PASSED
     }
 
-    WitnessCheck(Environment environment, Storage storage, PeerTable peers, int timeoutTicks) {
+    WitnessCheck(Environment environment, Storage storage, PeerTable peers, RecoveryGossip recovery, int timeoutTicks) {
         this.localNodeId = environment.nodeId();
         this.storage = storage;
         this.peers = peers;
+        this.recovery = recovery;
         this.remainingTicks = timeoutTicks;
         answeredNodeIds.add(localNodeId);
         environment.metrics().registerCounter("disk_rollbacks", "Old disks found by witnesses.", () -> rollbackCount);
@@ -94,6 +96,11 @@ public final class WitnessCheck {
         }
         if (position.getBootCount() > localPosition.bootCount()
                 || position.getBatchNumber() > localPosition.batchNumber()) {
+            // Copies of a running cluster witness each other's later states, so a quarantine could leave no seed.
+            if (heartbeat.getUnconfirmedCopy() && recovery.markOutdatedIfCopy()) {
+                countAnswer(peer, heartbeat);
+                return;
+            }
             handleRollback("The disk of %s was rolled back: it has boot %d, batch %d, but %s has seen boot %d, batch %d"
                     .formatted(
                             localNodeId,
@@ -102,7 +109,13 @@ public final class WitnessCheck {
                             peer.getNodeId(),
                             position.getBootCount(),
                             position.getBatchNumber()));
-        } else if (state == State.CHECKING) {
+        } else {
+            countAnswer(peer, heartbeat);
+        }
+    }
+
+    private void countAnswer(Peer peer, Heartbeat heartbeat) {
+        if (state == State.CHECKING) {
             answeredNodeIds.add(peer.getNodeId());
             for (GroupVoters voters : heartbeat.getCommittedVotersList()) {
                 latestVotersByGroupId.computeIfPresent(voters.getGroupId(), (_, known) -> selectLater(known, voters));

@@ -34,6 +34,14 @@ final class WitnessedPositions {
         slots.values().forEach(this::saveSlot);
     }
 
+    void clearPositions() {
+        slots.clear();
+        storage.getValues().keySet().stream()
+                .filter(key -> key.startsWith(KEY_PREFIX))
+                .toList()
+                .forEach(key -> storage.putValue(key, ByteString.EMPTY));
+    }
+
     DiskPosition getPosition(long storageId) {
         return getSlot(storageId).position;
     }

@@ -125,6 +125,16 @@ public final class FileDisk implements Disk, AutoCloseable {
         runUnchecked("sync", directory, () -> forceDirectory(directory));
     }
 
+    /** Omits the device number, which can change at a reboot. The creation time covers a reused inode number. */
+    @Override
+    public String getFileId(String path) {
+        Path file = root.resolve(path);
+        return callUnchecked(
+                "read the attributes of",
+                file,
+                () -> Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "creationTime"));
+    }
+
     @Override
     public long getFreeBytes() {
         return callUnchecked("read the free space of", root, fileStore::getUsableSpace);

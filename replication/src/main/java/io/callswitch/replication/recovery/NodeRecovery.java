@@ -1,0 +1,85 @@
+package io.callswitch.replication.recovery;
+
+import io.callswitch.replication.GroupRecovery;
+import io.callswitch.replication.group.RaftLog;
+import io.callswitch.replication.group.ReplicaHost;
+import io.callswitch.replication.proto.GroupSeed;
+import io.callswitch.replication.proto.Reservation;
+import io.callswitch.replication.proto.StorageReport;
+import io.callswitch.replication.proto.StoredReplica;
+import io.callswitch.runtime.Environment;
+import io.callswitch.storage.Storage;
+import java.util.List;
+
+/** Implements {@link GroupRecovery} on a node's stored replicas. */
+public final class NodeRecovery implements GroupRecovery {
+    private final Storage storage;
+    private final RecoveryState state;
+    private final ReplicaHost host;
+    private final CopyCheck copyCheck;
+
+    public NodeRecovery(Environment environment, Storage storage, RecoveryState state, ReplicaHost host) {
+        this.storage = storage;
+        this.state = state;
+        this.host = host;
+        this.copyCheck = new CopyCheck(environment, storage, state, host);
+    }
+
+    /** Call it before {@link ReplicaHost#start}. */
+    public void start() {
+        state.loadState(() -> {
+            host.getExchange().getDirectory().sendAnnouncement();
+            host.refreshReplicas();
+        });
+        copyCheck.start();
+    }
+
+    @Override
+    public StorageReport inspectStorage() {
+        var report = StorageReport.newBuilder()
+                .setStorageId(storage.getStorageId())
+                .setReservation(state.getReservation())
+                .setUnconfirmedCopy(state.isUnconfirmedCopy())
+                .setOutdatedCopy(state.isOutdatedCopy());
+        for (int groupId : ReplicaHost.getStoredGroupIds(storage)) {
+            var log = new RaftLog(groupId, storage.openGroup(groupId));
+            boolean superseded = !state.isCurrent(groupId, log.getTerm());
+            // Entries that one recovery has given up must not return with the next.
+            if (!superseded || log.getCommitIndex() <= state.getSeed(groupId).getCommitIndex()) {
+                report.addReplicas(StoredReplica.newBuilder()
+                        .setGroupId(groupId)
+                        .setSuperseded(superseded)
+                        .setCommitIndex(log.getCommitIndex())
+                        .setCommitTerm(log.getStore().getTerm(log.getCommitIndex()))
+                        .addAllVoters(log.getMembers().getVoters()));
+            }
+        }
+        return report.build();
+    }
+
+    @Override
+    public void reserveGeneration(Reservation reservation, Runnable callback) {
+        state.reserveGeneration(reservation);
+        if (host.getExchange().isStarted()) {
+            state.saveState();
+        }
+        storage.runAfterSync(callback);
+    }
+
+    @Override
+    public void seedGroups(List<GroupSeed> seeds) {
+        state.addSeeds(seeds);
+    }
+
+    @Override
+    public boolean isWaitingAsCopy() {
+        return host.getExchange().isStarted() && state.isUnconfirmedCopy();
+    }
+
+    @Override
+    public void confirmMove() {
+        if (isWaitingAsCopy()) {
+            copyCheck.confirmCopy();
+        }
+    }
+}
