@@ -40,10 +40,11 @@ record Acknowledger(FeedClient feedClient, CatchUp catchUp) {
             }
         };
         feedClient.createMatcher(
+                saved.key().application(),
                 saved.filter(),
                 acked.cursor(),
-                matcher -> catchUp.addReader(
-                        new MatchSearch(matcher, acked, acked.getHighestOffset(), onScanned, onFailure)),
+                matcher -> catchUp.addReader(new MatchSearch(
+                        saved.key().application(), matcher, acked, acked.getHighestOffset(), onScanned, onFailure)),
                 onFailure);
     }
 

@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A reader of stored events, which {@link CatchUp} schedules. */
 interface BacklogReader {
+    String getApplication();
+
     /** Returns the last offset that the reader has passed. */
     long getPosition();
 

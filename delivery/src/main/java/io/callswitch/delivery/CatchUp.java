@@ -1,13 +1,13 @@
 package io.callswitch.delivery;
 
 import io.callswitch.runtime.CycleEndTask;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.callswitch.runtime.FairQueue;
 import java.util.List;
 
 /**
- * Schedules the readers of stored events on one loop. They take turns within a small budget per cycle, so a live round
- * waits for at most that much work, however many readers there are. A reader whose consumer is slow is not here at all.
+ * Schedules the readers of stored events on one loop. Applications take turns within a small budget per cycle, and so do
+ * the readers of each. A live round therefore waits for at most that much work, however many readers there are. A
+ * reader whose consumer is slow is not here at all.
  */
 final class CatchUp {
     private static final int RENDERED_CACHE_READS = 5;
@@ -26,7 +26,7 @@ final class CatchUp {
     private final PageLoader compactLoader;
     private final CycleEndTask readTask;
     private final RenderedEventCache renderedEvents = new RenderedEventCache();
-    private final Deque<BacklogReader> readyReaders = new ArrayDeque<>();
+    private final FairQueue<BacklogReader> readyReaders = new FairQueue<>();
     private long previousLiveBytes;
     private long previousWriteCount;
 
@@ -46,28 +46,34 @@ final class CatchUp {
         readTask = new CycleEndTask(context.scheduler(), this::serveReaders);
     }
 
-    int getReaderCount() {
-        return readyReaders.size() + renderedLoader.getWaitingCount() + compactLoader.getWaitingCount();
+    int countReaders(String application) {
+        return readyReaders.countElements(application)
+                + renderedLoader.countWaitingReaders(application)
+                + compactLoader.countWaitingReaders(application);
+    }
+
+    private boolean isIdle() {
+        return readyReaders.isEmpty() && renderedLoader.isIdle() && compactLoader.isIdle();
     }
 
     /** Adds a reader, and calls none of its methods before returning. */
     void addReader(BacklogReader reader) {
-        readyReaders.add(reader);
+        readyReaders.addLast(reader.getApplication(), reader);
         readTask.requestRun();
     }
 
     private void serveReaders() {
-        renderedLoader.selectPriorityReader(findReadyReaders(renderedLoader));
-        compactLoader.selectPriorityReader(findReadyReaders(compactLoader));
+        renderedLoader.selectPriorityReaders(findReadyReaders(renderedLoader));
+        compactLoader.selectPriorityReaders(findReadyReaders(compactLoader));
         ScanBudget budget = createBudget();
         while (!readyReaders.isEmpty() && !budget.isSpent()) {
-            BacklogReader reader = readyReaders.remove();
+            BacklogReader reader = readyReaders.removeNext();
             serveReader(reader, budget);
             reader.finishTurn();
         }
         if (!readyReaders.isEmpty()) {
             context.scheduler().execute(readTask::requestRun);
-        } else if (getReaderCount() == 0) {
+        } else if (isIdle()) {
             renderedEvents.clear();
         }
     }
@@ -86,7 +92,7 @@ final class CatchUp {
     }
 
     private List<BacklogReader> findReadyReaders(PageLoader loader) {
-        return readyReaders.stream()
+        return readyReaders.copyElements().stream()
                 .filter(reader -> selectLoader(reader).equals(loader))
                 .toList();
     }
@@ -109,9 +115,9 @@ final class CatchUp {
         while (reader.continueReading()) {
             if (turnFinished || budget.isSpent()) {
                 if (turnFinished || loader.isRecent(reader.getPosition() + 1)) {
-                    readyReaders.addLast(reader);
+                    readyReaders.addLast(reader.getApplication(), reader);
                 } else {
-                    readyReaders.addFirst(reader);
+                    readyReaders.addFirst(reader.getApplication(), reader);
                 }
                 return;
             }
@@ -126,7 +132,7 @@ final class CatchUp {
                 loader.requestPages(reader);
             }
             turnFinished = reader.getPosition() == page.getLastOffset() && !loader.isRecent(reader.getPosition());
-            if (turnFinished && getReaderCount() == 0) {
+            if (turnFinished && isIdle()) {
                 // No other reader needs it, and the garbage collector would copy it while it stayed cached.
                 renderedLoader.evictPage(page);
             }

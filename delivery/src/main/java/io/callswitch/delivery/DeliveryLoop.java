@@ -6,9 +6,11 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -23,7 +25,7 @@ public final class DeliveryLoop {
     private final CatchUp catchUp;
     private final Acknowledger acknowledger;
     private final Set<EventStream> streams = new LinkedHashSet<>();
-    private int openingCount;
+    private final Map<String, Integer> openingCountsByApplication = new HashMap<>();
 
     DeliveryLoop(LoopContext context, StreamRegistry registry, long endOffset) {
         this.context = context;
@@ -41,13 +43,18 @@ public final class DeliveryLoop {
     public EventStream openStream(StreamRequest request, StreamSink sink) {
         var stream = new EventStream(this, request, sink);
         streams.add(stream);
-        openingCount++;
+        String application = request.source().application();
+        int openingCount = openingCountsByApplication.merge(application, 1, Integer::sum);
         context.metrics().openStreams.increment();
         DeliverySettings settings = context.settings();
         if (streams.size() > context.divideLimit(settings.maxStreams())) {
-            refuseAdmission(stream, settings.maxStreams() + " streams");
-        } else if (openingCount + catchUp.getReaderCount() > context.divideLimit(settings.maxStartingStreams())) {
-            refuseAdmission(stream, settings.maxStartingStreams() + " streams that are connecting or catching up");
+            refuseAdmission(stream, "This gateway is at its limit of %d streams.".formatted(settings.maxStreams()));
+        } else if (openingCount + catchUp.countReaders(application)
+                > context.divideLimit(settings.maxStartingStreams())) {
+            refuseAdmission(
+                    stream,
+                    "Application \"%s\" is at this gateway's limit of %d streams that are connecting or catching up."
+                            .formatted(application, settings.maxStartingStreams()));
         } else {
             new StreamOpener(this, registry, stream, request, sink).start();
         }
@@ -72,8 +79,8 @@ public final class DeliveryLoop {
         return catchUp;
     }
 
-    void onOpeningFinished() {
-        openingCount--;
+    void onOpeningFinished(String application) {
+        openingCountsByApplication.computeIfPresent(application, (_, count) -> count == 1 ? null : count - 1);
     }
 
     void removeStream(EventStream stream, StreamRequest request) {
@@ -106,8 +113,8 @@ public final class DeliveryLoop {
         }
     }
 
-    private void refuseAdmission(EventStream stream, String limit) {
+    private void refuseAdmission(EventStream stream, String detail) {
         context.metrics().admissionRefusals.increment();
-        stream.closeWithProblem(new Problem(ErrorCode.OVERLOADED, "This gateway is at its limit of " + limit + "."));
+        stream.closeWithProblem(new Problem(ErrorCode.OVERLOADED, detail));
     }
 }

@@ -7,7 +7,7 @@ import io.callswitch.feed.FeedSettings;
  * catchUpJsonBytesPerCycle}.
  *
  * @param maxStreams the limit on a gateway's streams
- * @param maxStartingStreams the limit on a gateway's streams that are connecting or catching up
+ * @param maxStartingStreams the limit on one application's streams on a gateway that are connecting or catching up
  * @param writesPerSecond the rate of live socket writes above which a gateway spaces its rounds of writes
  * @param maxRoundIntervalMicros the limit on that spacing
  * @param roundBytes the size of the live events that one round sends

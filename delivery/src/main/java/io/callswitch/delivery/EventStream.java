@@ -166,7 +166,7 @@ public final class EventStream {
 
     private void setState(State next) {
         switch (state) {
-            case OPENING -> loop.onOpeningFinished();
+            case OPENING -> loop.onOpeningFinished(request.source().application());
             case BLOCKED -> metrics.blockedStreams.decrement();
             case LIVE -> {
                 position = getScannedOffset();
@@ -250,6 +250,11 @@ public final class EventStream {
     private final class StreamReader implements BacklogReader {
         /** The events of this turn, which share one write because a recent page has few. */
         private List<FeedEvent> matches = new ArrayList<>();
+
+        @Override
+        public String getApplication() {
+            return request.source().application();
+        }
 
         @Override
         public long getPosition() {

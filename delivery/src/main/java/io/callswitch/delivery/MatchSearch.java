@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds how far the feed has no unacknowledged event that matches a filter. */
 final class MatchSearch implements BacklogReader {
+    private final String application;
     private final EventMatcher matcher;
     private final AckedOffsets acked;
     private final LongConsumer onSuccess;
@@ -20,17 +21,24 @@ final class MatchSearch implements BacklogReader {
      * {@code limitOffset} if there is none up to it.
      */
     MatchSearch(
+            String application,
             EventMatcher matcher,
             AckedOffsets acked,
             long limitOffset,
             LongConsumer onSuccess,
             Consumer<Problem> onFailure) {
+        this.application = application;
         this.matcher = matcher;
         this.acked = acked;
         this.position = acked.cursor();
         this.limitOffset = limitOffset;
         this.onSuccess = onSuccess;
         this.onFailure = onFailure;
+    }
+
+    @Override
+    public String getApplication() {
+        return application;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.callswitch.delivery;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.runtime.FairQueue;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -10,13 +11,16 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
-import java.util.Iterator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +43,12 @@ final class PageLoader {
     private long reportedCacheBytes;
     private Scheduler.Timer clearTimer = () -> {};
 
-    /** The readers whose next page is not loaded, longest wait first. */
-    private final Deque<BacklogReader> waitingReaders = new ArrayDeque<>();
+    /** The readers whose next page is not loaded. An application's turn ends when it starts a read. */
+    private final FairQueue<BacklogReader> waitingReaders = new FairQueue<>();
 
-    private @Nullable BacklogReader priorityReader;
+    private final Map<String, BacklogReader> priorityReadersByApplication = new HashMap<>();
 
-    /** The pages that are being read or prepared, for the priority reader and for the others. */
+    /** The pages that are being read or prepared, for the priority readers and for the others. */
     private final Lane priorityLane;
 
     private final Lane sharedLane;
@@ -85,25 +89,33 @@ final class PageLoader {
         this.onReaderReady = onReaderReady;
     }
 
-    int getWaitingCount() {
-        return waitingReaders.size();
+    int countWaitingReaders(String application) {
+        return waitingReaders.countElements(application);
+    }
+
+    boolean isIdle() {
+        return waitingReaders.isEmpty();
     }
 
     /** Holds {@code reader} until its next page is loaded or has failed to load. */
     void waitForPage(BacklogReader reader) {
-        waitingReaders.add(reader);
+        waitingReaders.addLast(reader.getApplication(), reader);
         requestPages(reader);
     }
 
     /**
-     * Selects the reader whose scan to the live offset finishes the most readers soonest, since it takes along those that
+     * Selects each application's reader whose scan to the live offset finishes the most readers soonest, since it takes along those that
      * it reaches. The count is squared, so that evenly spread readers share one scan from the oldest position.
      */
-    void selectPriorityReader(List<BacklogReader> readyReaders) {
-        List<BacklogReader> readers = new ArrayList<>(readyReaders);
-        readers.addAll(waitingReaders);
-        readers.sort(Comparator.comparingLong(BacklogReader::getPosition));
-        priorityReader = null;
+    void selectPriorityReaders(List<BacklogReader> readyReaders) {
+        priorityReadersByApplication.clear();
+        Stream.concat(readyReaders.stream(), waitingReaders.copyElements().stream())
+                .sorted(Comparator.comparingLong(BacklogReader::getPosition))
+                .collect(Collectors.groupingBy(BacklogReader::getApplication, LinkedHashMap::new, Collectors.toList()))
+                .forEach(this::selectPriorityReader);
+    }
+
+    private void selectPriorityReader(String application, List<BacklogReader> readers) {
         double bestScore = 0;
         for (int index = 0; index < readers.size(); index++) {
             double count = readers.size() - index;
@@ -114,20 +126,25 @@ final class PageLoader {
                             fanOut.getOffset() - readers.get(index).getPosition());
             if (score > bestScore) {
                 bestScore = score;
-                priorityReader = readers.get(index);
+                priorityReadersByApplication.put(application, readers.get(index));
             }
         }
     }
 
     /**
-     * The priority reader has its own capacity and reads ahead. With equal shares only, enough readers
+     * Priority readers have their own capacity and read ahead. With equal shares only, enough readers
      * would all read more slowly than the feed grows, and none would ever leave.
      */
     void requestPages(BacklogReader reader) {
+        BacklogReader priorityReader = priorityReadersByApplication.get(reader.getApplication());
         Lane lane = priorityReader != null && reader.getPosition() == priorityReader.getPosition()
                 ? priorityLane
                 : sharedLane;
+        int previousLoadCount = lane.loadCount;
         requestPagesAfter(reader.getPosition(), 1 + lane.readAheadPages, lane);
+        if (lane.loadCount > previousLoadCount) {
+            waitingReaders.finishTurn(reader.getApplication());
+        }
     }
 
     boolean isRecent(long offset) {
@@ -159,21 +176,18 @@ final class PageLoader {
     }
 
     private void requestMissingPages() {
-        for (Iterator<BacklogReader> readers = waitingReaders.iterator(); readers.hasNext(); ) {
-            BacklogReader reader = readers.next();
-            if (findLoadedPage(reader.getPosition() + 1) == null) {
-                requestPages(reader);
-            } else {
-                // A live round has supplied its events meanwhile.
-                readers.remove();
-                onReaderReady.accept(reader);
-            }
-        }
+        // A live round may have supplied a reader's events meanwhile.
+        removeWaitingReaders(reader -> findLoadedPage(reader.getPosition() + 1) != null)
+                .forEach(onReaderReady);
+        waitingReaders.copyElements().forEach(this::requestPages);
     }
 
     private List<BacklogReader> removeWaitingReaders(Predicate<BacklogReader> condition) {
-        List<BacklogReader> readers = waitingReaders.stream().filter(condition).toList();
-        waitingReaders.removeIf(condition);
+        List<BacklogReader> readers =
+                waitingReaders.copyElements().stream().filter(condition).toList();
+        if (!readers.isEmpty()) {
+            waitingReaders.removeIf(condition);
+        }
         return readers;
     }
 
@@ -251,8 +265,6 @@ final class PageLoader {
             reportCacheSize();
             clearTimer.cancel();
             clearTimer = context.scheduler().schedule(CACHE_IDLE_MICROS, this::clearCache);
-            removeWaitingReaders(reader -> page.containsOffset(reader.getPosition() + 1))
-                    .forEach(onReaderReady);
             requestMissingPages();
         });
     }

@@ -44,18 +44,19 @@ final class StreamOpener {
 
     void start() {
         switch (request.source()) {
-            case StreamRequest.Ephemeral(Filter filter) ->
-                this.<Bounds>callFeed(this::readBounds, bounds -> startEphemeral(filter, bounds));
+            case StreamRequest.Ephemeral ephemeral ->
+                this.<Bounds>callFeed(this::readBounds, bounds -> startEphemeral(ephemeral, bounds));
             case StreamRequest.Durable durable ->
                 this.<SubscriptionView>callFeed(
                         (feed, callback) -> connectOrRead(feed, durable, callback), view -> checkCursor(durable, view));
         }
     }
 
-    private void startEphemeral(Filter filter, Bounds bounds) {
-        long afterOffset = bounds.requestedOffset().orElse(bounds.endOffset());
+    private void startEphemeral(StreamRequest.Ephemeral ephemeral, Bounds bounds) {
+        long afterOffset =
+                bounds.requestedOffset().orElse(ephemeral.startEarliest() ? bounds.floorOffset() : bounds.endOffset());
         if (checkBounds(afterOffset, bounds)) {
-            startStream(filter, 0, afterOffset);
+            startStream(ephemeral.filter(), 0, afterOffset);
         }
     }
 
@@ -88,10 +89,12 @@ final class StreamOpener {
         };
         var processed = new AckedOffsets(afterOffset, LongList.of(), /* expired= */ false);
         feedClient.createMatcher(
+                durable.application(),
                 subscription.filter(),
                 afterOffset,
                 matcher -> loop.getCatchUp()
-                        .addReader(new MatchSearch(matcher, processed, cursor, onScanned, this::refuseStream)),
+                        .addReader(new MatchSearch(
+                                durable.application(), matcher, processed, cursor, onScanned, this::refuseStream)),
                 this::refuseStream);
     }
 
@@ -123,7 +126,11 @@ final class StreamOpener {
 
     private void startStream(Filter filter, long consumerEpoch, long afterOffset) {
         feedClient.createMatcher(
-                filter, afterOffset, matcher -> stream.start(matcher, consumerEpoch, afterOffset), this::refuseStream);
+                request.source().application(),
+                filter,
+                afterOffset,
+                matcher -> stream.start(matcher, consumerEpoch, afterOffset),
+                this::refuseStream);
     }
 
     /** A connect with an unknown outcome is safe to repeat, and an {@code EventSource} retries only a refusal. */

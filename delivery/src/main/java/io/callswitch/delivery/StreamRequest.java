@@ -18,10 +18,21 @@ public record StreamRequest(Source source, OptionalLong afterOffset, long heartb
     }
 
     /** Where a stream's filter comes from. */
-    public sealed interface Source {}
+    public sealed interface Source {
+        /** Returns the application whose limits the stream counts against. */
+        String application();
+    }
 
-    /** A stream with no stored cursor. */
-    public record Ephemeral(Filter filter) implements Source {}
+    /**
+     * A stream with no stored cursor.
+     *
+     * @param startEarliest whether a request with no offset starts at the oldest retained event instead of the end
+     */
+    public record Ephemeral(String application, Filter filter, boolean startEarliest) implements Source {
+        public Ephemeral(Filter filter) {
+            this("", filter, /* startEarliest= */ false);
+        }
+    }
 
     /**
      * The stream of a subscription.
@@ -29,5 +40,10 @@ public record StreamRequest(Source source, OptionalLong afterOffset, long heartb
      * @param instanceId identifies one consumer process, or is empty
      * @param attempt orders the connections of that process
      */
-    public record Durable(SubscriptionKey key, String instanceId, long attempt) implements Source {}
+    public record Durable(SubscriptionKey key, String instanceId, long attempt) implements Source {
+        @Override
+        public String application() {
+            return key.application();
+        }
+    }
 }

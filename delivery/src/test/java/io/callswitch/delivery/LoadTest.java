@@ -160,6 +160,21 @@ class LoadTest {
     }
 
     @Test
+    void admitsAnotherApplicationAndGivesItsReaderAnEqualShare() {
+        node.publishEvents("sales", 40_000);
+        List<RecordingSink> replays = LongStream.rangeClosed(0, SETTINGS.maxStartingStreams())
+                .mapToObj(index -> startReplay("archive", index * 1000))
+                .toList();
+        RecordingSink other = startReplay("crm", 35_000);
+        node.runUntil(() -> other.hasEnded() || other.offsets.size() >= 1000);
+
+        assertThat(replays.getLast().refusal.detail()).contains("archive");
+        assertThat(other.hasEnded()).isFalse();
+        // With equal shares per stream, the replays would have received 16,000 events on each loop.
+        assertThat(replays.stream().mapToInt(sink -> sink.offsets.size()).sum()).isLessThan(10_000);
+    }
+
+    @Test
     void refusesStreamsPastTheLimit() {
         for (int index = 0; index < SETTINGS.maxStreams(); index++) {
             assertThat(node.streamEvents(ALL, 0).ready).isTrue();
@@ -217,5 +232,10 @@ class LoadTest {
         return IntStream.range(0, count)
                 .mapToObj(_ -> node.startStream(request, bufferCapacity))
                 .toList();
+    }
+
+    private RecordingSink startReplay(String application, long afterOffset) {
+        var source = new StreamRequest.Ephemeral(application, SALES, /* startEarliest= */ false);
+        return node.startStream(new StreamRequest(source, OptionalLong.of(afterOffset)), Long.MAX_VALUE);
     }
 }

@@ -52,6 +52,17 @@ class StreamCursorTest {
     }
 
     @Test
+    void startsAtTheOldestRetainedEventUnlessResuming() {
+        node.publishEvents("sales", 10);
+        node.feed.floorOffset = 5;
+        var earliest = new StreamRequest.Ephemeral("crm", ALL, /* startEarliest= */ true);
+
+        assertThat(node.openStream(earliest, OptionalLong.empty()).offsets).isEqualTo(listOffsets(6, 10));
+        assertThat(node.openStream(earliest, OptionalLong.of(8)).offsets).isEqualTo(listOffsets(9, 10));
+        assertThat(node.openStream(earliest, OptionalLong.of(4)).refusal.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @Test
     void advancesAnIdleFilterByHeartbeats() {
         RecordingSink sink = node.streamEvents(SALES, 0);
         node.publishEvents("support", 9);

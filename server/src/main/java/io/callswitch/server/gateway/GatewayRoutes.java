@@ -14,11 +14,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** The routes that only a gateway serves. */
 public final class GatewayRoutes {
     private static final List<String> STREAM_PARAMETERS =
             List.of("after_offset", "heartbeat_ms", "format", "compression", "instance_id", "attempt", "application");
+    private static final List<String> EPHEMERAL_PARAMETERS =
+            Stream.concat(STREAM_PARAMETERS.stream(), Stream.of("start")).toList();
     private static final long MIN_HEARTBEAT_MILLIS = 100;
     private static final long MAX_HEARTBEAT_MILLIS = 60_000;
     private static final int MAX_INSTANCE_ID_LENGTH = 128;
@@ -42,7 +45,10 @@ public final class GatewayRoutes {
     private void streamEvents(Exchange exchange) {
         openStream(
                 exchange,
-                new StreamRequest.Ephemeral(FilterJson.parseQuery(exchange.getQueryParameters(), STREAM_PARAMETERS)));
+                new StreamRequest.Ephemeral(
+                        exchange.getPrincipal().application(),
+                        FilterJson.parseQuery(exchange.getQueryParameters(), EPHEMERAL_PARAMETERS),
+                        parseChoice(exchange, "start", "latest", "earliest")));
     }
 
     private void streamSubscription(Exchange exchange) {
