@@ -157,7 +157,7 @@ public final class ConsumerFleet implements AutoCloseable {
         var total = Latency.createHistogram();
         threads.forEach(thread -> thread.scheduler().runAndWait(() -> {
             for (int second = firstSecond; second <= lastSecond; second++) {
-                total.add(thread.statistics().getSecond(second));
+                thread.statistics().copySecond(second, total);
             }
         }));
         return total;
@@ -270,9 +270,11 @@ public final class ConsumerFleet implements AutoCloseable {
         consumers.add(new CheckedConsumer(
                 specification.name(), specification.groupName(), recorder, clock, builder, event -> {
                     long stamp = clock.getStamps().findStamp(event.getBytes());
-                    thread.statistics().recordDelivery(statistics, specification.live(), stamp, clock);
+                    // One timestamp for all statistics, which excludes the time that they take to parse the event.
+                    long receivedMicros = clock.getMicros();
+                    thread.statistics().recordDelivery(statistics, specification.live(), stamp, receivedMicros, clock);
                     if (index == 0) {
-                        observer.recordEvent(event, stamp);
+                        observer.recordEvent(event, stamp, receivedMicros);
                     }
                 }));
         return consumers.getLast().consumer;

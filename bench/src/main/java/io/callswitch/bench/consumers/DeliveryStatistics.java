@@ -52,8 +52,7 @@ public final class DeliveryStatistics {
         return group;
     }
 
-    void recordDelivery(Group group, boolean live, long stamp, RunClock clock) {
-        long nowMicros = clock.getMicros();
+    void recordDelivery(Group group, boolean live, long stamp, long nowMicros, RunClock clock) {
         if (clock.isMeasured(nowMicros)) {
             group.deliveryCount++;
         }
@@ -72,6 +71,14 @@ public final class DeliveryStatistics {
                 group.transferLatencies.recordValue(latencyMicros);
             }
         }
+    }
+
+    /** Adds each bucket at its highest value. {@link Histogram#add} uses the lowest, which understates a maximum. */
+    void copySecond(int secondIndex, Histogram target) {
+        getSecond(secondIndex)
+                .recordedValues()
+                .forEach(bucket ->
+                        target.recordValueWithCount(bucket.getValueIteratedTo(), bucket.getCountAtValueIteratedTo()));
     }
 
     IntCountsHistogram getSecond(int secondIndex) {

@@ -30,7 +30,7 @@ final class FeedObserver {
         this.otherCallsStalls = otherCallsStalls;
     }
 
-    void recordEvent(Event event, long stamp) {
+    void recordEvent(Event event, long stamp, long receivedMicros) {
         eventCount++;
         eventBytes += event.getBytes().length;
         boolean transfer = stamp != Stamps.ABSENT && Stamps.isTransfer(stamp);
@@ -44,10 +44,10 @@ final class FeedObserver {
         // This one thread sees every event, so it parses only those that can be about a whole call.
         if (hasCallType(event.getBytes())) {
             recordCallEvent(event, transfer);
-            otherCallsStalls.recordCallEvent(event, clock.getMicros());
+            otherCallsStalls.recordCallEvent(event, receivedMicros);
         }
         if (stamp != Stamps.ABSENT) {
-            otherCallsStalls.recordAction(event, stamp, clock.getMicros());
+            otherCallsStalls.recordAction(event, stamp, receivedMicros);
         }
     }
 
