@@ -393,6 +393,16 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Health'}
         default: {$ref: '#/components/responses/Problem'}
+  /servingz:
+    get:
+      operationId: getServing
+      summary: Check that a load balancer should send traffic to the node
+      description: Fails when `/readyz` does, and also while the node is drained or sheds its streams for a slow disk.
+      tags: [node]
+      security: []
+      responses:
+        '200': {$ref: '#/components/responses/Health'}
+        default: {$ref: '#/components/responses/Problem'}
   /metrics:
     get:
       operationId: getMetrics

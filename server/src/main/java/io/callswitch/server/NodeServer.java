@@ -185,7 +185,7 @@ final class NodeServer implements AutoCloseable {
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
         new TicketRoutes(access.tickets()).register(router);
-        new HealthRoutes(core, () -> warm && node.isReady()).register(router);
+        new HealthRoutes(core, () -> warm && node.isReady(), controller::isRefusingStreams).register(router);
         new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);
         ApiDocumentRoutes.register(router);
         return router;

@@ -25,9 +25,9 @@ import java.util.regex.Pattern;
 public final class Tickets {
     public static final String QUERY_PARAMETER = "ticket";
 
-    /** The parameters that change when a client resumes, which the signature does not cover. */
+    /** The parameters that a client chooses for each connection, which the signature does not cover. */
     private static final Set<String> UNSIGNED_PARAMETERS =
-            Set.of(QUERY_PARAMETER, "after_offset", "instance_id", "attempt");
+            Set.of(QUERY_PARAMETER, "after_offset", "heartbeat_ms", "instance_id", "attempt");
 
     private static final Pattern SYNTAX = Pattern.compile("v1\\.(\\d{1,12})\\.(.+)\\.[\\w-]+");
 

@@ -9,13 +9,18 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.util.concurrent.TimeUnit;
 
 /** The WebSocket opening handshake. */
 final class WebSocketUpgrade {
     static final String VERSION = "13";
+
+    /** By default, Debian's haproxy closes a connection after 50 idle seconds, and nginx after 60. */
+    private static final long PING_INTERVAL_SECONDS = 20;
 
     /** Above the request limit, so that a slightly oversized command gets a 413 reply and not a closed connection. */
     private static final int MAX_MESSAGE_BYTES = 4 * HttpServer.MAX_REQUEST_BYTES;
@@ -41,7 +46,7 @@ final class WebSocketUpgrade {
         }
     }
 
-    /** Sends the 101 response and adds the frame codec to the pipeline. */
+    /** Sends the 101 response, adds the frame codec to the pipeline and starts the pings. */
     static void acceptUpgrade(Channel channel, Request request) {
         var message = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, request.method(), request.rawPath());
         message.headers().set(request.headers());
@@ -52,5 +57,15 @@ final class WebSocketUpgrade {
             codec.removeOutboundHandler();
         }
         channel.pipeline().addLast(new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
+        var pings = channel.eventLoop()
+                .scheduleWithFixedDelay(
+                        () -> sendPing(channel), PING_INTERVAL_SECONDS, PING_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(_ -> pings.cancel(false));
+    }
+
+    private static void sendPing(Channel channel) {
+        if (channel.isWritable()) {
+            channel.writeAndFlush(new PingWebSocketFrame());
+        }
     }
 }

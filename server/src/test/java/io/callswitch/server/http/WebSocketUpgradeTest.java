@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -23,14 +24,9 @@ class WebSocketUpgradeTest {
             public void flush(ChannelHandlerContext context) {}
         };
         var channel = new EmbeddedChannel(fullSocket, new HttpServerCodec());
-        var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/events");
-        request.headers()
-                .set("Upgrade", "websocket")
-                .set("Connection", "Upgrade")
-                .set("Sec-WebSocket-Key", "a2V5");
         String encodedFrame = "\201\005ready";
 
-        WebSocketUpgrade.acceptUpgrade(channel, Request.decode(request));
+        WebSocketUpgrade.acceptUpgrade(channel, createUpgradeRequest());
         var frameWrite = channel.writeAndFlush(Unpooled.copiedBuffer(encodedFrame, ISO_8859_1));
         channel.pipeline().remove(fullSocket).flush();
 
@@ -41,5 +37,28 @@ class WebSocketUpgradeTest {
                 .startsWith("HTTP/1.1 101")
                 .endsWith("\r\n\r\n" + encodedFrame);
         channel.finishAndReleaseAll();
+    }
+
+    @Test
+    void pingsAnIdleConnectionEveryTwentySeconds() {
+        var channel = new EmbeddedChannel(new HttpServerCodec());
+        WebSocketUpgrade.acceptUpgrade(channel, createUpgradeRequest());
+
+        for (int pingCount = 0; pingCount < 3; pingCount++) {
+            channel.releaseOutbound();
+            channel.advanceTimeBy(20, TimeUnit.SECONDS);
+            channel.runPendingTasks();
+            assertThat(channel.outboundMessages()).containsExactly(Unpooled.copiedBuffer("\211\000", ISO_8859_1));
+        }
+        channel.finishAndReleaseAll();
+    }
+
+    private static Request createUpgradeRequest() {
+        var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/events");
+        request.headers()
+                .set("Upgrade", "websocket")
+                .set("Connection", "Upgrade")
+                .set("Sec-WebSocket-Key", "a2V5");
+        return Request.decode(request);
     }
 }
