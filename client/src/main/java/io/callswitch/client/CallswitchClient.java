@@ -163,11 +163,16 @@ public final class CallswitchClient implements AutoCloseable {
             byte[] envelope = Json.MAPPER.writeValueAsBytes(
                     callId == null ? Map.of(kind, body) : Map.of("call_id", callId, kind, body));
             if (envelope.length <= MAX_PIPELINED_BYTES) {
-                return requests.sendPipelined(settings.nodes(), settings.policy(), envelope);
+                return requests.sendPipelined(
+                        settings.nodes(), settings.policy(), envelope, () -> formatActionPath(callId, kind), kind);
             }
         }
-        String path = callId == null ? "/v1/calls" : Paths.formatResource("calls", callId) + "/" + kind + "s";
-        return requests.sendHttp(settings.nodes(), settings.policy(), HttpMethod.POST, path, body);
+        return requests.sendHttp(
+                settings.nodes(), settings.policy(), HttpMethod.POST, formatActionPath(callId, kind), body);
+    }
+
+    private static String formatActionPath(@Nullable String callId, String kind) {
+        return callId == null ? "/v1/calls" : Paths.formatResource("calls", callId) + "/" + kind + "s";
     }
 
     private CompletableFuture<List<Event>> readJournalPages(String callId, long afterSequence, List<Event> events) {

@@ -186,7 +186,7 @@ final class ScriptedNode implements AutoCloseable {
                     new WebSocketServerHandshakerFactory("", null, false)
                             .newHandshaker(request)
                             .handshake(context.channel(), request);
-                } else if (request.uri().startsWith("/v1/")) {
+                } else if (request.uri().contains("/v1/")) {
                     exchanges.add(exchange);
                 } else if (!paused) {
                     exchange.respond(200, "{}");

@@ -1,11 +1,9 @@
 package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.Filter;
-import io.callswitch.client.transport.Endpoint;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Configures and starts one {@link EventConsumer}. */
@@ -15,7 +13,7 @@ public final class ConsumerBuilder {
     private final Filter filter;
     private long afterOffset = EventConsumer.UNKNOWN_OFFSET;
     private StreamTransport transport = StreamTransport.WEBSOCKET;
-    private Predicate<Endpoint> usesCompression = gateway -> !gateway.isLoopback();
+    private boolean usesCompression;
     private Duration ackInterval = Duration.ofSeconds(1);
     private Executor executor;
     private int parallelism = 1;
@@ -44,9 +42,13 @@ public final class ConsumerBuilder {
         return this;
     }
 
-    /** Sets whether the gateway compresses the stream. By default it does, unless its address is a loopback address. */
+    /**
+     * Sets whether the gateway compresses the stream, to about a quarter of its size. It is off by default, because the
+     * lengths of compressed frames are a side channel. Turn it on where bandwidth is scarce and the network is trusted.
+     * See journal/stream-compression.md.
+     */
     public ConsumerBuilder compression(boolean enabled) {
-        this.usesCompression = gateway -> enabled;
+        this.usesCompression = enabled && ZstdLibrary.IS_LOADED;
         return this;
     }
 

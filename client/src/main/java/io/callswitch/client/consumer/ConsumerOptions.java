@@ -1,11 +1,9 @@
 package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.Filter;
-import io.callswitch.client.transport.Endpoint;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The values of a {@link ConsumerBuilder}. Without a {@code subscriptionName}, the stream has no stored cursor. */
@@ -14,7 +12,7 @@ record ConsumerOptions(
         Filter filter,
         long afterOffset,
         StreamTransport transport,
-        Predicate<Endpoint> usesCompression,
+        boolean usesCompression,
         Duration ackInterval,
         Executor executor,
         int parallelism,

@@ -42,6 +42,7 @@ public final class EventConsumer implements AutoCloseable {
     private final ConsumerOptions options;
     private final ResumingStream stream;
     private final Dispatcher dispatcher;
+    private final AckPacer ackPacer = new AckPacer();
     private final CompletableFuture<Long> readiness = new CompletableFuture<>();
     private final CompletableFuture<Long> completion = new CompletableFuture<>();
     private volatile long processedOffset;
@@ -72,7 +73,7 @@ public final class EventConsumer implements AutoCloseable {
         this.options = options;
         this.processedOffset = options.afterOffset();
         var callbacks = new Callbacks();
-        this.stream = new ResumingStream(loop, requests, gateways, options, callbacks);
+        this.stream = new ResumingStream(loop, requests, gateways, policy.hedgeDelay(), options, callbacks);
         this.dispatcher = options.parallelism() == 1
                 ? new SerialDispatcher(loop, options.executor(), handler, callbacks)
                 : new ParallelDispatcher(loop, options.executor(), options.parallelism(), handler, callbacks);
@@ -175,10 +176,15 @@ public final class EventConsumer implements AutoCloseable {
 
     /** Acknowledges only while connected: a cursor that passed a connecting stream's after_offset would conflict. */
     private void acknowledgeProgress() {
-        if (stream.isReady()
-                && ackRequest.isDone()
-                && updateProcessedOffset() > ackedOffset
-                && !stream.trySendMessage(createAck())) {
+        if (!stream.isReady()
+                || !ackRequest.isDone()
+                || updateProcessedOffset() <= ackedOffset
+                || !ackPacer.isAckDue(stream.getConsumerEpoch(), processedOffset, ackedOffset, System.nanoTime())) {
+            return;
+        }
+        if (stream.trySendMessage(createAck())) {
+            ackPacer.recordSend(stream.getConsumerEpoch(), processedOffset, System.nanoTime());
+        } else {
             ackRequest = postAck();
         }
     }

@@ -5,7 +5,6 @@ import io.callswitch.client.model.CallswitchException.Outcome;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.model.Json;
 import io.callswitch.client.model.RequestIds;
-import io.callswitch.client.transport.Backoff;
 import io.callswitch.client.transport.Endpoint;
 import io.callswitch.client.transport.EndpointGroup;
 import io.callswitch.client.transport.MessageConnection;
@@ -15,26 +14,18 @@ import io.callswitch.client.transport.ServerSentEventConnection;
 import io.callswitch.client.transport.WebSocketConnection;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.QueryStringEncoder;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 import tools.jackson.databind.JsonNode;
 
 /** One sequence of events over successive connections, with no gap or repeat. Confined to one event loop. */
 final class ResumingStream implements MessageConnection.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResumingStream.class);
-    private static final long READY_TIMEOUT_MILLIS = 3_000;
-    private static final int MAX_READY_TIMEOUT_FACTOR = 10;
-    private static final long IDLE_TIMEOUT_MILLIS = 5_000;
-    private static final long MAX_BACKOFF_MILLIS = 1_000;
-    private static final int WARNING_FAILURE_COUNT = 15;
-    private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-    private static final AtomicLong NEXT_WARNING_NANOS = new AtomicLong(System.nanoTime());
 
     private final EventLoop loop;
     private final Requests requests;
@@ -42,18 +33,17 @@ final class ResumingStream implements MessageConnection.Listener {
     private final ConsumerOptions options;
     private final Sink sink;
     private final Failback failback;
+    private final ReconnectPolicy policy;
     private final String instanceId = RequestIds.generateId();
     private @Nullable MessageConnection connection;
     private volatile @Nullable Endpoint gateway;
     private @Nullable Future<?> timer;
     private long attemptCount;
     private long attemptStartNanos;
-    private int failureCount;
-    private int readyTimeoutCount;
-    private long retryHintMillis;
     private boolean ready;
     private boolean reading = true;
     private boolean readSinceIdleCheck;
+    private int silentCheckCount;
     private long consumerEpoch;
     // The position of this connection. It is below receivedOffset while the gateway resends unhandled events.
     private long connectionOffset;
@@ -76,13 +66,20 @@ final class ResumingStream implements MessageConnection.Listener {
         void onFatalError(CallswitchException failure);
     }
 
-    ResumingStream(EventLoop loop, Requests requests, EndpointGroup gateways, ConsumerOptions options, Sink sink) {
+    ResumingStream(
+            EventLoop loop,
+            Requests requests,
+            EndpointGroup gateways,
+            Duration failoverTimeout,
+            ConsumerOptions options,
+            Sink sink) {
         this.loop = loop;
         this.requests = requests;
         int initialIndex = Math.floorMod(
                 gateways.selector().getAsInt(), gateways.endpoints().size());
         this.gateways = new EndpointGroup(gateways.endpoints(), () -> initialIndex);
         this.failback = new Failback(gateways.endpoints().get(initialIndex));
+        this.policy = new ReconnectPolicy(gateways, failoverTimeout);
         this.options = options;
         this.sink = sink;
         this.receivedOffset = options.afterOffset();
@@ -94,14 +91,13 @@ final class ResumingStream implements MessageConnection.Listener {
         attemptCount++;
         attemptStartNanos = System.nanoTime();
         connectionOffset = sink.getResumeOffset();
-        connection = options.transport() == StreamTransport.SSE
-                ? new ServerSentEventConnection(requests.getConnector(), selected, formatPath(selected), this)
-                : new WebSocketConnection(requests.getConnector(), selected, formatPath(selected), this);
+        connection = options.transport() == StreamTransport.SSE || !selected.supportsWebSocket()
+                ? new ServerSentEventConnection(requests.getConnector(), selected, formatPath(), this)
+                : new WebSocketConnection(requests.getConnector(), selected, formatPath(), this);
         connection.connect(loop);
-        // With a fixed timeout, no consumer could ever connect to gateways that are all slower than it.
-        long timeoutMillis = READY_TIMEOUT_MILLIS * Math.min(1 + readyTimeoutCount, MAX_READY_TIMEOUT_FACTOR);
+        long timeoutMillis = policy.getReadyTimeoutMillis();
         setTimer(timeoutMillis, () -> {
-            readyTimeoutCount++;
+            policy.recordReadyTimeout();
             abortConnection("did not start the stream in " + timeoutMillis + " ms");
         });
     }
@@ -125,9 +121,13 @@ final class ResumingStream implements MessageConnection.Listener {
 
     /** Replaces the connection, if there is one. {@code reason} completes a sentence about its gateway. */
     void abortConnection(String reason) {
+        abortConnection("unavailable", reason);
+    }
+
+    private void abortConnection(String code, String reason) {
         if (connection != null) {
-            connection.fail(CallswitchException.createLocal(
-                    "unavailable", Outcome.REFUSED, "Gateway " + gateway + " " + reason, null));
+            connection.fail(
+                    CallswitchException.createLocal(code, Outcome.REFUSED, "Gateway " + gateway + " " + reason, null));
         }
     }
 
@@ -156,7 +156,7 @@ final class ResumingStream implements MessageConnection.Listener {
 
     /** Returns whether the stream left a working connection for the one that it is opening. */
     boolean isFailingBack() {
-        return !ready && attemptCount > 1 && failureCount == 0;
+        return !ready && attemptCount > 1 && !policy.hasFailedSinceReady();
     }
 
     long getConsumerEpoch() {
@@ -183,8 +183,10 @@ final class ResumingStream implements MessageConnection.Listener {
         }
         connectionOffset = event.getOffset();
         if (connectionOffset > receivedOffset) {
-            receivedOffset = connectionOffset;
+            // If the sink throws, the next connection must not skip the event.
             sink.onEvent(event);
+            receivedOffset = connectionOffset;
+            policy.recordDelivery();
         }
     }
 
@@ -201,35 +203,24 @@ final class ResumingStream implements MessageConnection.Listener {
     public void onFailure(CallswitchException failure) {
         long failureNanos = ready ? System.nanoTime() : attemptStartNanos;
         close();
-        if (!failure.isRetryable()) {
+        if (!policy.recordFailure(failure)) {
             sink.onFatalError(failure);
             return;
         }
-        LOGGER.atLevel(failureCount >= WARNING_FAILURE_COUNT && tryAcquireWarningPermit() ? Level.WARN : Level.DEBUG)
-                .log("Reconnecting the event stream after {}", failure.getMessage());
         Endpoint failed = Objects.requireNonNull(gateway);
         requests.reportFailure(failed, failureNanos);
-        failureCount++;
-        // A retry hint describes one gateway, so the first failover to a healthy one ignores it.
-        long minDelayMillis = failureCount == 1 && gateways.hasHealthyAlternative(failed) ? 0 : retryHintMillis;
-        retryHintMillis = 0;
-        setTimer(Math.max(minDelayMillis, Backoff.getDelayMillis(failureCount, MAX_BACKOFF_MILLIS)), this::connect);
+        failed.getAddresses().reportFailure(attemptStartNanos);
+        long connectingMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - failureNanos);
+        setTimer(policy.takeDelayMillis(failure, failed, connectingMillis), this::connect);
         sink.onReadComplete();
         options.listener().onDisconnected(failure);
-    }
-
-    /** Limits the warnings of all consumers together, since an outage affects thousands of them at once. */
-    private static boolean tryAcquireWarningPermit() {
-        long nextNanos = NEXT_WARNING_NANOS.get();
-        long nowNanos = System.nanoTime();
-        return nowNanos - nextNanos >= 0
-                && NEXT_WARNING_NANOS.compareAndSet(nextNanos, nowNanos + WARNING_INTERVAL_NANOS);
     }
 
     private void handleControlMessage(JsonNode message) {
         switch (message.path("type").asString("")) {
             case "ready" -> handleReady(message);
             case "heartbeat" -> {
+                policy.recordDelivery();
                 long scannedOffset = message.path("scanned_offset").asLong(0);
                 connectionOffset = Math.max(connectionOffset, scannedOffset);
                 receivedOffset = Math.max(receivedOffset, connectionOffset);
@@ -246,8 +237,8 @@ final class ResumingStream implements MessageConnection.Listener {
                                 + consumerEpoch);
             // If the cause of the close is permanent, the next connection gets it as an error response.
             case "closing" -> {
-                retryHintMillis = message.path("retry_ms").asLong(0);
-                abortConnection("closed the stream: " + message);
+                policy.setRetryHint(message.path("retry_ms").asLong(0));
+                abortConnection(message.path("code").asString("unavailable"), "closed the stream: " + message);
             }
             case "error" -> LOGGER.debug("Gateway {} refused an acknowledgment: {}", gateway, message);
             default -> LOGGER.trace("Ignoring the unknown control message {}", message);
@@ -256,26 +247,30 @@ final class ResumingStream implements MessageConnection.Listener {
 
     private void handleReady(JsonNode message) {
         ready = true;
-        failureCount = 0;
-        readyTimeoutCount = 0;
+        policy.recordReady();
         consumerEpoch = message.path("consumer_epoch").asLong(0);
         long afterOffset = message.path("after_offset").asLong();
         connectionOffset = Math.max(connectionOffset, afterOffset);
         receivedOffset = Math.max(receivedOffset, connectionOffset);
         Objects.requireNonNull(connection).setReading(reading);
-        setTimer(IDLE_TIMEOUT_MILLIS, this::checkIdleness);
+        scheduleIdleCheck();
         options.listener().onConnected(Objects.requireNonNull(gateway).getUrl(), consumerEpoch, afterOffset);
         sink.onReady();
     }
 
+    private void scheduleIdleCheck() {
+        setTimer(policy.getIdleTimeoutMillis() / policy.getIdleCheckCount(), this::checkIdleness);
+    }
+
     private void checkIdleness() {
-        if (reading && !readSinceIdleCheck) {
-            abortConnection("sent no heartbeat in " + IDLE_TIMEOUT_MILLIS + " ms");
+        silentCheckCount = reading && !readSinceIdleCheck ? silentCheckCount + 1 : 0;
+        if (silentCheckCount >= policy.getIdleCheckCount()) {
+            abortConnection("sent no heartbeat in " + policy.getIdleTimeoutMillis() + " ms");
         } else if (reading && failback.recordCheck(Objects.requireNonNull(gateway))) {
             returnToInitialGateway();
         } else {
             readSinceIdleCheck = false;
-            setTimer(IDLE_TIMEOUT_MILLIS, this::checkIdleness);
+            scheduleIdleCheck();
         }
     }
 
@@ -294,7 +289,7 @@ final class ResumingStream implements MessageConnection.Listener {
         onFailure(CallswitchException.createLocal(code, Outcome.REJECTED, detail, null));
     }
 
-    private String formatPath(Endpoint selected) {
+    private String formatPath() {
         String name = options.subscriptionName();
         String path = name == null ? "/v1/events" : Paths.formatResource("subscriptions", name) + "/events";
         QueryStringEncoder query = Paths.createQuery(path, options.filter());
@@ -305,7 +300,10 @@ final class ResumingStream implements MessageConnection.Listener {
             query.addParam("instance_id", instanceId);
             query.addParam("attempt", Long.toString(attemptCount));
         }
-        if (options.usesCompression().test(selected)) {
+        if (gateways.hasSingleUrl()) {
+            query.addParam("heartbeat_ms", Long.toString(ReconnectPolicy.SINGLE_URL_HEARTBEAT_MILLIS));
+        }
+        if (options.usesCompression()) {
             query.addParam("compression", "zstd");
         }
         return query.toString();

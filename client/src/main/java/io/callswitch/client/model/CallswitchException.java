@@ -42,7 +42,8 @@ public final class CallswitchException extends RuntimeException {
             case "refused" -> Outcome.REFUSED;
             case "unknown" -> Outcome.UNKNOWN;
             case "expired" -> Outcome.EXPIRED;
-            default -> status >= 500 ? Outcome.UNKNOWN : status == 429 ? Outcome.REFUSED : Outcome.REJECTED;
+            default ->
+                status >= 500 ? Outcome.UNKNOWN : (status == 408 || status == 429) ? Outcome.REFUSED : Outcome.REJECTED;
         };
         return new CallswitchException(status, outcome, problem, null);
     }

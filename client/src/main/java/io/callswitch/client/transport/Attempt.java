@@ -6,6 +6,7 @@ import tools.jackson.databind.JsonNode;
 /** One transmission of a request to one node, which ends at most once. Confined to one event loop. */
 abstract class Attempt {
     final Endpoint endpoint;
+    final long startNanos = System.nanoTime();
     private Runnable cleanup = () -> {};
     private boolean done;
     private boolean cancelled;

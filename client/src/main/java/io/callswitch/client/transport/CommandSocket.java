@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Pipelines requests over one node's command WebSocket, which it opens on demand. Confined to one event loop. */
 final class CommandSocket implements MessageConnection.Listener {
+    static final String PATH = "/v1/commands";
     private static final long HALF_OPEN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final EventLoop loop;
@@ -47,16 +48,21 @@ final class CommandSocket implements MessageConnection.Listener {
             silenceStartNanos = System.nanoTime();
         }
         if (connection == null) {
-            connection = new WebSocketConnection(connector, endpoint, "/v1/commands", this);
+            connection = new WebSocketConnection(connector, endpoint, PATH, this);
             connection.connect(loop);
         } else if (connection.isOpen()) {
             connection.sendMessage(message);
         }
     }
 
+    /** Returns whether this connection has answered nothing for {@code durationNanos} since it got a request. */
+    boolean hasBeenSilentFor(long durationNanos) {
+        return awaitingMessage && System.nanoTime() - silenceStartNanos > durationNanos;
+    }
+
     /** Disconnects if the node has long answered nothing on this connection. */
     void disconnectIfHalfOpen() {
-        if (awaitingMessage && System.nanoTime() - silenceStartNanos > HALF_OPEN_TIMEOUT_NANOS) {
+        if (hasBeenSilentFor(HALF_OPEN_TIMEOUT_NANOS)) {
             disconnect();
         }
     }

@@ -46,7 +46,7 @@ public final class Connector {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        addHttpCodec(channel, endpoint);
+                        initializeChannel(channel, endpoint);
                         channel.pipeline().addLast(handlers);
                     }
                 })
@@ -54,7 +54,8 @@ public final class Connector {
     }
 
     public FullHttpRequest createRequest(Endpoint endpoint, HttpMethod method, String path, byte[] body) {
-        var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(body));
+        var request = new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1, method, endpoint.resolvePath(path), Unpooled.wrappedBuffer(body));
         request.headers().add(createHeaders(endpoint)).setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         if (body.length > 0) {
             request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
@@ -72,12 +73,14 @@ public final class Connector {
         return new Bootstrap()
                 .group(loop)
                 .channel(channelClass)
+                .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .remoteAddress(endpoint.getUrl().getHost(), endpoint.getPort());
     }
 
-    void addHttpCodec(Channel channel, Endpoint endpoint) {
+    void initializeChannel(Channel channel, Endpoint endpoint) {
+        channel.pipeline().addLast(endpoint.getAddresses().createConnectHandler());
         if (endpoint.usesTls()) {
             SslHandler tls = Objects.requireNonNull(sslContext)
                     .newHandler(channel.alloc(), endpoint.getUrl().getHost(), endpoint.getPort());

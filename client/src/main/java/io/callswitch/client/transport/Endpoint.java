@@ -1,21 +1,34 @@
 package io.callswitch.client.transport;
 
-import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.URI;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One node's address and what the client knows about its health. Thread-safe. */
+/** The URL of one node or proxy, and what the client knows about its health. Thread-safe. */
 public final class Endpoint {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Endpoint.class);
+
     private final URI url;
+    private final String pathPrefix;
+    private final HostAddresses addresses;
+    private volatile boolean supportsWebSocket = true;
+    private volatile long lastSlowResponseNanos = System.nanoTime();
     private volatile boolean healthy = true;
     private volatile long lastProgressNanos = System.nanoTime();
 
     public Endpoint(URI url) {
+        this(url, InetAddress::getAllByName);
+    }
+
+    Endpoint(URI url, HostAddresses.Resolver resolver) {
         if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
             throw new IllegalArgumentException(
-                    "A node URL must be http://HOST:PORT or https://HOST:PORT, but is " + url);
+                    "A node URL must be http://HOST:PORT or https://HOST:PORT, with an optional path, but is " + url);
         }
         this.url = url;
+        this.pathPrefix = url.getRawPath().replaceFirst("/$", "");
+        this.addresses = new HostAddresses(url.getHost(), resolver);
     }
 
     public URI getUrl() {
@@ -35,10 +48,32 @@ public final class Endpoint {
         return lastProgressNanos - nanos > 0;
     }
 
-    /** Returns whether the host is {@code localhost} or a loopback address. It resolves no name. */
-    public boolean isLoopback() {
-        InetAddress address = NetUtil.createInetAddressFromIpAddressString(url.getHost());
-        return address == null ? url.getHost().equals("localhost") : address.isLoopbackAddress();
+    public HostAddresses getAddresses() {
+        return addresses;
+    }
+
+    public boolean supportsWebSocket() {
+        return supportsWebSocket;
+    }
+
+    void disableWebSocket() {
+        if (supportsWebSocket) {
+            supportsWebSocket = false;
+            LOGGER.info("{} does not forward WebSocket upgrades, so the client uses plain HTTP for it", url);
+        }
+    }
+
+    void recordSlowResponse() {
+        lastSlowResponseNanos = System.nanoTime();
+    }
+
+    boolean hasRespondedSlowlySince(long nanos) {
+        return lastSlowResponseNanos - nanos > 0;
+    }
+
+    /** Returns {@code path} under the path of the URL. */
+    String resolvePath(String path) {
+        return pathPrefix.concat(path);
     }
 
     boolean usesTls() {

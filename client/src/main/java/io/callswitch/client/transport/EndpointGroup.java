@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param selector returns the index, modulo the size of {@code endpoints}, of the node that a request prefers
  */
 public record EndpointGroup(List<Endpoint> endpoints, IntSupplier selector) {
+    /**
+     * A single URL may be a load balancer's, which sends some attempts to a silent node. Only another attempt can reach
+     * a different node, so this many attempts run before their timeout grows.
+     */
+    public static final int SHORT_ATTEMPT_COUNT = 6;
+
     /** Returns a group that spreads requests evenly. */
     public static EndpointGroup createUniform(List<Endpoint> endpoints) {
         return new EndpointGroup(endpoints, () -> ThreadLocalRandom.current().nextInt(endpoints.size()));
@@ -29,6 +35,10 @@ public record EndpointGroup(List<Endpoint> endpoints, IntSupplier selector) {
         return candidates.isEmpty()
                 ? selected
                 : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+    }
+
+    public boolean hasSingleUrl() {
+        return endpoints.size() == 1;
     }
 
     public boolean hasHealthyAlternative(Endpoint current) {

@@ -61,7 +61,12 @@ final class HealthChecks {
                 },
                 timeout.toNanos(),
                 TimeUnit.NANOSECONDS);
-        return succeeded;
+        return succeeded.thenApply(success -> {
+            if (!success) {
+                endpoint.getAddresses().reportFailure(attempt.startNanos);
+            }
+            return success;
+        });
     }
 
     void close() {

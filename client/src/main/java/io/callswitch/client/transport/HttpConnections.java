@@ -7,6 +7,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
+import io.netty.channel.pool.ChannelHealthChecker;
 import io.netty.channel.pool.FixedChannelPool;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
@@ -71,11 +72,22 @@ final class HttpConnections {
             @Override
             public void channelCreated(Channel channel) {
                 channels.add(channel);
-                connector.addHttpCodec(channel, endpoint);
+                connector.initializeChannel(channel, endpoint);
                 channel.pipeline().addLast(new HttpObjectAggregator(MAX_RESPONSE_BYTES), new ResponseHandler(endpoint));
             }
         };
-        return new FixedChannelPool(connector.createBootstrap(loop, endpoint), initializer, MAX_CONNECTIONS_PER_NODE);
+        ChannelHealthChecker isReusable = channel -> loop.newSucceededFuture(
+                channel.isActive() && endpoint.getAddresses().isSelected(channel.remoteAddress()));
+        // Only the check at an acquisition closes a connection that fails it. The one at a release would leak it.
+        return new FixedChannelPool(
+                connector.createBootstrap(loop, endpoint),
+                initializer,
+                isReusable,
+                /* action= */ null,
+                /* acquireTimeoutMillis= */ -1,
+                MAX_CONNECTIONS_PER_NODE,
+                /* maxPendingAcquires= */ Integer.MAX_VALUE,
+                /* releaseHealthCheck= */ false);
     }
 
     private static final class ResponseHandler extends SimpleChannelInboundHandler<FullHttpResponse> {

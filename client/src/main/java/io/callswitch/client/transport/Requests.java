@@ -6,6 +6,7 @@ import io.callswitch.client.model.Json;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 
 /** Sends requests with retries and failover. Thread-safe; all results complete on one event loop. */
@@ -53,10 +56,24 @@ public final class Requests {
         return submit(group, policy, attempt -> connections.sendRequest(attempt, method, path, json));
     }
 
-    /** Sends {@code envelope} over a command WebSocket, and returns the body of the successful reply. */
-    public CompletableFuture<JsonNode> sendPipelined(EndpointGroup group, RetryPolicy policy, byte[] envelope) {
-        return submit(
-                group, policy, attempt -> getCommandSocket(attempt.endpoint).sendRequest(attempt, envelope));
+    /**
+     * Sends {@code envelope} over a command WebSocket, and returns the body of the successful reply. An attempt posts
+     * the envelope's property {@code kind} to {@code httpPath} instead if its URL does not support WebSocket, or if that is the only URL and its
+     * socket is silent, since a load balancer can send a new request to another node.
+     */
+    public CompletableFuture<JsonNode> sendPipelined(
+            EndpointGroup group, RetryPolicy policy, byte[] envelope, Supplier<String> httpPath, String kind) {
+        return submit(group, policy, attempt -> {
+            CommandSocket socket = getCommandSocket(attempt.endpoint);
+            boolean silent = group.hasSingleUrl()
+                    && socket.hasBeenSilentFor(policy.hedgeDelay().toNanos() * 3 / 4);
+            if (attempt.endpoint.supportsWebSocket() && !silent) {
+                socket.sendRequest(attempt, envelope);
+            } else {
+                connections.sendRequest(attempt, HttpMethod.POST, httpPath.get(), extractProperty(envelope, kind));
+                socket.disconnectIfHalfOpen();
+            }
+        });
     }
 
     /** Takes {@code endpoint} out of rotation unless it made progress after {@code startNanos}. */
@@ -114,6 +131,20 @@ public final class Requests {
 
     private CommandSocket getCommandSocket(Endpoint endpoint) {
         return commandSockets.computeIfAbsent(endpoint, key -> new CommandSocket(loop, connector, key));
+    }
+
+    /** Copies the bytes, because a retry must have exactly the content of the first attempt. */
+    private static byte[] extractProperty(byte[] envelope, String name) {
+        try (JsonParser parser = Json.MAPPER.createParser(envelope)) {
+            parser.nextToken();
+            while (!parser.nextName().equals(name)) {
+                parser.nextToken();
+            }
+            parser.nextToken();
+            int start = (int) parser.currentTokenLocation().getByteOffset();
+            int end = (int) parser.skipChildren().currentLocation().getByteOffset();
+            return Arrays.copyOfRange(envelope, start, end);
+        }
     }
 
     private static CallswitchException createClosedError() {

@@ -25,13 +25,13 @@ public final class Responses {
         return isJson ? Json.MAPPER.readTree(ByteBufUtil.getBytes(body)) : StringNode.valueOf(body.toString(UTF_8));
     }
 
-    /** Describes a failed connection. An untrusted certificate is final, since no retry can fix it. */
+    /** Describes a failed connection. {@link CertificateFailures} decides whether to retry after an untrusted certificate. */
     public static CallswitchException createConnectionError(
             Endpoint endpoint, boolean requestSent, @Nullable Throwable cause) {
         for (Throwable nested = cause; nested != null; nested = nested.getCause()) {
             if (nested instanceof CertificateException) {
                 return CallswitchException.createLocal(
-                        "untrusted_certificate",
+                        CertificateFailures.CODE,
                         Outcome.REJECTED,
                         "The certificate of " + endpoint + " is not trusted: " + nested.getMessage(),
                         cause);

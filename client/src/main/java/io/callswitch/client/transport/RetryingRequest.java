@@ -28,6 +28,7 @@ final class RetryingRequest {
     private final long deadlineNanos;
     private final List<Attempt> attempts = new ArrayList<>(1);
     private final Runnable retry = this::startAttempt;
+    private final CertificateFailures certificateFailures = new CertificateFailures();
     private long hedgeDelayNanos;
     private int attemptCount;
     private boolean outcomeUnknown;
@@ -53,7 +54,7 @@ final class RetryingRequest {
         lastEndpoint = endpoint;
         var attempt = new NumberedAttempt(endpoint, ++attemptCount);
         attempts.add(attempt);
-        setTimer(hedgeDelayNanos, () -> hedgeAttempt(endpoint, 0));
+        setTimer(hedgeDelayNanos, () -> hedgeAttempt(attempt, 0));
         sender.accept(attempt);
     }
 
@@ -69,15 +70,25 @@ final class RetryingRequest {
                         : failure);
     }
 
-    /** A node that answers other requests is only slow, and an early second attempt would add to its load. */
-    private void hedgeAttempt(Endpoint endpoint, int deferralCount) {
+    /**
+     * A node that answers other requests is only slow, and an early second attempt would add to its load. Through a
+     * single URL, fast answers may come from other nodes, so only slow ones show that.
+     */
+    private void hedgeAttempt(Attempt attempt, int deferralCount) {
+        Endpoint endpoint = attempt.endpoint;
         long silenceStartNanos = System.nanoTime() - hedgeDelayNanos / 2;
-        if (endpoint.hasProgressedSince(silenceStartNanos) && deferralCount < MAX_HEDGE_DEFERRALS) {
-            setTimer(hedgeDelayNanos, () -> hedgeAttempt(endpoint, deferralCount + 1));
+        boolean isSlow = group.hasSingleUrl()
+                ? endpoint.hasRespondedSlowlySince(silenceStartNanos)
+                : endpoint.hasProgressedSince(silenceStartNanos);
+        if (isSlow && deferralCount < MAX_HEDGE_DEFERRALS) {
+            setTimer(hedgeDelayNanos, () -> hedgeAttempt(attempt, deferralCount + 1));
             return;
         }
         context.healthChecks().reportFailure(endpoint, silenceStartNanos);
-        hedgeDelayNanos *= 2;
+        endpoint.getAddresses().reportFailure(attempt.startNanos);
+        if (isSlow || !group.hasSingleUrl() || attemptCount >= EndpointGroup.SHORT_ATTEMPT_COUNT) {
+            hedgeDelayNanos *= 2;
+        }
         submitRetry();
     }
 
@@ -120,7 +131,6 @@ final class RetryingRequest {
 
     private final class NumberedAttempt extends Attempt {
         private final int number;
-        private final long startNanos = System.nanoTime();
 
         NumberedAttempt(Endpoint endpoint, int number) {
             super(endpoint);
@@ -130,6 +140,9 @@ final class RetryingRequest {
         @Override
         void onSuccess(JsonNode body) {
             endpoint.recordProgress();
+            if (endpoint.hasProgressedSince(startNanos + policy.hedgeDelay().toNanos() / 2)) {
+                endpoint.recordSlowResponse();
+            }
             finish();
             // A request with several open attempts has wasted work, which must not pay for more.
             if (attempts.size() == 1) {
@@ -141,7 +154,8 @@ final class RetryingRequest {
         @Override
         void onFailure(CallswitchException failure) {
             attempts.remove(this);
-            if (!failure.isRetryable() || (failure.getOutcome() == Outcome.UNKNOWN && !policy.idempotent())) {
+            boolean retryable = certificateFailures.recordFailure(failure) || failure.isRetryable();
+            if (!retryable || (failure.getOutcome() == Outcome.UNKNOWN && !policy.idempotent())) {
                 endpoint.recordProgress();
                 RetryingRequest.this.fail(failure);
                 return;
@@ -149,6 +163,9 @@ final class RetryingRequest {
             lastFailure = failure;
             outcomeUnknown |= failure.getOutcome() == Outcome.UNKNOWN;
             context.healthChecks().reportFailure(endpoint, startNanos);
+            if (failure.getStatus() == 0 || !endpoint.hasProgressedSince(startNanos)) {
+                endpoint.getAddresses().reportFailure(startNanos);
+            }
             if (number == attemptCount) {
                 long delayMillis = Backoff.getDelayMillis(attemptCount, MAX_BACKOFF_MILLIS);
                 setTimer(TimeUnit.MILLISECONDS.toNanos(delayMillis), RetryingRequest.this::submitRetry);

@@ -1,12 +1,15 @@
 package io.callswitch.client.transport;
 
 import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.model.CallswitchException.Outcome;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -29,7 +32,7 @@ public final class WebSocketConnection extends MessageConnection {
     public WebSocketConnection(Connector connector, Endpoint endpoint, String path, Listener listener) {
         super(connector, endpoint, path, listener);
         handshaker = WebSocketClientHandshakerFactory.newHandshaker(
-                endpoint.getUrl().resolve(path),
+                endpoint.getUrl().resolve(endpoint.resolvePath(path)),
                 WebSocketVersion.V13,
                 null,
                 /* allowExtensions= */ false,
@@ -58,6 +61,7 @@ public final class WebSocketConnection extends MessageConnection {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         context.pipeline()
+                .addBefore(context.name(), null, new UpgradeDetector())
                 .addBefore(context.name(), null, new HttpObjectAggregator(MAX_MESSAGE_BYTES))
                 .addBefore(context.name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
         handshaker.handshake(context.channel());
@@ -81,6 +85,25 @@ public final class WebSocketConnection extends MessageConnection {
                 fail(CallswitchException.fromResponse(
                         response.status().code(), Responses.parseBody(response, response.content())));
             }
+        }
+    }
+
+    /**
+     * Detects a proxy that removes the {@code Upgrade} header, as nginx does by default. A node then refuses the command
+     * route, and answers any other with an event stream, whose end the aggregator would wait for.
+     */
+    private final class UpgradeDetector extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            HttpResponseStatus statusWithoutUpgrade =
+                    path.equals(CommandSocket.PATH) ? HttpResponseStatus.BAD_REQUEST : HttpResponseStatus.OK;
+            if (message instanceof HttpResponse response && response.status().equals(statusWithoutUpgrade)) {
+                endpoint.disableWebSocket();
+                String detail = endpoint + " answered a WebSocket upgrade with status " + response.status();
+                fail(CallswitchException.createLocal("connection_failed", Outcome.REFUSED, detail, null));
+            }
+            context.fireChannelRead(message);
+            context.pipeline().remove(this);
         }
     }
 }

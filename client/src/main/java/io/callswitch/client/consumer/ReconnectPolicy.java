@@ -1,0 +1,135 @@
+package io.callswitch.client.consumer;
+
+import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.transport.Backoff;
+import io.callswitch.client.transport.CertificateFailures;
+import io.callswitch.client.transport.Endpoint;
+import io.callswitch.client.transport.EndpointGroup;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Decides one stream's timeouts, and whether and when it reconnects. Confined to one event loop. */
+final class ReconnectPolicy {
+    /** With this interval, several short attempts fit into a failover of 3 s through a load balancer. */
+    static final long SINGLE_URL_HEARTBEAT_MILLIS = 500;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReconnectPolicy.class);
+    private static final long READY_TIMEOUT_MILLIS = 3_000;
+    private static final int MAX_READY_TIMEOUT_FACTOR = 10;
+    private static final long IDLE_TIMEOUT_MILLIS = 5_000;
+    private static final int SINGLE_URL_IDLE_CHECK_COUNT = 8;
+    private static final long MAX_BACKOFF_MILLIS = 1_000;
+    private static final long WARNING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final AtomicLong NEXT_WARNING_NANOS = new AtomicLong(System.nanoTime());
+
+    private final EndpointGroup gateways;
+    private final long failoverTimeoutMillis;
+    private final CertificateFailures certificateFailures = new CertificateFailures();
+    private int failureCount;
+    private int readyTimeoutCount;
+    private long retryHintMillis;
+    private boolean hasConnected;
+    private boolean interrupted;
+    private long interruptionStartNanos;
+
+    ReconnectPolicy(EndpointGroup gateways, Duration failoverTimeout) {
+        this.gateways = gateways;
+        this.failoverTimeoutMillis = failoverTimeout.toMillis();
+    }
+
+    /** With several URLs a liveness probe detects a silent gateway. Through a single one, it could reach another gateway. */
+    long getIdleTimeoutMillis() {
+        return gateways.hasSingleUrl()
+                ? Math.min(IDLE_TIMEOUT_MILLIS, SINGLE_URL_HEARTBEAT_MILLIS + failoverTimeoutMillis * 7 / 4)
+                : IDLE_TIMEOUT_MILLIS;
+    }
+
+    /** Returns how many consecutive checks make up the idle timeout. A pause of the client's own JVM fails only one. */
+    int getIdleCheckCount() {
+        return gateways.hasSingleUrl() ? SINGLE_URL_IDLE_CHECK_COUNT : 1;
+    }
+
+    /** The timeout grows, because no consumer could ever connect to gateways that are all slower than a fixed one. */
+    long getReadyTimeoutMillis() {
+        return isShortAttempt()
+                ? Math.min(failoverTimeoutMillis, READY_TIMEOUT_MILLIS)
+                : READY_TIMEOUT_MILLIS * Math.min(1 + readyTimeoutCount, MAX_READY_TIMEOUT_FACTOR);
+    }
+
+    boolean hasFailedSinceReady() {
+        return failureCount > 0;
+    }
+
+    void recordReadyTimeout() {
+        readyTimeoutCount += isShortAttempt() ? 0 : 1;
+    }
+
+    void recordReady() {
+        hasConnected = true;
+        failureCount = 0;
+        readyTimeoutCount = 0;
+    }
+
+    /** Records an event or a heartbeat. A stream that always fails right after {@code ready} is still interrupted. */
+    void recordDelivery() {
+        interrupted = false;
+    }
+
+    void setRetryHint(long millis) {
+        retryHintMillis = millis;
+    }
+
+    /** Returns whether the stream should reconnect after {@code failure}. */
+    boolean recordFailure(CallswitchException failure) {
+        boolean isCertificateFailure = CertificateFailures.isCertificateFailure(failure);
+        boolean isFromProxy = failure.getStatus() != 0 && !failure.getProblem().has("outcome");
+        // A connection has proved the URL and the trust store right, so such failures are faults that get repaired.
+        boolean retryable = certificateFailures.recordFailure(failure)
+                || failure.isRetryable()
+                || (hasConnected && (isCertificateFailure || isFromProxy));
+        if (retryable) {
+            failureCount++;
+            logFailure(failure, isCertificateFailure);
+        }
+        return retryable;
+    }
+
+    /** Returns the delay before the next attempt, and clears the retry hint. */
+    long takeDelayMillis(CallswitchException failure, Endpoint failed, long connectingMillis) {
+        // A retry hint describes one gateway, so the first failovers ignore it.
+        boolean ignoresHint = (failureCount == 1 && gateways.hasHealthyAlternative(failed))
+                || (isShortAttempt() && failure.getCode().equals("unavailable"));
+        long minDelayMillis = ignoresHint ? 0 : retryHintMillis;
+        retryHintMillis = 0;
+        long backoffMillis = Backoff.getDelayMillis(failureCount, MAX_BACKOFF_MILLIS);
+        return Math.max(minDelayMillis, isShortAttempt() ? backoffMillis - connectingMillis : backoffMillis);
+    }
+
+    private boolean isShortAttempt() {
+        return gateways.hasSingleUrl() && failureCount > 0 && failureCount <= EndpointGroup.SHORT_ATTEMPT_COUNT;
+    }
+
+    private void logFailure(CallswitchException failure, boolean needsOperator) {
+        long nowNanos = System.nanoTime();
+        if (!interrupted) {
+            interrupted = true;
+            interruptionStartNanos = nowNanos;
+        }
+        boolean warns = (needsOperator || nowNanos - interruptionStartNanos >= WARNING_DELAY_NANOS)
+                && tryAcquireWarningPermit(nowNanos);
+        LOGGER.atLevel(warns ? Level.WARN : Level.DEBUG)
+                .log("Reconnecting the event stream after {}", failure.getMessage());
+    }
+
+    /** Limits the warnings of all consumers together, since an outage affects thousands of them at once. */
+    private static boolean tryAcquireWarningPermit(long nowNanos) {
+        long nextNanos = NEXT_WARNING_NANOS.get();
+        return nowNanos - nextNanos >= 0
+                && NEXT_WARNING_NANOS.compareAndSet(nextNanos, nowNanos + WARNING_INTERVAL_NANOS);
+    }
+}
