@@ -1,33 +1,26 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { waitUntil } from "../../src/wait.js";
 import { Application, assertProblem } from "../support/application.js";
 import { Cluster } from "../support/cluster.js";
 import { checkRecords, createUuidV7, Load, toEventRecords } from "../support/load.js";
+import { OffsetClock } from "../support/offset-clock.js";
 
 const MINUTES_PER_DAY = 24 * 60;
 /** Lets idle connections time out after a jump of the clocks, and the feed check its retention. */
 const SETTLING_MS = 2500;
 
 test("with default settings, creation ids and events last 23:50 hours and a restart, and not 25:10", async (context) => {
-  const clockDirectory = mkdtempSync(join(tmpdir(), "callswitch-clock-"));
-  const offsetPath = join(clockDirectory, "offset");
-  const libraryPath = join(clockDirectory, "clock-offset.so");
-  writeFileSync(offsetPath, Int32Array.of(0));
-  execFileSync("cc", ["-shared", "-fPIC", "-o", libraryPath, join(import.meta.dirname, "../support/clock-offset.c")]);
-  const cluster = new Cluster({ environment: { LD_PRELOAD: libraryPath, CLOCK_OFFSET_FILE: offsetPath } });
+  const clock = new OffsetClock();
+  const cluster = new Cluster({ environment: clock.environment });
   context.after(() => cluster.remove());
-  context.after(() => rmSync(clockDirectory, { recursive: true }));
+  context.after(() => clock.remove());
   await cluster.start("--shards=6");
   const api = new Application(cluster);
 
   async function advanceClocks(minute: number) {
-    writeFileSync(offsetPath, Int32Array.of(minute * 60), { flag: "r+" });
+    clock.setOffset(minute * 60);
     await sleep(SETTLING_MS);
     const event = await api.waitForResultEvent(await api.createCall());
     assert.equal(Math.round((Date.parse(event.time) - Date.now()) / 60_000), minute);

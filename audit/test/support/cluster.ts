@@ -10,7 +10,7 @@ import { sendRequest } from "../../src/client/http.js";
 import type { ClusterFile, ClusterNode } from "../../src/client/model.js";
 import { waitUntil } from "../../src/wait.js";
 
-const LAUNCHER_PATH = join(import.meta.dirname, "../../../callswitch");
+const LAUNCHER_PATH = process.env.AUDIT_LAUNCHER ?? join(import.meta.dirname, "../../../callswitch");
 const PORT_COUNT = 16;
 
 export async function runCli(...args: string[]): Promise<string> {
