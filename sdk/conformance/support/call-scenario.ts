@@ -1,3 +1,4 @@
+import { waitUntil } from "@callswitch/testing";
 import type { Command, CommandResult, CreateCallCommand, CreateCallResult, Signal } from "@callswitch/sdk";
 
 export interface CallControl {
@@ -56,12 +57,31 @@ async function runMediaScenario(control: CallControl): Promise<void> {
     sensitive: true,
   });
   for (const digit of "1#") await control.sendSignal(call_id, { type: "dtmf", digit, ...createSignalFields() });
+  const { sequence } = await control.sendCommand(call_id, {
+    type: "gather",
+    leg_id,
+    max_digits: 4,
+    sensitive: true,
+    inter_digit_timeout_ms: 1,
+  });
+  await control.sendSignal(call_id, { type: "dtmf", digit: "1", ...createSignalFields() });
+  await waitForTimerEvent(control, call_id, sequence + 1);
+  await control.sendCommand(call_id, { type: "stop_gather", leg_id });
   await control.sendSignal(call_id, { type: "speech", text: "Billing", user_data: "en-US", ...createSignalFields() });
   await control.sendCommand(call_id, { type: "send_dtmf", leg_id, digits: "12*" });
   await control.sendCommand(call_id, { type: "set_attributes", attributes: { tier: null, tags: ["a"] } });
   for (const queue of ["sales", "support"]) await control.sendCommand(call_id, { type: "enqueue", queue });
   await control.sendCommand(call_id, { type: "dequeue", queue: "support" });
   await control.sendSignal(call_id, { type: "hangup", cause: 111, ...createSignalFields() });
+}
+
+/** Sends commands until a reply's sequence shows that a timer has added an event after `lastSequence`. */
+async function waitForTimerEvent(control: CallControl, callId: string, lastSequence: number): Promise<void> {
+  let expectedSequence = lastSequence;
+  await waitUntil("the timer's event", async () => {
+    const { sequence } = await control.sendCommand(callId, { type: "set_attributes", attributes: { waiting: true } });
+    return sequence > ++expectedSequence;
+  });
 }
 
 /** Creates a call with everything open that a join or split must carry over or close. */

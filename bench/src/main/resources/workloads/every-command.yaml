@@ -98,6 +98,13 @@ activities:
       - {command: resume_recording}
       - {command: stop_recording, delay_ms: 100}
 
+  interrupted_payment:
+    weight: 1
+    steps:
+      - {command: gather, with: {leg_id: $customer, max_digits: 16, sensitive: true, timeout_ms: 600000, inter_digit_timeout_ms: 50}}
+      - {signal: dtmf, with: {leg_id: $customer, digit: $digit}, extra_events: 1}
+      - {signal: speech, with: {leg_id: $customer, text: $payload}, delay_ms: 300}
+      - {command: stop_gather, with: {leg_id: $customer}}
 faults:
   - {type: drain, target: switch-1, after_seconds: 3}
   - {type: kill, target: switch-2, after_seconds: 3, seconds: 2}

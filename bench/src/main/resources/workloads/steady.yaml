@@ -27,6 +27,7 @@ flows:
       - {signal: answer, with: {leg_id: $agent}, delay_ms: 200}
     teardown:
       - {signal: hangup, with: {leg_id: $customer}}
+      # The signal has released the agent, so this gets call_ended. The two events of that release are counted here.
       - {command: hangup, delay_ms: 50, extra_events: 1}
 
   outbound:

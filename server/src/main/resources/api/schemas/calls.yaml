@@ -23,7 +23,9 @@ Leg:
         role: {$ref: '#/components/schemas/ConferenceRole'}
         last_signal_sequence: {$ref: '#/components/schemas/Count'}
         gather: {$ref: '#/components/schemas/Gather'}
+        masking: {$ref: '#/components/schemas/Gather'}
 Gather:
+  description: A sensitive gather that timed out has `masking_continues`, and remains as its leg's `masking`.
   type: object
   required: [gather_id, max_digits, sensitive, expires_at, digits]
   properties:
@@ -33,6 +35,8 @@ Gather:
     sensitive: {type: boolean}
     expires_at: {$ref: '#/components/schemas/Time'}
     digits: {type: string}
+    inter_digit_timeout_ms: {$ref: '#/components/schemas/TimeoutMs'}
+    masking_continues: {type: boolean}
 Playback:
   type: object
   required: [playback_id]
@@ -49,14 +53,17 @@ Recording:
     started_at: {$ref: '#/components/schemas/Time'}
     paused: {type: boolean}
 QueueStay:
+  description: The leg `leg_id` waits until `answered_at`.
   type: object
   required: [stay_id, queue, enqueued_at]
   properties:
     stay_id: {$ref: '#/components/schemas/Name'}
     queue: {$ref: '#/components/schemas/Name'}
     enqueued_at: {$ref: '#/components/schemas/Time'}
+    leg_id: {$ref: '#/components/schemas/Name'}
+    answered_at: {$ref: '#/components/schemas/Time'}
 CallContext:
-  description: The content of a call. `legs` lists the legs that have not hung up or moved.
+  description: The content of a call. `caller` is the customer's number. `legs` lists the legs that have not hung up or moved.
   type: object
   required: [attributes, legs]
   properties:

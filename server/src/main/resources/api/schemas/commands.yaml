@@ -12,6 +12,7 @@ LegOptions:
     agent_id: {$ref: '#/components/schemas/Name'}
     trunk: {$ref: '#/components/schemas/Name'}
     ring_timeout_ms: {$ref: '#/components/schemas/TimeoutMs'}
+    keep_alone: {type: boolean, description: Keeps the leg when the other legs have left its call.}
 CreateCallCommand:
   description: Starts a call with one leg. A trunk reports an arrival with `incoming`.
   allOf:
@@ -37,13 +38,13 @@ DialCommand:
         type: {type: string, const: dial}
         to: {$ref: '#/components/schemas/Name'}
 LegCommand:
-  description: Changes one leg's state, or splits it from a conference.
+  description: Changes one leg's state, ends its gather or masking, or splits it from a conference.
   allOf:
     - $ref: '#/components/schemas/CommandFields'
     - type: object
       required: [type, leg_id]
       properties:
-        type: {type: string, enum: [answer, hold, unhold, mute, unmute, leave_conference]}
+        type: {type: string, enum: [answer, hold, unhold, mute, unmute, stop_gather, leave_conference]}
         leg_id: {$ref: '#/components/schemas/Name'}
 HangupCommand:
   description: Ends one leg, or the whole call if `leg_id` is absent.
@@ -85,7 +86,7 @@ StopPlaybackCommand:
         playback_id: {$ref: '#/components/schemas/Name'}
         leg_id: {$ref: '#/components/schemas/Name'}
 GatherCommand:
-  description: Collects digits. Those of a `sensitive` gather are saved as `X`.
+  description: Collects digits. Those of a `sensitive` gather are saved as `X`, also after its timeout.
   allOf:
     - $ref: '#/components/schemas/CommandFields'
     - type: object
@@ -96,6 +97,7 @@ GatherCommand:
         max_digits: {type: integer, minimum: 1, maximum: 128}
         terminator: {$ref: '#/components/schemas/Digit'}
         timeout_ms: {$ref: '#/components/schemas/TimeoutMs'}
+        inter_digit_timeout_ms: {$ref: '#/components/schemas/TimeoutMs'}
         sensitive: {type: boolean}
 SendDtmfCommand:
   allOf:

@@ -13,6 +13,7 @@ EventFields:
     leg_id: {$ref: '#/components/schemas/Name'}
     agent_ids: {$ref: '#/components/schemas/Names'}
     queue: {$ref: '#/components/schemas/Name'}
+    other_queue: {$ref: '#/components/schemas/Name'}
     request_id: {$ref: '#/components/schemas/Name'}
     signal_sequence: {$ref: '#/components/schemas/Sequence'}
 EventData:
@@ -21,6 +22,7 @@ EventData:
   properties:
     occurred_at: {$ref: '#/components/schemas/Time'}
     user_data: {type: string}
+    stay_answered_at: {$ref: '#/components/schemas/Time'}
 RelatedCall:
   type: object
   required: [call_id, interaction_id, agent_ids]
@@ -138,9 +140,13 @@ AttributesChangedEvent:
         type: {type: string, const: call.attributes_changed}
         data: {$ref: '#/components/schemas/AttributesChangedData'}
 CallEnqueuedData:
+  description: Has `call` if the call's queue changes.
   allOf:
     - $ref: '#/components/schemas/EventData'
     - $ref: '#/components/schemas/QueueStay'
+    - type: object
+      properties:
+        call: {$ref: '#/components/schemas/CallContext'}
 CallEnqueuedEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'
@@ -168,12 +174,14 @@ CallDequeuedEvent:
         type: {type: string, const: call.dequeued}
         data: {$ref: '#/components/schemas/CallDequeuedData'}
 LegCreatedData:
+  description: Has `call` if the leg's agent is new to the call.
   allOf:
     - $ref: '#/components/schemas/EventData'
     - $ref: '#/components/schemas/LegDetails'
     - type: object
       required: [attributes]
       properties:
+        call: {$ref: '#/components/schemas/CallContext'}
         caller: {$ref: '#/components/schemas/Name'}
         queue: {$ref: '#/components/schemas/Name'}
         attributes: {$ref: '#/components/schemas/Attributes'}
@@ -285,14 +293,14 @@ GatherFinishedData:
     - type: object
       required: [reason]
       properties:
-        reason: {type: string, enum: [max_digits, terminator, timeout, hangup]}
+        reason: {type: string, enum: [max_digits, terminator, timeout, inter_digit_timeout, stopped, hangup]}
 GatherFinishedEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'
     - type: object
       required: [type, leg_id, data]
       properties:
-        type: {type: string, const: gather.finished}
+        type: {type: string, enum: [gather.finished, masking.stopped]}
         leg_id: {$ref: '#/components/schemas/Name'}
         data: {$ref: '#/components/schemas/GatherFinishedData'}
 DtmfSentData:
@@ -349,7 +357,7 @@ RecordingStateData:
     - $ref: '#/components/schemas/Recording'
     - type: object
       properties:
-        reason: {type: string, const: split}
+        reason: {type: string, enum: [split, joined]}
 RecordingStateEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'

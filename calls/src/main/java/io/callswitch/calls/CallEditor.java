@@ -41,12 +41,13 @@ final class CallEditor {
         return prefix + call.getCallId().substring(1) + "-" + (call.getSequence() + 1);
     }
 
-    /** Lists {@code agentId}, unless it is empty, on the following events. */
-    void addAgent(String agentId) {
-        if (!agentId.isEmpty() && !agentIds.contains(agentId)) {
-            agentIds = new ArrayList<>(agentIds);
-            agentIds.add(agentId);
+    /** Lists {@code agentId}, unless it is empty, on the following events. Returns whether it is new. */
+    boolean addAgent(String agentId) {
+        if (agentId.isEmpty() || agentIds.contains(agentId)) {
+            return false;
         }
+        agentIds = new ArrayList<>(agentIds);
+        return agentIds.add(agentId);
     }
 
     /** Encodes the event and applies it. A call's first event gets the state as its payload. */
@@ -58,6 +59,8 @@ final class CallEditor {
             state.writeVarint(CallState.SEQUENCE_FIELD_NUMBER, 1);
             state.copyFields(call, CallState.SEQUENCE_FIELD_NUMBER + 1, WireCall.LAST_FIELD);
             draft.setPayload(Event.CALL_FIELD_NUMBER, state.toByteString());
+        } else if (draft.needsContext()) {
+            draft.setCallContext(CallReducer.applyEvent(call, transition.previewEvent(draft, call, sequence)));
         }
         WireEvent event = transition.addEvent(draft, call, sequence, agentIds);
         events.add(event);
@@ -80,9 +83,9 @@ final class CallEditor {
         int previousCount = directives.size();
         boolean replaced = created || !call.isActive();
         boolean deadlineChanged = replaced;
+        Directives.collectChanges(call, events, directives);
         for (int index = 0; index < events.size(); index++) {
-            Directives.collectChanges(call, events.get(index), directives);
-            deadlineChanged |= CallReducer.mayChangeDeadline(events.get(index).getType());
+            deadlineChanged |= CallReducer.mayChangeDeadline(call, events.get(index));
         }
         if (events.size() > 1 && call.isActive()) {
             // Several events may have added the same directive.

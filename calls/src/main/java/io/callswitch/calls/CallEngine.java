@@ -40,6 +40,7 @@ public final class CallEngine {
             case PLAY -> Playbacks.startPlayback(editor, command);
             case STOP_PLAYBACK -> Playbacks.stopPlayback(editor, command);
             case GATHER -> Digits.startGather(editor, command);
+            case STOP_GATHER -> Digits.stopGather(editor, command);
             case SEND_DTMF -> Digits.sendDigits(editor, command);
             case START_RECORDING -> Recordings.startRecording(editor, command);
             case PAUSE_RECORDING -> Recordings.setPaused(editor, command, true);
@@ -82,8 +83,8 @@ public final class CallEngine {
         CallEditor editor = transition.editCall(call);
         long nowMicros = transition.getNowMicros();
         for (WireLeg leg : call.getLegs()) {
-            if (isDue(leg.getGather().getDeadlineMicros(), nowMicros)) {
-                Digits.finishGather(editor, leg, Reason.TIMEOUT);
+            if (isDue(leg.getGatherDeadlineMicros(), nowMicros)) {
+                Digits.expireGather(editor, leg);
             }
         }
         Hangups.releaseLegs(
@@ -112,7 +113,7 @@ public final class CallEngine {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
         if (call.getLegs().isEmpty()) {
-            Hangups.completeHangup(editor, /* answered= */ false, Reason.DATA_LOSS);
+            Hangups.completeHangup(editor, /* targetFailed= */ false, Reason.DATA_LOSS);
         } else {
             Hangups.releaseLegs(editor, _ -> true, HangupCause.NETWORK_OUT_OF_ORDER, Reason.DATA_LOSS);
         }

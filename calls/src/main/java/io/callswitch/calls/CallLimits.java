@@ -19,6 +19,12 @@ public final class CallLimits {
     /** The total encoded size of a call's unfinished playbacks. */
     public static final int MAX_PLAYBACK_BYTES = 128 * 1024;
 
+    /** The encoded size of the playbacks for the whole call, times the legs whose directives list them. */
+    public static final int MAX_DIRECTIVE_PLAYBACK_BYTES = 1024 * 1024;
+
+    /** The encoded size of the events of one action, of which a call's end has the most. */
+    public static final int MAX_ACTION_EVENT_BYTES = 4 * 1024 * 1024;
+
     /** The digits of one {@code gather} or {@code send_dtmf}. */
     public static final int MAX_DIGIT_COUNT = 128;
 

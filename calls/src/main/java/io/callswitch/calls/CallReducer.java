@@ -14,6 +14,7 @@ import io.callswitch.protocol.wire.WireEditor;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,10 +91,13 @@ public final class CallReducer {
     }
 
     /** Returns false for the frequent events that leave {@link WireCall#getNextDeadlineMicros} as it is. */
-    static boolean mayChangeDeadline(EventType type) {
-        return switch (type) {
+    static boolean mayChangeDeadline(WireCall call, WireEvent event) {
+        return switch (event.getType()) {
+            case DTMF_RECEIVED -> {
+                WireLeg leg = call.findLeg(event.getLegId());
+                yield leg != null && leg.hasGather();
+            }
             case SPEECH_TRANSCRIBED,
-                    DTMF_RECEIVED,
                     CALL_ATTRIBUTES_CHANGED,
                     LEG_RINGING,
                     LEG_HELD,
@@ -170,13 +174,8 @@ public final class CallReducer {
             case PLAYBACK_STARTED ->
                 editor.appendElement(CallState.PLAYBACKS_FIELD_NUMBER, event, Event.PLAYBACK_FIELD_NUMBER);
             case PLAYBACK_FINISHED -> finishPlayback(call, event, editor);
-            case LEG_CREATED -> {
-                editor.setVarint(CallState.CREATED_LEG_COUNT_FIELD_NUMBER, call.getCreatedLegCount() + 1);
-                editor.appendElement(
-                        CallState.LEGS_FIELD_NUMBER,
-                        event.getMessage(Event.NEW_LEG_FIELD_NUMBER, NewLeg.ATTRIBUTES_FIELD_NUMBER),
-                        NewLeg.LEG_FIELD_NUMBER);
-            }
+            case LEG_CREATED ->
+                addLeg(call, event.getMessage(Event.NEW_LEG_FIELD_NUMBER, NewLeg.ATTRIBUTES_FIELD_NUMBER), editor);
             case LEG_HANGUP -> {
                 editor.removeElement(CallState.LEGS_FIELD_NUMBER, getLeg(call, event));
                 if (!Calls.hasCreatedLeg(call, event.getLegId())) {
@@ -185,6 +184,21 @@ public final class CallReducer {
                 }
             }
             default -> updateLeg(call, event, editor);
+        }
+        if (event.hasField(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER)) {
+            editor.setMessage(
+                    CallState.QUEUE_STAY_FIELD_NUMBER,
+                    call.getQueueStay().toBuilder()
+                            .setAnsweredAtMicros(event.getLong(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER))
+                            .build());
+        }
+    }
+
+    private static void addLeg(WireCall call, WireMessage newLeg, WireEditor editor) {
+        editor.setVarint(CallState.CREATED_LEG_COUNT_FIELD_NUMBER, call.getCreatedLegCount() + 1);
+        editor.appendElement(CallState.LEGS_FIELD_NUMBER, newLeg, NewLeg.LEG_FIELD_NUMBER);
+        if (!newLeg.getString(NewLeg.CALLER_FIELD_NUMBER).equals(call.getCaller())) {
+            editor.setField(CallState.CALLER_FIELD_NUMBER, newLeg, NewLeg.CALLER_FIELD_NUMBER);
         }
     }
 
@@ -230,8 +244,14 @@ public final class CallReducer {
             case LEG_UNMUTED -> editor.clearField(Leg.MUTED_FIELD_NUMBER);
             case LEG_ROLE_CHANGED -> editor.setVarint(Leg.ROLE_FIELD_NUMBER, event.getLong(Event.ROLE_FIELD_NUMBER));
             case GATHER_STARTED -> editor.setField(Leg.GATHER_FIELD_NUMBER, event, Event.GATHER_FIELD_NUMBER);
-            case GATHER_FINISHED -> editor.clearField(Leg.GATHER_FIELD_NUMBER);
-            case DTMF_RECEIVED -> collectDigit(leg, event.getString(Event.TEXT_FIELD_NUMBER), editor);
+            case GATHER_FINISHED -> {
+                editor.clearField(Leg.GATHER_FIELD_NUMBER);
+                if (event.parseField(Event.GATHER_FIELD_NUMBER, Gather.parser()).getMaskingContinues()) {
+                    editor.setField(Leg.MASKING_FIELD_NUMBER, event, Event.GATHER_FIELD_NUMBER);
+                }
+            }
+            case MASKING_STOPPED -> editor.clearField(Leg.MASKING_FIELD_NUMBER);
+            case DTMF_RECEIVED -> collectDigit(leg, event, editor);
             case DTMF_SENT -> appendSentDigits(leg, event.getString(Event.TEXT_FIELD_NUMBER), editor);
             case SPEECH_TRANSCRIBED, PLAYBACK_FINISHED -> {}
             default -> throw createUnexpectedEvent(event, "has an unexpected type");
@@ -255,12 +275,16 @@ public final class CallReducer {
         editor.setFixed64(timeField, timeMicros);
     }
 
-    private static void collectDigit(WireLeg leg, String digit, WireEditor editor) {
-        Gather gather = leg.getGather();
-        if (leg.hasGather() && !digit.equals(gather.getTerminator())) {
-            editor.setMessage(
-                    Leg.GATHER_FIELD_NUMBER,
-                    gather.toBuilder().setDigits(gather.getDigits() + digit).build());
+    private static void collectDigit(WireLeg leg, WireEvent event, WireEditor editor) {
+        String digit = event.getString(Event.TEXT_FIELD_NUMBER);
+        Gather gather = leg.getCountingGather();
+        if ((leg.hasGather() || leg.hasMasking()) && !digit.equals(gather.getTerminator())) {
+            Gather.Builder updated = gather.toBuilder().setDigits(gather.getDigits() + digit);
+            if (gather.getInterDigitTimeoutMs() != 0) {
+                updated.setDigitDeadlineMicros(
+                        event.getTimeMicros() + TimeUnit.MILLISECONDS.toMicros(gather.getInterDigitTimeoutMs()));
+            }
+            editor.setMessage(leg.hasGather() ? Leg.GATHER_FIELD_NUMBER : Leg.MASKING_FIELD_NUMBER, updated.build());
         }
     }
 

@@ -38,12 +38,16 @@ public final class Digits {
             throw Calls.createInvalidState("Leg " + leg.getLegId() + " already runs gather "
                     + leg.getGather().getGatherId() + ".");
         }
+        if (leg.hasMasking()) {
+            editor.emitEvent(createClosingEvent(leg, Reason.STOPPED));
+        }
         int timeoutMillis = command.getTimeoutMs() == 0 ? DEFAULT_GATHER_TIMEOUT_MILLIS : command.getTimeoutMs();
         Gather gather = Gather.newBuilder()
                 .setGatherId(editor.formatNextEventId('g'))
                 .setMaxDigits(command.getMaxDigits())
                 .setTerminator(command.getTerminator())
                 .setSensitive(command.getSensitive())
+                .setInterDigitTimeoutMs(command.getInterDigitTimeoutMs())
                 .setDeadlineMicros(editor.getNowMicros() + TimeUnit.MILLISECONDS.toMicros(timeoutMillis))
                 .build();
         editor.emitResult(
@@ -51,21 +55,31 @@ public final class Digits {
                         createLegEvent(EventType.GATHER_STARTED, leg.getLegId())
                                 .setPayload(Event.GATHER_FIELD_NUMBER, gather))
                 .setGatherId(gather.getGatherId());
+        CallSize.requireWithinLimits(editor.getCall());
+    }
+
+    /** Ends the leg's gather, or the masking that its timeout has left. */
+    static void stopGather(CallEditor editor, Command command) {
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        if (!leg.hasGather() && !leg.hasMasking()) {
+            throw Calls.createInvalidState("Leg " + leg.getLegId() + " has neither a gather nor masking.");
+        }
+        editor.emitResult(command, createClosingEvent(leg, Reason.STOPPED));
     }
 
     /** Masks a sensitive digit that a trunk sent in clear, as it does until the gather's directive reaches it. */
     static String maskDigit(WireLeg leg, String digit) {
-        Gather gather = leg.getGather();
+        Gather gather = leg.getCountingGather();
         return gather.getSensitive() && !digit.equals(gather.getTerminator()) ? MASK : digit;
     }
 
-    /** Finishes the leg's gather if {@code digit}, whose event is already emitted, completes it. */
+    /** Finishes the leg's gather or masking if {@code digit}, whose event is already emitted, completes it. */
     static void finishGatherIfComplete(CallEditor editor, String legId, String digit) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), legId);
-        if (!leg.hasGather()) {
+        if (!leg.hasGather() && !leg.hasMasking()) {
             return;
         }
-        Gather gather = leg.getGather();
+        Gather gather = leg.getCountingGather();
         if (digit.equals(gather.getTerminator())) {
             finishGather(editor, leg, Reason.TERMINATOR);
         } else if (gather.getDigits().length() >= gather.getMaxDigits()) {
@@ -73,9 +87,28 @@ public final class Digits {
         }
     }
 
-    static void finishGather(CallEditor editor, WireLeg leg, Reason reason) {
+    /** Finishes a gather whose deadline has passed. The caller may still be typing, so a sensitive one keeps masking. */
+    static void expireGather(CallEditor editor, WireLeg leg) {
+        Gather gather = leg.getGather();
         editor.emitEvent(createLegEvent(EventType.GATHER_FINISHED, leg.getLegId())
-                .setPayload(Event.GATHER_FIELD_NUMBER, leg.getGather())
-                .setReason(reason));
+                .setPayload(
+                        Event.GATHER_FIELD_NUMBER,
+                        gather.toBuilder()
+                                .setMaskingContinues(gather.getSensitive())
+                                .build())
+                .setReason(
+                        leg.getGatherDeadlineMicros() == gather.getDeadlineMicros()
+                                ? Reason.TIMEOUT
+                                : Reason.INTER_DIGIT_TIMEOUT));
+    }
+
+    static void finishGather(CallEditor editor, WireLeg leg, Reason reason) {
+        editor.emitEvent(createClosingEvent(leg, reason));
+    }
+
+    private static EventDraft createClosingEvent(WireLeg leg, Reason reason) {
+        return createLegEvent(leg.hasMasking() ? EventType.MASKING_STOPPED : EventType.GATHER_FINISHED, leg.getLegId())
+                .setPayload(Event.GATHER_FIELD_NUMBER, leg.getCountingGather())
+                .setReason(reason);
     }
 }

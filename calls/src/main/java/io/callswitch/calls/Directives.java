@@ -33,30 +33,54 @@ public final class Directives {
     }
 
     /**
-     * Adds the directives that {@code event} changed to {@code directives}. A leg that hung up is no longer in the state,
+     * Adds the directives that {@code events} changed to {@code directives}. A leg that hung up is no longer in the state,
      * so the owner must keep its {@code RELEASE} until the trunk acknowledges it.
      *
-     * @param call the state of the event's call after {@code event}, or after a later event
+     * @param call the state after {@code events}
      */
-    static void collectChanges(WireCall call, WireEvent event, List<LegDirective> directives) {
-        switch (event.getType()) {
-            case CALL_CREATED, CALL_JOINED, RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED, RECORDING_STOPPED ->
-                collectAll(call, directives);
-            case PLAYBACK_STARTED, PLAYBACK_FINISHED -> {
-                if (!event.getMessage(Event.PLAYBACK_FIELD_NUMBER, WirePlayback.LAST_FIELD)
-                        .hasField(Playback.LEG_ID_FIELD_NUMBER)) {
-                    collectAll(call, directives);
-                } else {
-                    collectEventLeg(call, event, directives);
-                }
+    static void collectChanges(WireCall call, List<WireEvent> events, List<LegDirective> directives) {
+        boolean allLegsChanged = false;
+        for (int index = 0; index < events.size(); index++) {
+            if (changesAllLegs(events.get(index))) {
+                allLegsChanged = true;
+            } else {
+                collectLegChange(call, events.get(index), directives);
             }
+        }
+        if (allLegsChanged) {
+            collectAll(call, directives);
+        }
+    }
+
+    private static boolean changesAllLegs(WireEvent event) {
+        return switch (event.getType()) {
+            case CALL_CREATED, CALL_JOINED, RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED, RECORDING_STOPPED ->
+                true;
+            case PLAYBACK_STARTED, PLAYBACK_FINISHED ->
+                !event.getMessage(Event.PLAYBACK_FIELD_NUMBER, WirePlayback.LAST_FIELD)
+                        .hasField(Playback.LEG_ID_FIELD_NUMBER);
+            default -> false;
+        };
+    }
+
+    private static void collectLegChange(WireCall call, WireEvent event, List<LegDirective> directives) {
+        switch (event.getType()) {
             case GATHER_STARTED, GATHER_FINISHED -> {
                 if (event.parseField(Event.GATHER_FIELD_NUMBER, Gather.parser()).getSensitive()) {
                     collectEventLeg(call, event, directives);
                 }
             }
-            case LEG_CREATED, LEG_ANSWERED, LEG_HELD, LEG_UNHELD, LEG_MUTED, LEG_UNMUTED, LEG_ROLE_CHANGED, DTMF_SENT ->
-                collectEventLeg(call, event, directives);
+            case LEG_CREATED,
+                    LEG_ANSWERED,
+                    LEG_HELD,
+                    LEG_UNHELD,
+                    LEG_MUTED,
+                    LEG_UNMUTED,
+                    LEG_ROLE_CHANGED,
+                    DTMF_SENT,
+                    PLAYBACK_STARTED,
+                    PLAYBACK_FINISHED,
+                    MASKING_STOPPED -> collectEventLeg(call, event, directives);
             case LEG_HANGUP -> collectRelease(call, event, directives);
             default -> {}
         }
@@ -84,12 +108,17 @@ public final class Directives {
         output.writeBoolean(
                 Directive.RECORDING_FIELD_NUMBER,
                 call.hasRecording() && !call.getRecording().getPaused());
+        // Only a call that release 0.1.0 stored can exceed this limit. Its later playbacks follow as earlier ones
+        // finish.
+        int remainingBytes =
+                CallLimits.MAX_DIRECTIVE_PLAYBACK_BYTES / call.getLegs().size();
         for (WirePlayback playback : call.getPlaybacks()) {
-            if (playback.isAudible(legId)) {
+            remainingBytes -= playback.isForWholeCall() ? playback.getSizeBytes() : 0;
+            if (playback.isForWholeCall() ? remainingBytes >= 0 : playback.isAudible(legId)) {
                 writePlayback(output, playback);
             }
         }
-        output.writeBoolean(Directive.MASK_DIGITS_FIELD_NUMBER, leg.getGather().getSensitive());
+        output.writeBoolean(Directive.MASK_DIGITS_FIELD_NUMBER, leg.isMasked());
         output.copyField(Directive.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER, leg, Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER);
         output.copyField(Directive.ROLE_FIELD_NUMBER, leg, Leg.ROLE_FIELD_NUMBER);
         output.copyField(Directive.SENT_DIGIT_COUNT_FIELD_NUMBER, leg, Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);

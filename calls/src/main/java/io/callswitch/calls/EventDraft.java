@@ -21,6 +21,9 @@ final class EventDraft {
     private String queue = "";
     private String sourceCallId = "";
     private long signalSequence;
+    private long stayAnsweredAtMicros;
+    private boolean needsContext;
+    private ByteString callContext = ByteString.EMPTY;
     private long occurredAtMicros;
     private List<RelatedCall> sources = List.of();
     private List<RelatedCall> targets = List.of();
@@ -65,6 +68,33 @@ final class EventDraft {
         return this;
     }
 
+    EventDraft setStayAnsweredAt(long timeMicros) {
+        stayAnsweredAtMicros = timeMicros;
+        return this;
+    }
+
+    /** Marks an event with which the call may enter a filter, and which must therefore describe all of the call. */
+    EventDraft setNeedsContext(boolean newNeedsContext) {
+        needsContext = newNeedsContext;
+        return this;
+    }
+
+    boolean needsContext() {
+        return needsContext;
+    }
+
+    void setCallContext(WireCall call) {
+        callContext = call.toByteString();
+    }
+
+    EventType getType() {
+        return type;
+    }
+
+    String getLegId() {
+        return legId;
+    }
+
     EventDraft setSourceCallId(String callId) {
         sourceCallId = callId;
         return this;
@@ -102,7 +132,7 @@ final class EventDraft {
     }
 
     int estimateSizeBytes() {
-        return USUAL_HEADER_BYTES + userData.length() + payload.size();
+        return USUAL_HEADER_BYTES + userData.length() + payload.size() + callContext.size();
     }
 
     /** Appends the event, after its length, to the event block {@code output}. */
@@ -126,6 +156,13 @@ final class EventDraft {
             output.writeString(Event.QUEUE_FIELD_NUMBER, queue);
         }
         writeActionFields(output);
+        if (!queue.isEmpty() && !queue.equals(call.getQueue())) {
+            output.copyField(Event.OTHER_QUEUE_FIELD_NUMBER, call, CallState.QUEUE_FIELD_NUMBER);
+        }
+        if (!callContext.isEmpty()) {
+            output.writeContent(Event.CALL_CONTEXT_FIELD_NUMBER, callContext);
+        }
+        output.writeFixed64(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER, stayAnsweredAtMicros);
         return new WireEvent(output.wrapMessage(output.endContent(start), WireEvent.LAST_FIELD), type, legId);
     }
 

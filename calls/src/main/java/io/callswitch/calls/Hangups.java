@@ -31,22 +31,22 @@ final class Hangups {
         }
         WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         editor.emitResult(command, prepareCommandHangup(editor, leg, command));
-        completeHangup(editor, leg.isAnswered(), Reason.HANGUP);
+        completeHangup(editor, leg.isUnansweredTarget(), Reason.HANGUP);
     }
 
     /** Hangs up the legs that match {@code selector} on the switch's own initiative. */
     static void releaseLegs(CallEditor editor, Predicate<WireLeg> selector, HangupCause cause, Reason reason) {
         boolean released = false;
-        boolean answered = false;
+        boolean targetFailed = true;
         for (WireLeg leg : editor.getCall().getLegs()) {
             if (selector.test(leg)) {
                 releaseLeg(editor, leg, cause, reason);
                 released = true;
-                answered |= leg.isAnswered();
+                targetFailed &= leg.isUnansweredTarget();
             }
         }
         if (released) {
-            completeHangup(editor, answered, reason);
+            completeHangup(editor, targetFailed, reason);
         }
     }
 
@@ -62,20 +62,18 @@ final class Hangups {
     }
 
     /**
-     * Releases a last leg that cannot stay alone, and ends a call with no leg.
+     * Releases the legs that have nobody left to talk to, and ends a call with no leg.
      *
-     * @param answered whether a leg that has just hung up was answered
+     * @param targetFailed as for {@link Releases#selectLegs}
      */
-    static void completeHangup(CallEditor editor, boolean answered, Reason reason) {
-        WireCall call = editor.getCall();
-        ReleasePolicy policy = call.getReleasePolicy();
-        boolean releasesPeer =
-                policy == ReleasePolicy.RELEASE || (policy == ReleasePolicy.RELEASE_IF_ANSWERED && answered);
-        if (call.getLegs().size() == 1 && releasesPeer) {
-            releaseLeg(editor, call.getLegs().getFirst(), HangupCause.NORMAL_CLEARING, Reason.PEER_HANGUP);
+    static void completeHangup(CallEditor editor, boolean targetFailed, Reason reason) {
+        for (WireLeg leg : Releases.selectLegs(editor.getCall(), targetFailed)) {
+            releaseLeg(editor, leg, HangupCause.NORMAL_CLEARING, Reason.PEER_HANGUP);
         }
         if (editor.getCall().getLegs().isEmpty()) {
             editor.emitEvent(prepareCallEnd(editor, reason));
+        } else {
+            QueueStays.closeIfAbandoned(editor);
         }
     }
 
@@ -84,7 +82,8 @@ final class Hangups {
         return command.getKeepOnFailure() ? ReleasePolicy.RELEASE_IF_ANSWERED : ReleasePolicy.RELEASE;
     }
 
-    private static void releaseLeg(CallEditor editor, WireLeg leg, HangupCause cause, Reason reason) {
+    /** Hangs up one leg, with no effect on the others. */
+    static void releaseLeg(CallEditor editor, WireLeg leg, HangupCause cause, Reason reason) {
         var ending = new Ending(Initiator.SWITCH, cause.getCode(), editor.getNowMicros());
         editor.emitEvent(prepareHangup(editor, leg, ending, reason));
     }

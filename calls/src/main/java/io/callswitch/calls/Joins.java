@@ -9,11 +9,11 @@ import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.wire.WireEditor;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Merges two calls into a new one: {@code bridge}, {@code attended_transfer} and {@code conference}. */
 final class Joins {
@@ -28,7 +28,8 @@ final class Joins {
         Attributes.requireWithinLimit(attributeSource, ErrorCode.INVALID_STATE);
 
         String targetId = transition.allocateCallId();
-        WireCall target = createTarget(targetId, addressed, other, attributeSource, command);
+        WireCall target = createTarget(
+                targetId, addressed, assignRole(other, command), attributeSource, command, transition.getNowMicros());
         for (WireCall source : List.of(addressed, other)) {
             transition.editCall(CallReducer.supersedeByJoin(source, targetId, transition.getNowMicros()));
         }
@@ -43,20 +44,25 @@ final class Joins {
                 .setReason(Reason.valueOf(command.getType().name()))
                 .setRelatedCalls(sources, List.of(RelatedCalls.describeTarget(target)));
         editor.emitResult(command, event).setConferenceId(target.getConferenceId());
-        Hangups.releaseLegs(
-                editor,
-                leg -> command.getDropLegIdsList().contains(leg.getLegId()),
-                HangupCause.NORMAL_CLEARING,
-                Reason.ATTENDED_TRANSFER);
+        for (WireLeg leg : target.getLegs()) {
+            if (command.getDropLegIdsList().contains(leg.getLegId())) {
+                Hangups.releaseLeg(editor, leg, HangupCause.NORMAL_CLEARING, Reason.ATTENDED_TRANSFER);
+            }
+        }
 
         // Otherwise a leg that left one of the sources and now returns would hear such a playback twice.
         Playbacks.finishPlaybacks(editor, "", Reason.JOINED);
         // A source emits nothing after the join, so the target closes what lost a conflict.
         if (other.hasRecording() && !other.getRecording().equals(target.getRecording())) {
             editor.emitEvent(Recordings.createStoppedEvent(other.getRecording(), Reason.JOINED));
+            if (other.getRecording().getPaused() && !target.getRecording().getPaused()) {
+                editor.emitEvent(Recordings.createPauseEvent(target.getRecording(), /* paused= */ true)
+                        .setReason(Reason.JOINED));
+            }
         }
-        if (other.hasQueueStay() && !other.getQueueStay().equals(target.getQueueStay())) {
-            editor.emitEvent(RoutingCommands.createDequeuedEvent(other.getQueueStay(), Reason.JOINED));
+        WireCall displaced = QueueStays.prefersOther(addressed, other) ? addressed : other;
+        if (displaced.hasQueueStay()) {
+            editor.emitEvent(RoutingCommands.createDequeuedEvent(displaced.getQueueStay(), Reason.JOINED));
         }
     }
 
@@ -69,6 +75,7 @@ final class Joins {
         Calls.requireActive(other);
         LegCommands.requireLegCount(addressed.getLegs().size() + other.getLegs().size());
         Playbacks.requireCapacity(addressed, other.getPlaybacks());
+        CallSize.requireWithinLimits(addressed, other);
         for (String legId : dropLegIds) {
             if (addressed.findLeg(legId) == null && other.findLeg(legId) == null) {
                 throw Calls.createInvalidState("Leg " + legId + " of drop_leg_ids has hung up or is in neither "
@@ -84,7 +91,12 @@ final class Joins {
     }
 
     private static WireCall createTarget(
-            String targetId, WireCall addressed, WireCall other, WireMessage attributeSource, Command command) {
+            String targetId,
+            WireCall addressed,
+            WireCall other,
+            WireMessage attributeSource,
+            Command command,
+            long nowMicros) {
         String conferenceId = addressed.getConferenceId();
         if (conferenceId.isEmpty()
                 && (command.getType() == Command.Type.CONFERENCE
@@ -99,40 +111,54 @@ final class Joins {
                 CallState.DIRECTIVE_VERSION_BASE_FIELD_NUMBER,
                 Math.max(addressed.getDirectiveVersion(), other.getDirectiveVersion()));
         target.copyField(addressed, CallState.LEGS_FIELD_NUMBER);
-        writeOtherLegs(target, other, command);
+        target.copyField(other, CallState.LEGS_FIELD_NUMBER);
         target.copyField(attributeSource, CallState.ATTRIBUTES_FIELD_NUMBER);
-        writeContext(target, addressed, other);
+        List<WireLeg> keptLegs = Stream.concat(addressed.getLegs().stream(), other.getLegs().stream())
+                .filter(leg -> !command.getDropLegIdsList().contains(leg.getLegId()))
+                .toList();
+        WireCall callerSide = hasInboundLeg(other) && !hasInboundLeg(addressed) ? other : addressed;
+        target.copyFields(callerSide, CallState.FROM_FIELD_NUMBER, CallState.TO_FIELD_NUMBER);
+        if (QueueStays.prefersOther(addressed, other)) {
+            writeQueue(target, other, addressed, keptLegs, nowMicros);
+        } else {
+            writeQueue(target, addressed, other, keptLegs, nowMicros);
+        }
+        writeActivities(target, addressed, other);
         if (conferenceId.isEmpty()) {
             target.writeVarint(
                     CallState.RELEASE_POLICY_FIELD_NUMBER,
                     Hangups.selectReleasePolicy(command).getNumber());
         }
+        // Without a transfer or an agent, nothing tells which party is the customer.
+        String caller = command.getDropLegIdsCount() > 0 || keptLegs.stream().anyMatch(WireLeg::hasAgent)
+                ? Customers.selectNumber(keptLegs, callerSide.getCaller())
+                : callerSide.getCaller();
+        if (!caller.equals(callerSide.getFrom())) {
+            target.writeString(CallState.CALLER_FIELD_NUMBER, caller);
+        }
         return new WireCall(target.wrapMessage(0, WireCall.LAST_FIELD));
     }
 
-    private static void writeOtherLegs(WireWriter target, WireCall other, Command command) {
+    private static WireCall assignRole(WireCall other, Command command) {
         // Without an explicit role, a monitor of a merged conference must not become audible.
         if (command.getRoleValue() == 0) {
-            target.copyField(other, CallState.LEGS_FIELD_NUMBER);
-            return;
+            return other;
         }
-        for (WireLeg leg : other.getLegs()) {
-            int start = target.beginMessage(CallState.LEGS_FIELD_NUMBER);
-            target.copyFields(leg, Leg.LEG_ID_FIELD_NUMBER, Leg.ROLE_FIELD_NUMBER - 1);
-            target.writeVarint(Leg.ROLE_FIELD_NUMBER, command.getRoleValue());
-            target.copyFields(leg, Leg.ROLE_FIELD_NUMBER + 1, WireLeg.LAST_FIELD);
-            target.endContent(start);
+        CallState.Builder call = other.decodeState().toBuilder();
+        call.getLegsBuilderList().forEach(leg -> leg.setRole(command.getRole()));
+        return WireCall.encodeState(call.build());
+    }
+
+    private static void writeQueue(
+            WireWriter target, WireCall preferred, WireCall peer, List<WireLeg> keptLegs, long nowMicros) {
+        target.copyField(preferred.getQueue().isEmpty() ? peer : preferred, CallState.QUEUE_FIELD_NUMBER);
+        if (preferred.hasQueueStay()) {
+            target.writeMessage(
+                    CallState.QUEUE_STAY_FIELD_NUMBER, QueueStays.continueStay(preferred, peer, keptLegs, nowMicros));
         }
     }
 
-    /** The addressed call wins each conflict. */
-    private static void writeContext(WireWriter target, WireCall addressed, WireCall other) {
-        WireCall callerSide = hasInboundLeg(other) && !hasInboundLeg(addressed) ? other : addressed;
-        target.copyFields(callerSide, CallState.FROM_FIELD_NUMBER, CallState.TO_FIELD_NUMBER);
-        String queue = addressed.getQueue().isEmpty() ? other.getQueue() : addressed.getQueue();
-        target.writeString(CallState.QUEUE_FIELD_NUMBER, queue);
-        boolean keepsOtherStay = !addressed.hasQueueStay() && other.getQueue().equals(queue);
-        target.copyField(keepsOtherStay ? other : addressed, CallState.QUEUE_STAY_FIELD_NUMBER);
+    private static void writeActivities(WireWriter target, WireCall addressed, WireCall other) {
         target.copyField(addressed.hasRecording() ? addressed : other, CallState.RECORDING_FIELD_NUMBER);
         target.copyField(addressed, CallState.PLAYBACKS_FIELD_NUMBER);
         target.copyField(other, CallState.PLAYBACKS_FIELD_NUMBER);

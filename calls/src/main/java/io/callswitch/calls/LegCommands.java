@@ -52,22 +52,29 @@ final class LegCommands {
     static void dialLeg(CallEditor editor, Command command) {
         WireCall call = editor.getCall();
         requireLegCount(call.getLegs().size() + 1);
+        boolean dialsAgent = !command.getAgentId().isEmpty();
+        String caller = dialsAgent ? Customers.selectNumber(call.getLegs(), call.getCaller()) : call.getCaller();
+        // An agent who dials a further customer must not present the previous customer's number.
+        boolean presentsCaller =
+                dialsAgent || call.getLegs().getFirst().getPhoneNumber().equals(caller);
         Leg leg = createLeg(
                 CallIds.formatLegId(call.getCallId(), call.getCreatedLegCount() + 1),
                 command,
-                call.getFrom(),
+                presentsCaller ? caller : call.getFrom(),
                 call.getLegs().getFirst().getTrunk(),
                 editor.getNowMicros());
         var newLeg = new WireWriter(leg.getSerializedSize());
         newLeg.writeMessage(NewLeg.LEG_FIELD_NUMBER, leg);
-        newLeg.copyField(NewLeg.CALLER_FIELD_NUMBER, call, CallState.FROM_FIELD_NUMBER);
+        newLeg.writeString(NewLeg.CALLER_FIELD_NUMBER, caller);
         newLeg.copyField(NewLeg.ATTRIBUTES_FIELD_NUMBER, call, CallState.ATTRIBUTES_FIELD_NUMBER);
-        editor.addAgent(leg.getAgentId());
+        boolean newAgent = editor.addAgent(leg.getAgentId());
         editor.emitResult(
                         command,
                         createLegEvent(EventType.LEG_CREATED, leg.getLegId())
-                                .setPayload(Event.NEW_LEG_FIELD_NUMBER, newLeg.toByteString()))
+                                .setPayload(Event.NEW_LEG_FIELD_NUMBER, newLeg.toByteString())
+                                .setNeedsContext(newAgent))
                 .setLegId(leg.getLegId());
+        CallSize.requireWithinLimits(editor.getCall());
     }
 
     /** Returns a new leg for the destination in {@code command}. */
@@ -85,6 +92,8 @@ final class LegCommands {
                 .setFrom(command.getFrom().isEmpty() ? defaultFrom : command.getFrom())
                 .setTo(command.getTo())
                 .setAgentId(command.getAgentId())
+                .setDialed(command.getType() == Command.Type.DIAL)
+                .setKeepAlone(command.getKeepAlone())
                 .setCreatedAtMicros(nowMicros)
                 .setRingDeadlineMicros(computeDeadline(nowMicros, ringTimeoutMillis))
                 .build();
@@ -102,7 +111,12 @@ final class LegCommands {
         if (leg.isAnswered()) {
             throw Calls.createInvalidState("Leg " + leg.getLegId() + " is already answered.");
         }
-        editor.emitResult(command, createLegEvent(EventType.LEG_ANSWERED, leg.getLegId()));
+        editor.emitResult(command, createAnsweredEvent(editor.getCall(), leg, editor.getNowMicros()));
+    }
+
+    static EventDraft createAnsweredEvent(WireCall call, WireLeg leg, long timeMicros) {
+        EventDraft event = createLegEvent(EventType.LEG_ANSWERED, leg.getLegId());
+        return leg.isParty() ? QueueStays.endWait(call, leg, event, timeMicros) : event;
     }
 
     static void holdLeg(CallEditor editor, Command command) {
@@ -127,9 +141,12 @@ final class LegCommands {
             throw Calls.createInvalidState(
                     "Leg " + leg.getLegId() + " already has the role " + formatName(leg.getRole()) + ".");
         }
+        EventDraft event =
+                createLegEvent(EventType.LEG_ROLE_CHANGED, leg.getLegId()).setRole(command.getRole());
+        boolean becomesAudible = leg.isAnswered() && !leg.isParty() && WireLeg.isPartyRole(command.getRole());
         editor.emitResult(
                 command,
-                createLegEvent(EventType.LEG_ROLE_CHANGED, leg.getLegId()).setRole(command.getRole()));
+                becomesAudible ? QueueStays.endWait(editor.getCall(), leg, event, editor.getNowMicros()) : event);
     }
 
     static WireLeg requireConferenceLeg(WireCall call, String legId) {

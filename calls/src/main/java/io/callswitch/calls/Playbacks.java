@@ -30,6 +30,7 @@ final class Playbacks {
                         createLegEvent(EventType.PLAYBACK_STARTED, command.getLegId())
                                 .setPayload(Event.PLAYBACK_FIELD_NUMBER, playback))
                 .setPlaybackId(playback.getPlaybackId());
+        CallSize.requireWithinLimits(editor.getCall());
     }
 
     static void stopPlayback(CallEditor editor, Command command) {

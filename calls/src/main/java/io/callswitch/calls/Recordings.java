@@ -26,13 +26,14 @@ final class Recordings {
             throw Calls.createInvalidState(
                     "Recording " + recording.getRecordingId() + (paused ? " is already paused." : " is not paused."));
         }
-        EventType type = paused ? EventType.RECORDING_PAUSED : EventType.RECORDING_RESUMED;
-        editor.emitResult(
-                command,
-                createEvent(type)
-                        .setPayload(
-                                Event.RECORDING_FIELD_NUMBER,
-                                recording.toBuilder().setPaused(paused).build()));
+        editor.emitResult(command, createPauseEvent(recording, paused));
+    }
+
+    static EventDraft createPauseEvent(Recording recording, boolean paused) {
+        return createEvent(paused ? EventType.RECORDING_PAUSED : EventType.RECORDING_RESUMED)
+                .setPayload(
+                        Event.RECORDING_FIELD_NUMBER,
+                        recording.toBuilder().setPaused(paused).build());
     }
 
     static void stopRecording(CallEditor editor, Command command) {

@@ -26,11 +26,17 @@ final class RoutingCommands {
 
     static void enqueueCall(CallEditor editor, Command command) {
         WireCall call = editor.getCall();
-        if (call.getQueueStay().getQueue().equals(command.getQueue())) {
+        if (QueueStays.isWaiting(call) && call.getQueueStay().getQueue().equals(command.getQueue())) {
             throw Calls.createInvalidState(
                     "Call " + call.getCallId() + " is already in queue " + command.getQueue() + ".");
         }
-        editor.emitResult(command, prepareEnqueue(editor, command.getQueue()));
+        editor.emitResult(
+                command,
+                prepareEnqueue(
+                        editor,
+                        command.getQueue(),
+                        Customers.selectLeg(call.getLegs()).getLegId()));
+        CallSize.requireWithinLimits(editor.getCall());
     }
 
     static void dequeueCall(CallEditor editor, Command command) {
@@ -45,19 +51,21 @@ final class RoutingCommands {
         editor.emitResult(command, createDequeuedEvent(call.getQueueStay(), Reason.DEQUEUED));
     }
 
-    /** Closes the current stay, and returns the event that starts one in {@code queue} for the caller to emit. */
-    static EventDraft prepareEnqueue(CallEditor editor, String queue) {
+    /** Closes the current stay, and returns the event that starts one of {@code legId} in {@code queue}. */
+    static EventDraft prepareEnqueue(CallEditor editor, String queue, String legId) {
         if (editor.getCall().hasQueueStay()) {
             editor.emitEvent(createDequeuedEvent(editor.getCall().getQueueStay(), Reason.MOVED));
         }
         var stay = QueueStay.newBuilder()
                 .setStayId(editor.formatNextEventId('q'))
                 .setQueue(queue)
+                .setLegId(legId)
                 .setEnqueuedAtMicros(editor.getNowMicros())
                 .build();
         return createEvent(EventType.CALL_ENQUEUED)
                 .setPayload(Event.QUEUE_STAY_FIELD_NUMBER, stay)
-                .setQueue(stay.getQueue());
+                .setQueue(queue)
+                .setNeedsContext(!queue.equals(editor.getCall().getQueue()));
     }
 
     static EventDraft createDequeuedEvent(QueueStay stay, Reason reason) {

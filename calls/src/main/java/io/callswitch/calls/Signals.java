@@ -39,7 +39,7 @@ final class Signals {
         editor.emitEvent(
                 event.setLegId(signal.getLegId()).setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
         if (signal.getType() == Signal.Type.HANGUP) {
-            Hangups.completeHangup(editor, leg.isAnswered(), Reason.HANGUP);
+            Hangups.completeHangup(editor, leg.isUnansweredTarget(), Reason.HANGUP);
         } else if (signal.getType() == Signal.Type.DTMF) {
             Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit());
         }
@@ -64,7 +64,14 @@ final class Signals {
             CallEditor editor, WireLeg leg, Signal signal, long occurredAtMicros) {
         return switch (signal.getType()) {
             case RINGING -> leg.getState() == Leg.State.CREATED ? createEvent(EventType.LEG_RINGING) : null;
-            case ANSWER -> leg.isAnswered() ? null : createEvent(EventType.LEG_ANSWERED);
+            case ANSWER ->
+                leg.isAnswered()
+                        ? null
+                        : LegCommands.createAnsweredEvent(
+                                editor.getCall(),
+                                leg,
+                                SignalTime.resolveTime(leg, occurredAtMicros, editor.getNowMicros())
+                                        .billedMicros());
             case HOLD -> leg.getState() == Leg.State.ANSWERED ? createEvent(EventType.LEG_HELD) : null;
             case UNHOLD -> leg.getState() == Leg.State.HELD ? createEvent(EventType.LEG_UNHELD) : null;
             case DTMF ->
@@ -72,8 +79,7 @@ final class Signals {
                         ? createEvent(EventType.DTMF_RECEIVED).setText(Digits.maskDigit(leg, signal.getDigit()))
                         : null;
             case SPEECH ->
-                createEvent(EventType.SPEECH_TRANSCRIBED)
-                        .setText(leg.getGather().getSensitive() ? Digits.MASK : signal.getText());
+                createEvent(EventType.SPEECH_TRANSCRIBED).setText(leg.isMasked() ? Digits.MASK : signal.getText());
             case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal);
             case HANGUP -> {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;

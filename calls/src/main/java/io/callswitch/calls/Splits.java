@@ -28,35 +28,52 @@ final class Splits {
     private final CallState.Builder moved;
     private final CallState.@Nullable Builder remainder;
 
-    private Splits(TransitionBuilder transition, CallEditor sourceEditor, Command command, Leg leg) {
+    private Splits(TransitionBuilder transition, CallEditor sourceEditor, Command command, WireLeg leg) {
         this.transition = transition;
         this.sourceEditor = sourceEditor;
         this.source = sourceEditor.getCall().decodeState();
         this.command = command;
         this.reason = Reason.valueOf(command.getType().name());
         this.moved = createTarget(
-                transition, source, List.of(leg.toBuilder().clearRole().build()));
+                transition,
+                source,
+                List.of(leg.parseMessage(Leg.parser()).toBuilder()
+                        .clearRole()
+                        .clearDialed()
+                        .build()));
+        if (Customers.isCustomer(leg) && leg.isInbound()) {
+            moved.setFrom(leg.getPhoneNumber()).setTo(moved.getLegs(0).getTo()).clearCaller();
+        } else if (Customers.isCustomer(leg)) {
+            moved.setCaller(leg.getPhoneNumber());
+        }
         List<Leg> otherLegs = source.getLegsList().stream()
-                .filter(other -> !other.getLegId().equals(leg.getLegId()))
+                .filter(other -> !leg.hasId(other.getLegId()))
                 .toList();
         this.remainder = otherLegs.isEmpty()
                 ? null
                 : createTarget(transition, source, otherLegs)
                         .setConferenceId(source.getConferenceId())
                         .setReleasePolicy(source.getReleasePolicy());
-        inheritCallActivities(
-                source, remainder != null && !source.getConferenceId().isEmpty() ? remainder : moved);
+        CallState.Builder primary =
+                remainder != null && !source.getConferenceId().isEmpty() ? remainder : moved;
+        inheritCallActivities(source, primary);
+        if (remainder != null && QueueStays.isWaiting(sourceEditor.getCall())) {
+            (leg.hasId(QueueStays.getLegId(sourceEditor.getCall())) ? moved : remainder)
+                    .setQueueStay(source.getQueueStay());
+        } else if (source.hasQueueStay()) {
+            primary.setQueueStay(source.getQueueStay());
+        }
     }
 
     static void transferLeg(TransitionBuilder transition, CallEditor editor, Command command) {
-        Leg leg = Calls.requireLeg(editor.getCall(), command.getLegId()).parseMessage(Leg.parser());
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         var split = new Splits(transition, editor, command, leg);
         String newLegId = "";
         if (!command.getTo().isEmpty()) {
             Leg newLeg = LegCommands.createLeg(
                     CallIds.formatLegId(split.moved.getCallId(), 1),
                     command,
-                    split.moved.getFrom(),
+                    Customers.isCustomer(leg) ? leg.getPhoneNumber() : split.moved.getFrom(),
                     leg.getTrunk(),
                     transition.getNowMicros());
             split.moved.addLegs(newLeg).setCreatedLegCount(1).setReleasePolicy(Hangups.selectReleasePolicy(command));
@@ -67,8 +84,7 @@ final class Splits {
     }
 
     static void leaveConference(TransitionBuilder transition, CallEditor editor, Command command) {
-        Leg leg = LegCommands.requireConferenceLeg(editor.getCall(), command.getLegId())
-                .parseMessage(Leg.parser());
+        WireLeg leg = LegCommands.requireConferenceLeg(editor.getCall(), command.getLegId());
         new Splits(transition, editor, command, leg).emitEvents("");
     }
 
@@ -81,6 +97,7 @@ final class Splits {
                 .addAllAttributes(source.getAttributesList())
                 .setFrom(source.getFrom())
                 .setTo(source.getTo())
+                .setCaller(source.getCaller())
                 .setQueue(source.getQueue())
                 .setEndDeadlineMicros(source.getEndDeadlineMicros());
         for (Playback playback : source.getPlaybacksList()) {
@@ -95,9 +112,6 @@ final class Splits {
     private static void inheritCallActivities(CallState source, CallState.Builder target) {
         if (source.hasRecording()) {
             target.setRecording(source.getRecording());
-        }
-        if (source.hasQueueStay()) {
-            target.setQueueStay(source.getQueueStay());
         }
         for (Playback playback : source.getPlaybacksList()) {
             if (playback.getLegId().isEmpty()) {
@@ -130,15 +144,21 @@ final class Splits {
         editor.emitEvent(createFirstEvent().setLegId(newLegId));
         continueRecording(editor);
         if (!command.getQueue().isEmpty()) {
-            editor.emitEvent(RoutingCommands.prepareEnqueue(editor, command.getQueue()));
+            editor.emitEvent(RoutingCommands.prepareEnqueue(editor, command.getQueue(), command.getLegId()));
         }
     }
 
     private void startRemainingCall(CallEditor editor) {
         editor.emitEvent(createFirstEvent());
-        if (source.getConferenceId().isEmpty() && editor.getCall().getLegs().size() == 1) {
-            Hangups.releaseLegs(editor, _ -> true, HangupCause.NORMAL_CLEARING, reason);
-        } else {
+        // A leg that only leaves a conference may return, so that releases nobody.
+        if (reason == Reason.BLIND_TRANSFER) {
+            WireCall call = editor.getCall();
+            boolean alone = source.getConferenceId().isEmpty() && call.getLegs().size() == 1;
+            if (alone || !Releases.canContinue(call)) {
+                Hangups.releaseLegs(editor, leg -> !leg.isKeptAlone(), HangupCause.NORMAL_CLEARING, reason);
+            }
+        }
+        if (editor.getCall().isActive()) {
             continueRecording(editor);
         }
     }

@@ -46,7 +46,28 @@ final class TransitionBuilder {
             eventBlock = new WireWriter(draft.estimateSizeBytes());
         }
         eventCount++;
-        return draft.appendEvent(eventBlock, call, sequence, agentIds, context);
+        boolean oversized = eventBlock.getSizeBytes() > CallLimits.MAX_ACTION_EVENT_BYTES;
+        return draft.appendEvent(
+                eventBlock, call, sequence, oversized ? reduceAgents(draft, call, agentIds) : agentIds, context);
+    }
+
+    /** Encodes an event without adding it. */
+    WireEvent previewEvent(EventDraft draft, WireCall call, long sequence) {
+        return draft.appendEvent(new WireWriter(draft.estimateSizeBytes()), call, sequence, List.of(), context);
+    }
+
+    /**
+     * Lets a call end that exceeds the limits of {@link CallSize}, as one that release 0.1.0 stored can. Each agent still
+     * receives the events of its own leg, and {@code call.ended}.
+     */
+    private static List<String> reduceAgents(EventDraft draft, WireCall call, List<String> agentIds) {
+        return switch (draft.getType()) {
+            case LEG_HANGUP, GATHER_FINISHED, PLAYBACK_FINISHED -> {
+                WireLeg leg = call.findLeg(draft.getLegId());
+                yield leg != null && leg.hasAgent() ? List.of(leg.getAgentId()) : List.of();
+            }
+            default -> agentIds;
+        };
     }
 
     Transition build() {

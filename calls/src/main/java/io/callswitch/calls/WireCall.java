@@ -10,13 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An encoded {@link CallState}. */
 public final class WireCall extends WireMessage {
-    public static final int LAST_FIELD = CallState.SUCCESSORS_FIELD_NUMBER;
+    public static final int LAST_FIELD = CallState.CALLER_FIELD_NUMBER;
 
     /** The result of {@link #getNextDeadlineMicros} for a call with no timer. */
     public static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final long number;
     private @Nullable List<WireLeg> legs;
+    private @Nullable List<WirePlayback> playbacks;
 
     /** {@code number} is the number in the call's id. */
     public WireCall(WireMessage state, long number) {
@@ -94,8 +95,7 @@ public final class WireCall extends WireMessage {
         long deadlineMicros = getEndDeadlineMicros();
         for (WireLeg leg : getLegs()) {
             deadlineMicros = Calls.selectEarlierDeadline(deadlineMicros, leg.getRingDeadlineMicros());
-            deadlineMicros =
-                    Calls.selectEarlierDeadline(deadlineMicros, leg.getGather().getDeadlineMicros());
+            deadlineMicros = Calls.selectEarlierDeadline(deadlineMicros, leg.getGatherDeadlineMicros());
         }
         return deadlineMicros == 0 ? NO_DEADLINE : deadlineMicros;
     }
@@ -124,6 +124,17 @@ public final class WireCall extends WireMessage {
         return getString(CallState.FROM_FIELD_NUMBER);
     }
 
+    /** Returns the field of an encoded {@link CallState} that has the customer's number. */
+    public static int selectCallerField(WireMessage call) {
+        return call.hasField(CallState.CALLER_FIELD_NUMBER)
+                ? CallState.CALLER_FIELD_NUMBER
+                : CallState.FROM_FIELD_NUMBER;
+    }
+
+    String getCaller() {
+        return getString(selectCallerField(this));
+    }
+
     String getQueue() {
         return getString(CallState.QUEUE_FIELD_NUMBER);
     }
@@ -145,7 +156,10 @@ public final class WireCall extends WireMessage {
     }
 
     List<WirePlayback> getPlaybacks() {
-        return listElements(CallState.PLAYBACKS_FIELD_NUMBER, WirePlayback::new);
+        if (playbacks == null) {
+            playbacks = listElements(CallState.PLAYBACKS_FIELD_NUMBER, WirePlayback::new);
+        }
+        return playbacks;
     }
 
     @Nullable

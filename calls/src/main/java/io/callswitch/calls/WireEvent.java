@@ -7,7 +7,7 @@ import java.util.Objects;
 
 /** An encoded {@link Event}. */
 public final class WireEvent extends WireMessage {
-    public static final int LAST_FIELD = Event.SOURCE_CALL_ID_FIELD_NUMBER;
+    public static final int LAST_FIELD = Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER;
 
     private final EventType type;
     private final String legId;

@@ -7,7 +7,7 @@ import io.callswitch.protocol.wire.WireMessage;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    static final int LAST_FIELD = Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER;
+    static final int LAST_FIELD = Leg.KEEP_ALONE_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -41,6 +41,37 @@ public final class WireLeg extends WireMessage {
         return hasField(Leg.INBOUND_FIELD_NUMBER);
     }
 
+    /** Returns whether the leg's end would mean that a dialed phone was busy or did not answer. */
+    boolean isUnansweredTarget() {
+        return !isInbound() && !isAnswered();
+    }
+
+    /** Returns whether every other leg can hear this one, unlike a monitor or a whisperer. */
+    boolean isParty() {
+        return isPartyRole(getRole());
+    }
+
+    static boolean isPartyRole(ConferenceRole role) {
+        return role == ConferenceRole.PARTICIPANT || role == ConferenceRole.BARGE;
+    }
+
+    boolean isDialed() {
+        return hasField(Leg.DIALED_FIELD_NUMBER);
+    }
+
+    boolean isKeptAlone() {
+        return hasField(Leg.KEEP_ALONE_FIELD_NUMBER);
+    }
+
+    /** Returns the number of the leg's own phone. */
+    String getPhoneNumber() {
+        return getString(isInbound() ? Leg.FROM_FIELD_NUMBER : Leg.TO_FIELD_NUMBER);
+    }
+
+    boolean hasAgent() {
+        return hasField(Leg.AGENT_ID_FIELD_NUMBER);
+    }
+
     String getAgentId() {
         return getString(Leg.AGENT_ID_FIELD_NUMBER);
     }
@@ -63,5 +94,29 @@ public final class WireLeg extends WireMessage {
 
     Gather getGather() {
         return hasGather() ? parseField(Leg.GATHER_FIELD_NUMBER, Gather.parser()) : Gather.getDefaultInstance();
+    }
+
+    /** Returns the earlier of the gather's two deadlines, or 0 without a gather. */
+    long getGatherDeadlineMicros() {
+        Gather gather = getGather();
+        return Calls.selectEarlierDeadline(gather.getDeadlineMicros(), gather.getDigitDeadlineMicros());
+    }
+
+    boolean hasMasking() {
+        return hasField(Leg.MASKING_FIELD_NUMBER);
+    }
+
+    Gather getMasking() {
+        return parseField(Leg.MASKING_FIELD_NUMBER, Gather.parser());
+    }
+
+    /** Returns the gather that counts the leg's digits, whether it runs or only masks. A leg never has both. */
+    Gather getCountingGather() {
+        return hasMasking() ? getMasking() : getGather();
+    }
+
+    /** Returns whether the leg's digits and speech must not be saved. */
+    boolean isMasked() {
+        return getCountingGather().getSensitive();
     }
 }

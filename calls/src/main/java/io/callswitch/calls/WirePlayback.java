@@ -19,7 +19,11 @@ final class WirePlayback extends WireMessage {
         return getString(Playback.LEG_ID_FIELD_NUMBER);
     }
 
+    boolean isForWholeCall() {
+        return !hasField(Playback.LEG_ID_FIELD_NUMBER);
+    }
+
     boolean isAudible(String legId) {
-        return !hasField(Playback.LEG_ID_FIELD_NUMBER) || matchesAscii(Playback.LEG_ID_FIELD_NUMBER, legId);
+        return isForWholeCall() || matchesAscii(Playback.LEG_ID_FIELD_NUMBER, legId);
     }
 }

@@ -212,7 +212,7 @@ final class InMemorySwitch implements CallContext {
     }
 
     /** Also checks that the generated encoder writes the same bytes. */
-    private static List<Event> parseEvents(Transition transition) {
+    static List<Event> parseEvents(Transition transition) {
         var parsedEvents = new ArrayList<Event>();
         try (var input = transition.eventBlock().newInput();
                 var output = ByteString.newOutput()) {

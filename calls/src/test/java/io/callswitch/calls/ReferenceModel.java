@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -17,40 +16,9 @@ final class ReferenceModel {
     /** Each event as {@code "<call id> <sequence> <type> <leg id>"}. */
     final List<String> events = new ArrayList<>();
 
-    final Map<String, Call> calls = new LinkedHashMap<>();
-    final Map<String, Leg> legs = new LinkedHashMap<>();
+    final Map<String, ReferenceCall> calls = new LinkedHashMap<>();
+    final Map<String, ReferenceLeg> legs = new LinkedHashMap<>();
     private long nowMillis;
-
-    static final class Call {
-        String id;
-        String status = "active";
-        int sequence;
-        int createdLegCount;
-        final List<Leg> legs = new ArrayList<>();
-        final Map<String, JsonNode> attributes = new TreeMap<>();
-        /** The leg id, or an empty string, of each playback id. */
-        final Map<String, String> playbacks = new LinkedHashMap<>();
-
-        String queue = "";
-        boolean enqueued;
-        String recording = "none";
-        boolean conference;
-        boolean bridged;
-        long deadlineMillis = NEVER;
-    }
-
-    static final class Leg {
-        String id;
-        String firstCallId;
-        Call call;
-        String state = "created";
-        String role = "participant";
-        boolean muted;
-        int signalCount;
-        int missingDigitCount;
-        long gatherDeadlineMillis;
-        long ringDeadlineMillis;
-    }
 
     static final class Rejection extends RuntimeException {
         Rejection(String code) {
@@ -59,16 +27,16 @@ final class ReferenceModel {
     }
 
     void createCall(JsonNode command) {
-        Call call = addCall();
+        ReferenceCall call = addCall();
         call.queue = command.path("queue").asString("");
         call.deadlineMillis = computeDeadline(command.path("max_duration_ms"));
         emitEvent(call, "call.created", addLeg(call, command).id);
     }
 
-    void executeCommand(Call call, JsonNode command) {
+    void executeCommand(ReferenceCall call, JsonNode command) {
         requireActive(call);
         String legId = command.path("leg_id").asString("");
-        Leg leg = legs.get(legId);
+        ReferenceLeg leg = legs.get(legId);
         requireState(legId.isEmpty() || call.legs.contains(leg));
         String type = command.get("type").asString();
         switch (type) {
@@ -91,10 +59,20 @@ final class ReferenceModel {
                 emitEvent(call, "playback.finished", listener);
             }
             case "gather" -> {
-                requireState(leg.missingDigitCount == 0);
+                requireState(!leg.gathering);
+                stopGather(leg);
+                leg.gathering = true;
+                leg.masked = command.path("sensitive").asBoolean(false);
+                leg.interDigitTimeoutMillis =
+                        command.path("inter_digit_timeout_ms").asLong(Integer.MAX_VALUE);
+                leg.digitDeadlineMillis = NEVER;
                 leg.missingDigitCount = command.get("max_digits").asInt();
                 leg.gatherDeadlineMillis = computeDeadline(command.get("timeout_ms"));
                 emitEvent(call, "gather.started", legId);
+            }
+            case "stop_gather" -> {
+                requireState(leg.gathering || leg.masked);
+                stopGather(leg);
             }
             case "send_dtmf" -> emitEvent(call, "dtmf.sent", legId);
             case "start_recording" -> changeRecording(call, "none", "running", "started");
@@ -107,9 +85,12 @@ final class ReferenceModel {
                 emitEvent(call, "call.attributes_changed", "");
             }
             case "enqueue" -> {
-                requireState(!call.enqueued
+                requireState(call.waitingLeg == null
                         || !call.queue.equals(command.get("queue").asString()));
-                enqueueCall(call, command.get("queue").asString());
+                enqueueCall(
+                        call,
+                        ReferenceCall.selectCustomer(call.legs),
+                        command.get("queue").asString());
             }
             case "dequeue" -> {
                 requireState(call.enqueued);
@@ -118,7 +99,11 @@ final class ReferenceModel {
             case "set_role" -> {
                 requireState(
                         call.conference && !leg.role.equals(command.get("role").asString()));
+                boolean wasAudible = leg.isAudible();
                 leg.role = command.get("role").asString();
+                if (!wasAudible) {
+                    call.endWaitIfAnswered(leg);
+                }
                 emitEvent(call, "leg.role_changed", legId);
             }
             case "blind_transfer" -> splitCall(call, leg, command);
@@ -130,20 +115,20 @@ final class ReferenceModel {
         }
     }
 
-    void applySignal(Leg leg, JsonNode signal) {
+    void applySignal(ReferenceLeg leg, JsonNode signal) {
         if (leg.call == null || signal.get("signal_sequence").asInt() != leg.signalCount + 1) {
             return;
         }
         leg.signalCount++;
         switch (signal.get("type").asString()) {
             case "hangup" -> endLegs(leg.call, List.of(leg));
-            case "speech" -> emitEvent(leg.call, "speech.transcribed", leg.id);
+            case "speech" -> emitEvent(leg.call, leg.masked ? "speech.transcribed X" : "speech.transcribed", leg.id);
             case "dtmf" -> {
-                emitEvent(leg.call, "dtmf.received", leg.id);
-                if (leg.missingDigitCount <= 1 || signal.get("digit").asString().equals("#")) {
-                    finishGather(leg);
-                } else {
-                    leg.missingDigitCount--;
+                boolean terminator = signal.get("digit").asString().equals("#");
+                emitEvent(leg.call, leg.masked && !terminator ? "dtmf.received X" : "dtmf.received", leg.id);
+                leg.digitDeadlineMillis = nowMillis + leg.interDigitTimeoutMillis;
+                if (--leg.missingDigitCount == 0 || terminator) {
+                    stopGather(leg);
                 }
             }
             case "playback_finished" -> {
@@ -158,9 +143,9 @@ final class ReferenceModel {
 
     void advanceTime(long millis) {
         nowMillis += millis;
-        for (Call call : calls.values()) {
+        for (ReferenceCall call : calls.values()) {
             call.legs.stream()
-                    .filter(leg -> leg.gatherDeadlineMillis <= nowMillis)
+                    .filter(leg -> Math.min(leg.gatherDeadlineMillis, leg.digitDeadlineMillis) <= nowMillis)
                     .forEach(this::finishGather);
             endLegs(
                     call,
@@ -171,7 +156,7 @@ final class ReferenceModel {
         }
     }
 
-    private boolean changeLegState(Leg leg, String action) {
+    private boolean changeLegState(ReferenceLeg leg, String action) {
         String eventName = switch (leg.state + " " + action) {
             case "created ringing" -> "ringing";
             case "created answer", "ringing answer" -> "answered";
@@ -185,17 +170,18 @@ final class ReferenceModel {
         leg.state = eventName.equals("unheld") ? "answered" : eventName;
         if (action.equals("answer")) {
             leg.ringDeadlineMillis = NEVER;
+            leg.call.endWaitIfAnswered(leg);
         }
         emitEvent(leg.call, "leg." + eventName, leg.id);
         return true;
     }
 
-    private void joinCalls(Call addressed, Call other, JsonNode command) {
+    private void joinCalls(ReferenceCall addressed, ReferenceCall other, JsonNode command) {
         if (addressed.id.equals(other.id)) {
             throw new Rejection("invalid_request");
         }
         requireActive(other);
-        List<Leg> dropped = command.path("drop_leg_ids")
+        List<ReferenceLeg> dropped = command.path("drop_leg_ids")
                 .valueStream()
                 .map(id -> legs.get(id.asString()))
                 .toList();
@@ -204,10 +190,13 @@ final class ReferenceModel {
         if (!command.path("role").asString("participant").equals("participant")) {
             other.legs.forEach(leg -> leg.role = command.get("role").asString());
         }
-        Call target = addCall();
-        inheritState(target, other, List.of());
-        inheritState(target, addressed, addressed.legs);
-        moveLegs(target, other, other.legs);
+        boolean keepsOtherStay = other.getStayPriority() > addressed.getStayPriority();
+        ReferenceCall peer = keepsOtherStay ? addressed : other;
+        List<ReferenceLeg> peerLegs = List.copyOf(peer.legs);
+        ReferenceCall target = addCall();
+        target.inheritState(other, List.of());
+        target.inheritState(addressed, addressed.legs);
+        target.takeLegs(other, other.legs);
         target.playbacks.putAll(addressed.playbacks);
         target.playbacks.putAll(other.playbacks);
         target.conference = addressed.conference
@@ -215,88 +204,74 @@ final class ReferenceModel {
                 || command.get("type").asString().equals("conference");
         target.bridged = !target.conference;
         target.recording = addressed.recording.equals("none") ? other.recording : addressed.recording;
-        boolean keepsOtherStay = other.enqueued && !addressed.enqueued && other.queue.equals(target.queue);
-        target.enqueued = addressed.enqueued || keepsOtherStay;
+        target.keepOnFailure = target.bridged && command.has("keep_on_failure");
+        target.inheritStay(keepsOtherStay ? other : addressed, peer, peerLegs, dropped);
         emitEvent(target, "call.joined", "");
-        endLegs(target, target.legs.stream().filter(dropped::contains).toList());
+        target.legs.stream().filter(dropped::contains).toList().forEach(this::endLeg);
         finishPlaybacks(target, "");
         if (!addressed.recording.equals("none") && !other.recording.equals("none")) {
             emitEvent(target, "recording.stopped", "");
+            if (other.recording.equals("paused") && addressed.recording.equals("running")) {
+                changeRecording(target, "running", "paused", "paused");
+            }
         }
-        if (other.enqueued && !keepsOtherStay) {
+        if (peer.enqueued) {
             emitEvent(target, "call.dequeued", "");
         }
     }
 
-    private void splitCall(Call source, Leg leg, JsonNode command) {
+    private void splitCall(ReferenceCall source, ReferenceLeg leg, JsonNode command) {
         emitEvent(source, "call.split", leg.id);
         leg.role = "participant";
-        Call moved = addCall();
-        inheritState(moved, source, List.of(leg));
-        Call remainder = source.legs.isEmpty() ? null : addCall();
+        leg.origin = "split";
+        ReferenceCall moved = addCall();
+        moved.inheritState(source, List.of(leg));
+        ReferenceCall remainder = source.legs.isEmpty() ? null : addCall();
         if (remainder != null) {
-            inheritState(remainder, source, source.legs);
+            remainder.inheritState(source, source.legs);
             remainder.conference = source.conference;
             remainder.bridged = source.bridged;
+            remainder.keepOnFailure = source.keepOnFailure;
         }
-        Call primary = source.conference && remainder != null ? remainder : moved;
+        ReferenceCall primary = source.conference && remainder != null ? remainder : moved;
         primary.playbacks.putAll(source.playbacks);
-        primary.enqueued = source.enqueued;
+        ReferenceCall queued = source.waitingLeg == null ? primary : source.waitingLeg.call;
+        queued.enqueued = source.enqueued;
+        queued.waitingLeg = source.waitingLeg;
+        moved.keepOnFailure = command.has("keep_on_failure") && command.has("to");
         primary.recording = source.recording;
         moved.bridged = command.has("to");
         emitEvent(moved, "call.created", command.has("to") ? addLeg(moved, command).id : "");
         copyRecording(moved, source);
         if (command.has("queue")) {
-            enqueueCall(moved, command.get("queue").asString());
+            enqueueCall(moved, leg, command.get("queue").asString());
         }
         if (remainder != null) {
             emitEvent(remainder, "call.created", "");
             if (remainder.legs.size() == 1 && !remainder.conference) {
-                endLegs(remainder, remainder.legs);
-            } else {
+                endLegs(remainder, remainder.listReleasableLegs());
+            } else if (command.get("type").asString().equals("blind_transfer")) {
+                endLegs(remainder, remainder.selectReleasedLegs(List.of(leg)));
+            }
+            if (remainder.status.equals("active")) {
                 copyRecording(remainder, source);
             }
         }
     }
 
-    private void copyRecording(Call target, Call source) {
+    private void copyRecording(ReferenceCall target, ReferenceCall source) {
         if (!target.recording.equals(source.recording)) {
             changeRecording(target, "none", source.recording, "started");
         }
     }
 
-    private static void inheritState(Call target, Call source, List<Leg> movedLegs) {
-        source.status = "superseded";
-        target.attributes.putAll(source.attributes);
-        target.queue = source.queue.isEmpty() ? target.queue : source.queue;
-        target.deadlineMillis = Math.min(target.deadlineMillis, source.deadlineMillis);
-        moveLegs(target, source, movedLegs);
-    }
-
-    private static void moveLegs(Call target, Call source, List<Leg> movedLegs) {
-        for (Leg leg : List.copyOf(movedLegs)) {
-            source.legs.remove(leg);
-            target.legs.add(leg);
-            leg.call = target;
-            for (String playbackId : List.copyOf(source.playbacks.keySet())) {
-                if (source.playbacks.remove(playbackId, leg.id)) {
-                    target.playbacks.put(playbackId, leg.id);
-                }
-            }
-        }
-    }
-
-    private void endLegs(Call call, List<Leg> endingLegs) {
+    private void endLegs(ReferenceCall call, List<ReferenceLeg> endingLegs) {
         if (endingLegs.isEmpty()) {
             return;
         }
-        for (Leg leg : List.copyOf(endingLegs)) {
-            finishGather(leg);
-            finishPlaybacks(call, leg.id);
-            emitEvent(call, "leg.hangup", leg.id);
-            call.legs.remove(leg);
-            leg.call = null;
-        }
+        List<ReferenceLeg> departedLegs = List.copyOf(endingLegs);
+        departedLegs.forEach(this::endLeg);
+        call.selectReleasedLegs(departedLegs).forEach(this::endLeg);
         if (call.legs.isEmpty()) {
             finishPlaybacks(call, "");
             if (!call.recording.equals("none")) {
@@ -305,55 +280,77 @@ final class ReferenceModel {
             dequeueCall(call);
             emitEvent(call, "call.ended", "");
             call.status = "ended";
-        } else if (call.legs.size() == 1 && call.bridged) {
-            endLegs(call, call.legs);
+        } else if (call.waitingLeg != null && call.waitingLeg.call == null) {
+            dequeueCall(call);
         }
     }
 
-    private void finishPlaybacks(Call call, String legId) {
+    private void endLeg(ReferenceLeg leg) {
+        finishGather(leg);
+        finishPlaybacks(leg.call, leg.id);
+        emitEvent(leg.call, "leg.hangup", leg.id);
+        leg.call.legs.remove(leg);
+        leg.call = null;
+    }
+
+    private void finishPlaybacks(ReferenceCall call, String legId) {
         while (call.playbacks.values().remove(legId)) {
             emitEvent(call, "playback.finished", legId);
         }
     }
 
-    private void finishGather(Leg leg) {
-        if (leg.missingDigitCount > 0) {
-            leg.missingDigitCount = 0;
+    private void stopGather(ReferenceLeg leg) {
+        if (leg.masked && !leg.gathering) {
+            emitEvent(leg.call, "masking.stopped", leg.id);
+        }
+        leg.masked = false;
+        finishGather(leg);
+    }
+
+    private void finishGather(ReferenceLeg leg) {
+        if (leg.gathering) {
+            leg.gathering = false;
             emitEvent(leg.call, "gather.finished", leg.id);
         }
     }
 
-    private void enqueueCall(Call call, String queue) {
+    private void enqueueCall(ReferenceCall call, ReferenceLeg waitingLeg, String queue) {
         dequeueCall(call);
         call.queue = queue;
         call.enqueued = true;
+        call.waitingLeg = waitingLeg;
         emitEvent(call, "call.enqueued", "");
     }
 
-    private void dequeueCall(Call call) {
+    private void dequeueCall(ReferenceCall call) {
         if (call.enqueued) {
             call.enqueued = false;
+            call.waitingLeg = null;
             emitEvent(call, "call.dequeued", "");
         }
     }
 
-    private void changeRecording(Call call, String expectedPattern, String state, String eventName) {
+    private void changeRecording(ReferenceCall call, String expectedPattern, String state, String eventName) {
         requireState(call.recording.matches(expectedPattern));
         call.recording = state;
         emitEvent(call, "recording." + eventName, "");
     }
 
-    private Call addCall() {
-        var call = new Call();
+    private ReferenceCall addCall() {
+        var call = new ReferenceCall();
         call.id = "c0-" + Integer.toString(calls.size() + 1, 36);
         calls.put(call.id, call);
         return call;
     }
 
-    private Leg addLeg(Call call, JsonNode command) {
-        var leg = new Leg();
+    private ReferenceLeg addLeg(ReferenceCall call, JsonNode command) {
+        var leg = new ReferenceLeg();
         leg.id = call.id + "-" + ++call.createdLegCount;
         leg.firstCallId = call.id;
+        leg.origin = command.get("type").asString();
+        leg.inbound = leg.origin.equals("incoming");
+        leg.agent = command.has("agent_id");
+        leg.keepAlone = command.has("keep_alone");
         leg.call = call;
         leg.ringDeadlineMillis = computeDeadline(command.path("ring_timeout_ms"));
         call.legs.add(leg);
@@ -365,11 +362,11 @@ final class ReferenceModel {
         return timeoutMillis.isMissingNode() ? NEVER : nowMillis + timeoutMillis.asLong();
     }
 
-    private void emitEvent(Call call, String type, String legId) {
+    private void emitEvent(ReferenceCall call, String type, String legId) {
         events.add(call.id + " " + ++call.sequence + " " + type + " " + legId);
     }
 
-    private static void requireActive(Call call) {
+    private static void requireActive(ReferenceCall call) {
         if (!call.status.equals("active")) {
             throw new Rejection("call_" + call.status);
         }

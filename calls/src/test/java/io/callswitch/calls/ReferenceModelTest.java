@@ -83,7 +83,7 @@ class ReferenceModelTest {
     }
 
     private void sendRandomCommand() {
-        ReferenceModel.Call call = pickCall();
+        ReferenceCall call = pickCall();
         List<String> types = EnumNames.COMMAND_TYPES.getNames();
         String type = pickOne(types.subList(types.indexOf("answer"), types.size()));
         String body = "{'type':'" + type + "'" + createArguments(type, call) + "}";
@@ -109,32 +109,33 @@ class ReferenceModelTest {
         assertThat(actualCode).as(body).isEqualTo(expectedCode);
     }
 
-    private String createArguments(String type, ReferenceModel.Call call) {
+    private String createArguments(String type, ReferenceCall call) {
         String legId = pickLeg(call).id;
         String leg = ",'leg_id':'" + legId + "'";
-        ReferenceModel.Call otherCall = pickCall();
+        ReferenceCall otherCall = pickCall();
         String other = ",'other_call_id':'" + otherCall.id + "'";
         String role = ",'role':'" + pickOne(List.of("participant", "monitor", "whisper", "barge")) + "'";
         String queue = ",'queue':'" + pickQueue() + "'";
+        String keep = includeRandomly(",'keep_on_failure':true");
         return switch (type) {
-            case "answer", "hold", "unhold", "mute", "unmute", "leave_conference" -> leg;
+            case "answer", "hold", "unhold", "mute", "unmute", "stop_gather", "leave_conference" -> leg;
             case "dial" -> ",'to':'2'" + createLegOptions();
             case "hangup" -> includeRandomly(leg);
             case "play" -> ",'text':'Hello'" + includeRandomly(leg);
             case "stop_playback" -> createPlaybackField(call);
             case "gather" ->
-                leg + ",'terminator':'#','max_digits':" + random.nextInt(1, 3) + ",'timeout_ms':"
-                        + random.nextInt(1, 2000);
+                leg + ",'terminator':'#','max_digits':" + random.nextInt(1, 4) + includeRandomly(",'sensitive':true")
+                        + includeRandomly(",'inter_digit_timeout_ms':100") + ",'timeout_ms':" + random.nextInt(1, 2000);
             case "send_dtmf" -> leg + ",'digits':'12#'";
             case "set_attributes" ->
                 ",'attributes':{'k" + random.nextInt(3) + "':" + pickOne(List.of("null", "1", "'a'", "[true]")) + ",'k"
                         + random.nextInt(3) + "x':" + random.nextInt(9) + "}";
             case "enqueue" -> queue;
-            case "bridge" -> other;
+            case "bridge" -> other + keep;
             case "attended_transfer" ->
-                other + ",'drop_leg_ids':['" + String.join("','", new TreeSet<>(List.of(legId, pickLeg(otherCall).id)))
-                        + "']";
-            case "blind_transfer" -> leg + (random.nextBoolean() ? queue : ",'to':'3'" + createLegOptions());
+                other + keep + ",'drop_leg_ids':['"
+                        + String.join("','", new TreeSet<>(List.of(legId, pickLeg(otherCall).id))) + "']";
+            case "blind_transfer" -> leg + keep + (random.nextBoolean() ? queue : ",'to':'3'" + createLegOptions());
             case "conference" -> other + includeRandomly(role);
             case "set_role" -> leg + role;
             default -> "";
@@ -142,8 +143,8 @@ class ReferenceModelTest {
     }
 
     private void sendRandomSignal() {
-        ReferenceModel.Call call = pickCall();
-        ReferenceModel.Leg leg = pickLeg(call);
+        ReferenceCall call = pickCall();
+        ReferenceLeg leg = pickLeg(call);
         String type = pickOne(EnumNames.SIGNAL_TYPES.getNames());
         String arguments = switch (type) {
             case "dtmf" -> ",'digit':'" + pickOne(List.of("1", "2", "#")) + "'";
@@ -158,7 +159,7 @@ class ReferenceModelTest {
         model.applySignal(leg, InMemorySwitch.parseJson(body));
     }
 
-    private void compareCall(ReferenceModel.Call expected) {
+    private void compareCall(ReferenceCall expected) {
         JsonNode call = actual.readCall(expected.id);
         assertThat(call.get("status").asString()).isEqualTo(expected.status);
         assertThat(call.get("legs")
@@ -178,6 +179,12 @@ class ReferenceModelTest {
             assertThat(attributes).isEqualTo(expected.attributes);
             assertThat(call.path("queue").asString("")).isEqualTo(expected.queue);
             assertThat(call.has("queue_stay")).isEqualTo(expected.enqueued);
+            assertThat(
+                            call.path("queue_stay").has("answered_at")
+                                    ? ""
+                                    : call.at("/queue_stay/leg_id").asString(""))
+                    .isEqualTo(expected.waitingLeg == null ? "" : expected.waitingLeg.id);
+            assertThat(call.at("/recording/paused").asBoolean(false)).isEqualTo(expected.recording.equals("paused"));
             assertThat(call.has("conference_id")).isEqualTo(expected.conference);
         }
     }
@@ -185,21 +192,24 @@ class ReferenceModelTest {
     private String describeEvent(JsonNode event) {
         String type = event.get("type").asString();
         emittedEventTypes.add(type);
-        return event.get("call_id").asString() + " " + event.get("sequence") + " " + type + " "
+        boolean masked = event.at(type.equals("dtmf.received") ? "/data/digit" : "/data/text")
+                .asString("")
+                .equals("X");
+        return event.get("call_id").asString() + " " + event.get("sequence") + " " + type + (masked ? " X " : " ")
                 + event.path("leg_id").asString("");
     }
 
-    private List<ReferenceModel.Call> getActiveCalls() {
+    private List<ReferenceCall> getActiveCalls() {
         return model.calls.values().stream()
                 .filter(call -> call.status.equals("active"))
                 .toList();
     }
 
-    private ReferenceModel.Call pickCall() {
+    private ReferenceCall pickCall() {
         return pickOne(random.nextInt(30) == 0 ? model.calls.values() : getActiveCalls());
     }
 
-    private ReferenceModel.Leg pickLeg(ReferenceModel.Call call) {
+    private ReferenceLeg pickLeg(ReferenceCall call) {
         return pickOne(call.legs.isEmpty() || random.nextInt(20) == 0 ? model.legs.values() : call.legs);
     }
 
@@ -207,12 +217,13 @@ class ReferenceModelTest {
         return pickOne(List.of("sales", "support"));
     }
 
-    private String createPlaybackField(ReferenceModel.Call call) {
+    private String createPlaybackField(ReferenceCall call) {
         return ",'playback_id':'" + (call.playbacks.isEmpty() ? "p0-1-1" : pickOne(call.playbacks.keySet())) + "'";
     }
 
     private String createLegOptions() {
-        return includeRandomly(",'agent_id':'a" + random.nextInt(3) + "'")
+        return (random.nextInt(5) == 0 ? ",'keep_alone':true" : "")
+                + includeRandomly(",'agent_id':'a" + random.nextInt(3) + "'")
                 + includeRandomly(",'ring_timeout_ms':" + random.nextInt(1, 3000));
     }
 

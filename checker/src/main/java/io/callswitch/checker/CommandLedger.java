@@ -24,6 +24,7 @@ final class CommandLedger {
             entry("play", List.of("playback.started")),
             entry("stop_playback", List.of("playback.finished")),
             entry("gather", List.of("gather.started")),
+            entry("stop_gather", List.of("gather.finished", "masking.stopped")),
             entry("send_dtmf", List.of("dtmf.sent")),
             entry("start_recording", List.of("recording.started")),
             entry("pause_recording", List.of("recording.paused")),

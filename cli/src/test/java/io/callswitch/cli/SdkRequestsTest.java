@@ -30,7 +30,7 @@ class SdkRequestsTest {
         var creations = Stream.of(Command.originate("1"), Command.incoming("1"))
                 .map(command -> CommandJson.parseCreation(toJson(command), "r"));
         var commands = Stream.of(
-                        Command.dial("1"),
+                        Command.dial("1").withKeepAlone(),
                         Command.answer(LEG_ID),
                         Command.hold(LEG_ID),
                         Command.unhold(LEG_ID),
@@ -43,7 +43,9 @@ class SdkRequestsTest {
                         Command.gather(LEG_ID, 4)
                                 .withTerminator('#')
                                 .withGatherTimeout(Duration.ofSeconds(5))
+                                .withInterDigitTimeout(Duration.ofSeconds(2))
                                 .withSensitiveDigits(),
+                        Command.stopGather(LEG_ID),
                         Command.sendDtmf(LEG_ID, "12"),
                         Command.startRecording(),
                         Command.pauseRecording(),

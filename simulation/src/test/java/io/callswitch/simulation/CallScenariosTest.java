@@ -42,7 +42,7 @@ class CallScenariosTest {
     @Test
     void hangsUpEachLegOnceWhenRepeatedSignalRacesCommand() {
         CommandResult caller = scenario.createCall("");
-        CommandResult agent = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'1'}");
+        CommandResult agent = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'1','keep_alone':true}");
 
         scenario.postSignal(caller, 1, Signal.Type.HANGUP);
         scenario.postSignal(caller, 1, Signal.Type.HANGUP);

@@ -3,12 +3,14 @@ package io.callswitch.bench.traffic;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.bench.workload.Step;
+import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
 import io.callswitch.protocol.proto.Signal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Runs lists of steps. A step is scheduled its delay after the previous one, but no sooner than that one's result. */
@@ -67,8 +69,18 @@ record StepRunner(
                     callId,
                     callId == null ? addCallFields(command) : command,
                     result -> handleResult(step, result),
-                    failure -> fail(
-                            step.getType() + (callId == null ? "" : " on " + callId) + ": " + failure.getMessage()));
+                    failure -> handleFailure(step, callId, failure));
+        }
+
+        private void handleFailure(Step step, @Nullable String callId, CallswitchException failure) {
+            // An earlier hangup may have released the call's other legs.
+            if (failure.getCode().equals("call_ended")
+                    && step.isHangup()
+                    && steps.subList(0, index).stream().anyMatch(Step::isHangup)) {
+                finishStep();
+            } else {
+                fail(step.getType() + (callId == null ? "" : " on " + callId) + ": " + failure.getMessage());
+            }
         }
 
         private Command addCallFields(Command creation) {

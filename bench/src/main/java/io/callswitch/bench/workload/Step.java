@@ -55,6 +55,10 @@ public record Step(
         return command != null ? command : Objects.requireNonNull(signal);
     }
 
+    public boolean isHangup() {
+        return getType().equals("hangup");
+    }
+
     public boolean createsCall() {
         return "originate".equals(command) || "incoming".equals(command);
     }

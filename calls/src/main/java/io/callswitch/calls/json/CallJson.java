@@ -57,7 +57,7 @@ public final class CallJson {
     /** Writes what a call has in common with the {@code data} of its first event. */
     static void writeContent(JsonOutput output, WireMessage call) {
         output.writeOptionalString("conference_id", call, CallState.CONFERENCE_ID_FIELD_NUMBER);
-        output.writeOptionalString("caller", call, CallState.FROM_FIELD_NUMBER);
+        output.writeOptionalString("caller", call, WireCall.selectCallerField(call));
         output.writeOptionalString("from", call, CallState.FROM_FIELD_NUMBER);
         output.writeOptionalString("to", call, CallState.TO_FIELD_NUMBER);
         output.writeOptionalString("queue", call, CallState.QUEUE_FIELD_NUMBER);
@@ -97,6 +97,8 @@ public final class CallJson {
         output.writeString("stay_id", stay, QueueStay.STAY_ID_FIELD_NUMBER);
         output.writeString("queue", stay, QueueStay.QUEUE_FIELD_NUMBER);
         output.writeOptionalTime("enqueued_at", stay.getLong(QueueStay.ENQUEUED_AT_MICROS_FIELD_NUMBER));
+        output.writeOptionalString("leg_id", stay, QueueStay.LEG_ID_FIELD_NUMBER);
+        output.writeOptionalTime("answered_at", stay.getLong(QueueStay.ANSWERED_AT_MICROS_FIELD_NUMBER));
     }
 
     static void writeRecording(JsonOutput output, WireMessage recording) {
@@ -119,6 +121,12 @@ public final class CallJson {
         output.writeBoolean("sensitive", gather.getLong(Gather.SENSITIVE_FIELD_NUMBER) != 0);
         output.writeOptionalTime("expires_at", gather.getLong(Gather.DEADLINE_MICROS_FIELD_NUMBER));
         output.writeString("digits", gather, Gather.DIGITS_FIELD_NUMBER);
+        if (gather.hasField(Gather.INTER_DIGIT_TIMEOUT_MS_FIELD_NUMBER)) {
+            output.writeNumber("inter_digit_timeout_ms", gather.getLong(Gather.INTER_DIGIT_TIMEOUT_MS_FIELD_NUMBER));
+        }
+        if (gather.hasField(Gather.MASKING_CONTINUES_FIELD_NUMBER)) {
+            output.writeBoolean("masking_continues", true);
+        }
     }
 
     private static void writeLeg(JsonOutput output, WireMessage leg) {
@@ -133,6 +141,10 @@ public final class CallJson {
         if (leg.hasField(Leg.GATHER_FIELD_NUMBER)) {
             output.writeObject(
                     "gather", leg.getMessage(Leg.GATHER_FIELD_NUMBER, MAX_FIELD_NUMBER), CallJson::writeGather);
+        }
+        if (leg.hasField(Leg.MASKING_FIELD_NUMBER)) {
+            output.writeObject(
+                    "masking", leg.getMessage(Leg.MASKING_FIELD_NUMBER, MAX_FIELD_NUMBER), CallJson::writeGather);
         }
     }
 }

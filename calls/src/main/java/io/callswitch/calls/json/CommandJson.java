@@ -79,8 +79,9 @@ public final class CommandJson {
     private static void readArguments(FieldReader fields, Command.Builder command) {
         switch (command.getType()) {
             case ORIGINATE, INCOMING -> readCreation(fields, command);
-            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, LEAVE_CONFERENCE -> command.setLegId(fields.requireName("leg_id"));
-            case DIAL -> readLegOptions(fields, command.setTo(fields.requireName("to")));
+            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE ->
+                command.setLegId(fields.requireName("leg_id"));
+            case DIAL -> readLegOptions(fields, command.setTo(fields.requireNumber("to")));
             case HANGUP -> command.setLegId(fields.readName("leg_id")).setCause(fields.readCause());
             case PLAY -> readPlayback(fields, command);
             case STOP_PLAYBACK ->
@@ -90,7 +91,7 @@ public final class CommandJson {
                 command.setLegId(fields.requireName("leg_id"))
                         .setDigits(requireKeys("digits", fields.requireName("digits"), CallLimits.MAX_DIGIT_COUNT));
             case SET_ATTRIBUTES -> command.addAllAttributes(convertAttributes(fields.requireNode("attributes")));
-            case ENQUEUE -> command.setQueue(fields.requireName("queue"));
+            case ENQUEUE -> command.setQueue(fields.requireLabel("queue"));
             case DEQUEUE -> command.setQueue(fields.readName("queue"));
             case BRIDGE -> readBridge(fields, command);
             case ATTENDED_TRANSFER -> readBridge(fields, command.addAllDropLegIds(readDropLegIds(fields)));
@@ -123,9 +124,9 @@ public final class CommandJson {
     }
 
     private static void readCreation(FieldReader fields, Command.Builder command) {
-        readLegOptions(fields, command.setTo(fields.requireName("to")));
-        command.setQueue(fields.readName("queue"))
-                .setInteractionId(fields.readName("interaction_id"))
+        readLegOptions(fields, command.setTo(fields.requireNumber("to")));
+        command.setQueue(fields.readLabel("queue"))
+                .setInteractionId(fields.readLabel("interaction_id"))
                 .setMaxDurationMs(fields.readTimeoutMillis("max_duration_ms"));
         JsonNode attributes = fields.readNode("attributes");
         if (attributes != null) {
@@ -134,9 +135,10 @@ public final class CommandJson {
     }
 
     private static void readLegOptions(FieldReader fields, Command.Builder command) {
-        command.setFrom(fields.readName("from"))
-                .setAgentId(fields.readName("agent_id"))
-                .setTrunk(fields.readName("trunk"))
+        command.setFrom(fields.readNumber("from"))
+                .setAgentId(fields.readLabel("agent_id"))
+                .setTrunk(fields.readLabel("trunk"))
+                .setKeepAlone(fields.readBoolean("keep_alone"))
                 .setRingTimeoutMs(fields.readTimeoutMillis("ring_timeout_ms"));
     }
 
@@ -154,6 +156,7 @@ public final class CommandJson {
                 .setMaxDigits((int) fields.requirePositiveInteger("max_digits", CallLimits.MAX_DIGIT_COUNT))
                 .setTerminator(requireKeys("terminator", fields.readName("terminator"), 1))
                 .setTimeoutMs(fields.readTimeoutMillis("timeout_ms"))
+                .setInterDigitTimeoutMs(fields.readTimeoutMillis("inter_digit_timeout_ms"))
                 .setSensitive(fields.readBoolean("sensitive"));
         if (command.getSensitive() && command.getTerminator().chars().anyMatch(Character::isDigit)) {
             throw createInvalidRequest(
@@ -168,8 +171,8 @@ public final class CommandJson {
 
     private static void readBlindTransfer(FieldReader fields, Command.Builder command) {
         command.setLegId(fields.requireName("leg_id"))
-                .setTo(fields.readName("to"))
-                .setQueue(fields.readName("queue"))
+                .setTo(fields.readNumber("to"))
+                .setQueue(fields.readLabel("queue"))
                 .setKeepOnFailure(fields.readBoolean("keep_on_failure"));
         readLegOptions(fields, command);
         if (command.getTo().isEmpty()) {

@@ -46,6 +46,7 @@ public final class EventJson {
         output.writeOptionalString("leg_id", event, Event.LEG_ID_FIELD_NUMBER);
         output.writeStrings("agent_ids", event.listStrings(Event.AGENT_IDS_FIELD_NUMBER));
         output.writeOptionalString("queue", event, Event.QUEUE_FIELD_NUMBER);
+        output.writeOptionalString("other_queue", event, Event.OTHER_QUEUE_FIELD_NUMBER);
         output.writeOptionalString("request_id", event, Event.REQUEST_ID_FIELD_NUMBER);
         if (event.getLong(Event.SIGNAL_SEQUENCE_FIELD_NUMBER) != 0) {
             output.writeNumber("signal_sequence", event.getLong(Event.SIGNAL_SEQUENCE_FIELD_NUMBER));
@@ -92,6 +93,13 @@ public final class EventJson {
                         event.getLong(Event.ROLE_FIELD_NUMBER))));
             case PAYLOAD_NOT_SET -> {}
         }
+        if (event.hasField(Event.CALL_CONTEXT_FIELD_NUMBER)) {
+            output.writeObject(
+                    "call",
+                    event.getMessage(Event.CALL_CONTEXT_FIELD_NUMBER, MAX_FIELD_NUMBER),
+                    CallJson::writeContent);
+        }
+        output.writeOptionalTime("stay_answered_at", event.getLong(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalTime("occurred_at", event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalString("user_data", event, Event.USER_DATA_FIELD_NUMBER);
     }
@@ -164,13 +172,16 @@ public final class EventJson {
         WireMessage stay = event.getMessage(Event.QUEUE_STAY_FIELD_NUMBER, MAX_FIELD_NUMBER);
         CallJson.writeQueueStay(output, stay);
         if (WireEvent.readType(event) == EventType.CALL_DEQUEUED) {
-            output.writeDuration(
-                    "wait_ms",
-                    event.getLong(Event.TIME_MICROS_FIELD_NUMBER)
-                            - stay.getLong(QueueStay.ENQUEUED_AT_MICROS_FIELD_NUMBER));
+            boolean answered = stay.hasField(QueueStay.ANSWERED_AT_MICROS_FIELD_NUMBER);
+            long waitEndMicros = answered
+                    ? stay.getLong(QueueStay.ANSWERED_AT_MICROS_FIELD_NUMBER)
+                    : event.getLong(Event.TIME_MICROS_FIELD_NUMBER);
+            output.writeDuration("wait_ms", waitEndMicros - stay.getLong(QueueStay.ENQUEUED_AT_MICROS_FIELD_NUMBER));
             output.writeBoolean(
                     "abandoned",
-                    Event.Reason.forNumber((int) event.getLong(Event.REASON_FIELD_NUMBER)) == Event.Reason.HANGUP);
+                    !answered
+                            && Event.Reason.forNumber((int) event.getLong(Event.REASON_FIELD_NUMBER))
+                                    == Event.Reason.HANGUP);
         }
     }
 

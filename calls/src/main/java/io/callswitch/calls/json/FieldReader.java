@@ -48,7 +48,7 @@ final class FieldReader {
         return convertText(field, requireNode(field));
     }
 
-    /** Reads an id, number or name, which is short and not empty. */
+    /** Reads an id or name, which is short and not empty. */
     String readName(String field) {
         JsonNode node = readNode(field);
         return node == null ? "" : convertName(field, node);
@@ -56,6 +56,24 @@ final class FieldReader {
 
     String requireName(String field) {
         return convertName(field, requireNode(field));
+    }
+
+    /** Reads a name that the call will store. */
+    String readLabel(String field) {
+        return Names.requireLabel(field, readName(field));
+    }
+
+    String requireLabel(String field) {
+        return Names.requireLabel(field, requireName(field));
+    }
+
+    /** Reads a phone number or another address, in its normal form. */
+    String readNumber(String field) {
+        return Names.normalizeNumber(field, readName(field));
+    }
+
+    String requireNumber(String field) {
+        return Names.normalizeNumber(field, requireName(field));
     }
 
     int readTimeoutMillis(String field) {

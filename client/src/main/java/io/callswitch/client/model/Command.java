@@ -79,6 +79,11 @@ public final class Command {
         return ofType("gather").withLegId(legId).with("max_digits", maxDigits);
     }
 
+    /** Ends the leg's gather, or the masking that continues after a sensitive gather's timeout. */
+    public static Command stopGather(String legId) {
+        return ofType("stop_gather").withLegId(legId);
+    }
+
     public static Command sendDtmf(String legId, String digits) {
         return ofType("send_dtmf").withLegId(legId).with("digits", digits);
     }
@@ -192,6 +197,10 @@ public final class Command {
         return with("timeout_ms", timeout.toMillis());
     }
 
+    public Command withInterDigitTimeout(Duration timeout) {
+        return with("inter_digit_timeout_ms", timeout.toMillis());
+    }
+
     public Command withTerminator(char terminator) {
         return with("terminator", String.valueOf(terminator));
     }
@@ -203,6 +212,11 @@ public final class Command {
     /** Keeps the other party of a bridge or transfer if the target is busy or does not answer. */
     public Command withKeepOnFailure() {
         return with("keep_on_failure", true);
+    }
+
+    /** Keeps the new leg when the other legs have left its call. */
+    public Command withKeepAlone() {
+        return with("keep_alone", true);
     }
 
     /** Sets a hangup's Q.850 cause. */

@@ -49,14 +49,14 @@ final class RandomCommands {
         String leg = formatField("leg_id", legId);
         Command.Type type = Objects.requireNonNull(EnumNames.COMMAND_TYPES.findConstant(typeName));
         String fields = switch (type) {
-            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, LEAVE_CONFERENCE -> leg;
+            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE -> leg;
             case DIAL -> drawDestination();
             case HANGUP -> random.nextBoolean() ? leg : "";
             case PLAY -> formatField("text", "Hello") + includeSometimes(leg);
             case STOP_PLAYBACK -> formatField("playback_id", drawPlaybackId(call));
             case GATHER ->
-                leg + ",'max_digits':2,'terminator':'#','sensitive':" + random.nextBoolean()
-                        + drawTimeout("timeout_ms");
+                leg + ",'max_digits':2,'terminator':'#','sensitive':" + random.nextBoolean() + drawTimeout("timeout_ms")
+                        + includeSometimes(drawTimeout("inter_digit_timeout_ms"));
             case SEND_DTMF -> leg + formatField("digits", "42#");
             case SET_ATTRIBUTES -> drawAttributes();
             case ENQUEUE -> drawQueue();
@@ -104,6 +104,7 @@ final class RandomCommands {
         return formatField("to", cluster.pickRandom(NUMBERS))
                 + formatField("trunk", random.nextInt(4) == 0 ? "manual" : "simulator")
                 + includeSometimes(formatField("agent_id", cluster.pickRandom(AGENT_IDS)))
+                + includeSometimes(",'keep_alone':true")
                 + includeSometimes(drawTimeout("ring_timeout_ms"));
     }
 

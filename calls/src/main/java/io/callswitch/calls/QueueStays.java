@@ -1,0 +1,67 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.QueueStay;
+import java.util.List;
+
+/** Follows the leg that waits in a queue. An answer ends its wait, and the stay remains open for {@code dequeue}. */
+final class QueueStays {
+    private QueueStays() {}
+
+    static boolean isWaiting(WireCall call) {
+        return call.hasQueueStay() && call.getQueueStay().getAnsweredAtMicros() == 0;
+    }
+
+    /** Returns the leg that the stay of {@code call} is for. */
+    static String getLegId(WireCall call) {
+        String legId = call.getQueueStay().getLegId();
+        return legId.isEmpty() ? Customers.selectLeg(call.getLegs()).getLegId() : legId;
+    }
+
+    /** Lets {@code event}, which makes {@code party} an answered party at {@code timeMicros}, end another leg's wait. */
+    static EventDraft endWait(WireCall call, WireLeg party, EventDraft event, long timeMicros) {
+        return isWaiting(call) && !party.hasId(getLegId(call))
+                ? event.setStayAnsweredAt(
+                        Math.max(timeMicros, call.getQueueStay().getEnqueuedAtMicros()))
+                : event;
+    }
+
+    /** Closes the stay of a leg that hung up while it waited, in a call that continues. */
+    static void closeIfAbandoned(CallEditor editor) {
+        WireCall call = editor.getCall();
+        if (isWaiting(call) && call.findLeg(getLegId(call)) == null) {
+            editor.emitEvent(RoutingCommands.createDequeuedEvent(call.getQueueStay(), Reason.HANGUP));
+        }
+    }
+
+    /** Returns whether a join continues the stay of {@code other}, and not that of {@code addressed}. */
+    static boolean prefersOther(WireCall addressed, WireCall other) {
+        return addressed.hasQueueStay() ? isWaiting(other) && !isWaiting(addressed) : other.hasQueueStay();
+    }
+
+    /**
+     * Returns the stay of {@code source} after a join.
+     *
+     * @param peer the join's second source, whose waiting leg answers nobody
+     * @param legs the legs of both sources that the join does not drop
+     */
+    static QueueStay continueStay(WireCall source, WireCall peer, List<WireLeg> legs, long nowMicros) {
+        if (!isWaiting(source)) {
+            return source.getQueueStay();
+        }
+        String legId = getLegId(source);
+        QueueStay.Builder stay = source.getQueueStay().toBuilder().setLegId(legId);
+        String peerLegId = isWaiting(peer) ? getLegId(peer) : "";
+        if (legs.stream().noneMatch(leg -> leg.hasId(legId))) {
+            // An agent who waited in a consultation has transferred the customer into the queue.
+            stay.setLegId(Customers.selectLeg(legs).getLegId());
+        } else if (legs.stream()
+                .anyMatch(leg -> leg.isParty()
+                        && leg.isAnswered()
+                        && !leg.hasId(peerLegId)
+                        && peer.findLeg(leg.getLegId()) != null)) {
+            stay.setAnsweredAtMicros(nowMicros);
+        }
+        return stay.build();
+    }
+}

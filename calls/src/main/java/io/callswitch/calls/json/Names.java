@@ -1,0 +1,70 @@
+package io.callswitch.calls.json;
+
+import static io.callswitch.calls.json.RequestJson.createInvalidRequest;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Validates the numbers and labels that a call stores, which reach trunks, screens and bills. Empty means absent. */
+final class Names {
+    /** Other format characters, such as the zero-width joiner, are part of the spelling of some languages. */
+    private static final Pattern FORBIDDEN_IN_LABEL =
+            Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\x{61C}\\x{200E}\\x{200F}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
+
+    private static final Pattern FORBIDDEN_IN_NUMBER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+    private static final Pattern BLANK = Pattern.compile("[\\p{Z}\\p{Cf}]+");
+    private static final Pattern OUTER_SPACES = Pattern.compile("^\\p{Z}+|\\p{Z}+$");
+    private static final Pattern SEPARATORS = Pattern.compile("[\\p{Z}\\p{Pd}()./]");
+
+    /** The "(0)" of "+44 (0)20 7946 0958" is dialed only from within that country. */
+    private static final Pattern NATIONAL_PREFIX = Pattern.compile("^(\\+[0-9]{1,3})[\\p{Z}\\p{Pd}.]*\\(0\\)");
+
+    private static final Pattern PHONE_NUMBER = Pattern.compile("\\+?[0-9*#]*");
+
+    private Names() {}
+
+    /** Rejects an agent id, queue, trunk or interaction id that is blank or has a control or direction character. */
+    static String requireLabel(String field, String label) {
+        if (!hasOnly(label, 0, '!', '~')) {
+            rejectCharacters(field, label, FORBIDDEN_IN_LABEL);
+            if (BLANK.matcher(label).matches()) {
+                throw createInvalidRequest(field + " must not be blank.");
+            }
+        }
+        return label;
+    }
+
+    /** Removes the separators of a phone number, and only the outer spaces of any other address. */
+    static String normalizeNumber(String field, String number) {
+        if (hasOnly(number, number.length() > 1 && number.charAt(0) == '+' ? 1 : 0, '0', '9')) {
+            return number;
+        }
+        rejectCharacters(field, number, FORBIDDEN_IN_NUMBER);
+        String address = OUTER_SPACES.matcher(number).replaceAll("");
+        String keys = SEPARATORS
+                .matcher(NATIONAL_PREFIX.matcher(address).replaceFirst("$1"))
+                .replaceAll("");
+        if (keys.isEmpty() || keys.equals("+")) {
+            throw createInvalidRequest(
+                    field + " must be a phone number or an address, but is " + FieldReader.quoteValue(number) + ".");
+        }
+        return PHONE_NUMBER.matcher(keys).matches() ? keys : address;
+    }
+
+    /** Spares the usual value the regular expressions. */
+    private static boolean hasOnly(String text, int startIndex, char lowest, char highest) {
+        int index = startIndex;
+        while (index < text.length() && text.charAt(index) >= lowest && text.charAt(index) <= highest) {
+            index++;
+        }
+        return index == text.length();
+    }
+
+    private static void rejectCharacters(String field, String value, Pattern forbidden) {
+        Matcher matcher = forbidden.matcher(value);
+        if (matcher.find()) {
+            throw createInvalidRequest("%s has the control or format character U+%04X at index %d."
+                    .formatted(field, value.codePointAt(matcher.start()), matcher.start()));
+        }
+    }
+}

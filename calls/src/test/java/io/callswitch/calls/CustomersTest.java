@@ -1,0 +1,58 @@
+package io.callswitch.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CustomersTest extends CallFixture {
+    private static final String NUMBER = "+15550177";
+
+    private final String agent =
+            answerLeg(createLeg("'originate','from':'800','to':'2041','agent_id':'a1','keep_alone':true"));
+    private final String customer = answerLeg(dialLeg(agent, "'to':'" + NUMBER + "'"));
+
+    @Test
+    void presentsCustomerToTargetOfBlindTransfer() {
+        assertPresentsCustomer(sendLegCommand(customer, "'blind_transfer','to':'2042'")
+                .get("leg_id")
+                .asString());
+    }
+
+    @Test
+    void presentsCustomerAfterTransferToQueue() {
+        sendLegCommand(customer, "'blind_transfer','queue':'sales'");
+
+        assertPresentsCustomer(dialLeg(customer, "'to':'2042'"));
+    }
+
+    @Test
+    void presentsCustomerToDialedAgentButNotToNextCustomer() {
+        assertPresentsCustomer(dialAgent(agent, "a2"));
+        sendSignal(customer, "'hangup'");
+
+        assertThat(node.directives.get(dialLeg(agent, "'to':'+15550178'")).getFrom())
+                .isEqualTo("800");
+    }
+
+    @Test
+    void namesCustomerAfterAttendedTransferFromInboundConsultation() {
+        String consulting = createLeg("'incoming','from':'2041','to':'2042'");
+        dialLeg(consulting, "'to':'2042'");
+        joinCalls(customer, "'attended_transfer','drop_leg_ids':['" + agent + "','" + consulting + "']", consulting);
+
+        assertThat(node.findValues("call.joined", "/data/caller")).containsExactly(NUMBER);
+    }
+
+    @Test
+    void namesCustomerAfterBridgeToAgent() {
+        joinCalls(createAgent("a2"), "'bridge'", createLeg("'originate','from':'800','to':'" + NUMBER + "'"));
+
+        assertThat(node.findValues("call.joined", "/data/caller")).containsExactly(NUMBER);
+    }
+
+    private void assertPresentsCustomer(String target) {
+        assertThat(node.directives.get(target).getFrom()).isEqualTo(NUMBER);
+        assertThat(readCall(target).get("caller").asString()).isEqualTo(NUMBER);
+        assertThat(node.directives.get(customer).getFrom()).isEqualTo("800");
+    }
+}

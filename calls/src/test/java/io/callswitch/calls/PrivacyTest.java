@@ -1,0 +1,80 @@
+package io.callswitch.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PrivacyTest extends CallFixture {
+    private final String caller = createCaller();
+
+    @ParameterizedTest
+    @CsvSource({"345,XXXX5,max_digits", "3#5,XXX#5,terminator"})
+    void masksRemainingDigitsAfterTimeoutJoinAndSplit(
+            String laterDigits, String expectedDigits, String expectedReason) {
+        expireSensitiveGather();
+        joinCalls(createAgent("a1"), "'bridge'", caller);
+        sendLegCommand(caller, "'blind_transfer','queue':'payments'");
+        sendSignal(caller, "'speech','text':'three four'");
+        assertThat(node.directives.get(caller).getMaskDigits()).isTrue();
+        sendDigits(laterDigits);
+
+        assertThat(String.join("", node.findValues("dtmf.received", "/data/digit")))
+                .isEqualTo(expectedDigits);
+        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X");
+        assertThat(node.findValues("masking.stopped", "/data/reason")).containsExactly(expectedReason);
+        assertThat(node.directives.get(caller).getMaskDigits()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'stop_gather'", "'gather','max_digits':1"})
+    void letsApplicationEndMasking(String command) {
+        expireSensitiveGather();
+        sendLegCommand(caller, command);
+        sendDigits("3");
+
+        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "X", "3");
+    }
+
+    @Test
+    void countsInterDigitTimeoutFromEachDigit() {
+        sendLegCommand(caller, "'gather','max_digits':4,'sensitive':true,'inter_digit_timeout_ms':100");
+        node.advanceTime(1000);
+        sendDigits("1");
+        node.advanceTime(99);
+        sendDigits("2");
+        node.advanceTime(99);
+        assertThat(node.findEvents("gather.finished")).isEmpty();
+        node.advanceTime(1);
+        sendDigits("3");
+
+        assertThat(node.findValues("gather.finished", "/data/reason")).containsExactly("inter_digit_timeout");
+        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "X", "X");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsRecordingPausedIfEitherSourceWas(boolean addressedPaused) {
+        String agent = createAgent("a1");
+        sendCommand(caller, "'start_recording'");
+        sendCommand(agent, "'start_recording'");
+        sendCommand(addressedPaused ? agent : caller, "'pause_recording'");
+        joinCalls(agent, "'bridge'", caller);
+
+        assertThat(readCall(caller).at("/recording/paused").asBoolean()).isTrue();
+        assertThat(node.directives.get(caller).getRecording()).isFalse();
+    }
+
+    private void expireSensitiveGather() {
+        sendLegCommand(caller, "'gather','max_digits':4,'terminator':'#','sensitive':true,'timeout_ms':100");
+        sendDigits("12");
+        node.advanceTime(100);
+        assertThat(node.findValues("gather.finished", "/data/reason")).containsExactly("timeout");
+    }
+
+    private void sendDigits(String digits) {
+        digits.chars().forEach(digit -> sendSignal(caller, "'dtmf','digit':'" + (char) digit + "'"));
+    }
+}

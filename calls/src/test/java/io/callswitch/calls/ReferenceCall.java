@@ -1,0 +1,103 @@
+package io.callswitch.calls;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+
+/** A call of the {@link ReferenceModel}, with the rules that emit no event. */
+final class ReferenceCall {
+    String id;
+    String status = "active";
+    int sequence;
+    int createdLegCount;
+    final List<ReferenceLeg> legs = new ArrayList<>();
+    final Map<String, JsonNode> attributes = new TreeMap<>();
+    /** The leg id, or an empty string, of each playback id. */
+    final Map<String, String> playbacks = new LinkedHashMap<>();
+
+    String queue = "";
+    boolean enqueued;
+    /** Null once the stay is answered or closed. */
+    ReferenceLeg waitingLeg;
+
+    String recording = "none";
+    boolean conference;
+    boolean bridged;
+    boolean keepOnFailure;
+    long deadlineMillis = Long.MAX_VALUE;
+
+    static ReferenceLeg selectCustomer(List<ReferenceLeg> candidates) {
+        return candidates.stream()
+                .min(Comparator.comparingInt(leg -> leg.agent || !leg.isAudible() ? 2 : leg.inbound ? 0 : 1))
+                .orElseThrow();
+    }
+
+    /** Returns the legs that are released after {@code departedLegs} have left. */
+    List<ReferenceLeg> selectReleasedLegs(List<ReferenceLeg> departedLegs) {
+        boolean failure = departedLegs.stream().noneMatch(leg -> leg.inbound || leg.isAnswered() || leg.call != null);
+        List<ReferenceLeg> parties =
+                legs.stream().filter(ReferenceLeg::isAudible).toList();
+        List<ReferenceLeg> answered =
+                parties.stream().filter(ReferenceLeg::isAnswered).toList();
+        boolean hasCaller = parties.stream().anyMatch(leg -> !leg.origin.equals("dial"));
+        boolean continues = parties.size() == 1
+                ? parties.getFirst().keepAlone || (hasCaller && !bridged)
+                : hasCaller || answered.size() > 1 || (answered.size() == 1 && !answered.getFirst().agent);
+        return continues || (failure && keepOnFailure) ? List.of() : listReleasableLegs();
+    }
+
+    List<ReferenceLeg> listReleasableLegs() {
+        return legs.stream().filter(leg -> !leg.keepAlone).toList();
+    }
+
+    int getStayPriority() {
+        return waitingLeg != null ? 2 : enqueued ? 1 : 0;
+    }
+
+    void endWaitIfAnswered(ReferenceLeg leg) {
+        if (leg.isAudible() && leg.isAnswered() && !leg.equals(waitingLeg)) {
+            waitingLeg = null;
+        }
+    }
+
+    void inheritState(ReferenceCall source, List<ReferenceLeg> movedLegs) {
+        source.status = "superseded";
+        attributes.putAll(source.attributes);
+        queue = source.queue.isEmpty() ? queue : source.queue;
+        deadlineMillis = Math.min(deadlineMillis, source.deadlineMillis);
+        takeLegs(source, movedLegs);
+    }
+
+    /** Continues the stay of {@code source} in this call, which has joined it with {@code peer}. */
+    void inheritStay(
+            ReferenceCall source, ReferenceCall peer, List<ReferenceLeg> peerLegs, List<ReferenceLeg> dropped) {
+        enqueued = source.enqueued;
+        queue = enqueued ? source.queue : queue;
+        waitingLeg = source.waitingLeg;
+        if (waitingLeg != null && dropped.contains(waitingLeg)) {
+            waitingLeg = selectCustomer(
+                    legs.stream().filter(leg -> !dropped.contains(leg)).toList());
+        } else {
+            peerLegs.stream()
+                    .filter(leg -> !dropped.contains(leg) && !leg.equals(peer.waitingLeg))
+                    .forEach(this::endWaitIfAnswered);
+        }
+    }
+
+    void takeLegs(ReferenceCall source, List<ReferenceLeg> movedLegs) {
+        for (ReferenceLeg leg : List.copyOf(movedLegs)) {
+            source.legs.remove(leg);
+            legs.add(leg);
+            leg.call = this;
+            for (String playbackId : List.copyOf(source.playbacks.keySet())) {
+                if (source.playbacks.remove(playbackId, leg.id)) {
+                    playbacks.put(playbackId, leg.id);
+                }
+            }
+        }
+    }
+}
