@@ -30,6 +30,7 @@ function handleEvent(event) {
       storeCall(event.call_id, event.data);
       break;
     case "leg.created":
+      for (const other of findCards(event.call_id)) other.caller = event.data.caller;
       if (event.data.agent_id === agentId) cards.set(legId, { ...event.data, callId: event.call_id, state: "created" });
       break;
     case "leg.ringing":
@@ -39,9 +40,11 @@ function handleEvent(event) {
       if (card) card.state = event.type === "leg.unheld" ? "answered" : event.type.replace("leg.", "");
       break;
     case "call.attributes_changed":
-      for (const other of cards.values()) {
-        if (other.callId === event.call_id) other.attributes = { ...other.attributes, ...event.data.attributes };
-      }
+      for (const other of findCards(event.call_id))
+        other.attributes = { ...other.attributes, ...event.data.attributes };
+      break;
+    case "call.enqueued":
+      for (const other of findCards(event.call_id)) other.queue = event.data.queue;
       break;
     case "leg.hangup":
       cards.delete(legId);
@@ -58,6 +61,11 @@ function storeCall(callId, context) {
   for (const { leg_id, agent_id, state } of context.legs) {
     if (agent_id === agentId) cards.set(leg_id, { ...context, callId, state });
   }
+}
+
+/** @param {string} callId */
+function findCards(callId) {
+  return [...cards.values()].filter((card) => card.callId === callId);
 }
 
 function showCards() {

@@ -35,8 +35,16 @@ test("shows only the agent's calls, from their arrival until they are transferre
   await page.getByText("tier: 2").waitFor();
   assert.deepEqual(await page.locator("h2, li").allTextContents(), ["+15550100", "customer: <b>Ada</b>", "tier: 2"]);
 
+  await client.sendCommand(agentCallId, { type: "enqueue", queue: "support" });
+  await page.getByText("support, answered").waitFor();
+
   await client.sendCommand(agentCallId, { type: "blind_transfer", leg_id, agent_id: "a19" });
   await page.locator("article").waitFor({ state: "detached" });
+
+  const outbound = await client.createCall({ type: "originate", from: "800", to: "+1 555-0177" });
+  await client.sendCommand(outbound.call_id, { type: "blind_transfer", leg_id: outbound.leg_id, agent_id: "a17" });
+  assert.equal(await page.locator("h2").textContent(), "+15550177");
+
   assert.ok(requests.some((request) => request.includes("/v1/events")));
   assert.ok(!requests.join().includes(cluster.token));
 });

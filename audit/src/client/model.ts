@@ -36,6 +36,7 @@ export interface CallEvent extends CallLabels {
   owner: string;
   type: string;
   time: string;
+  other_queue?: string;
   leg_id?: string;
   request_id?: string;
   signal_sequence?: number;

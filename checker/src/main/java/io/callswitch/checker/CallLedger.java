@@ -49,7 +49,7 @@ final class CallLedger {
                 closeCall(event.callId(), ENDED);
             }
         }
-        return new EventSummary(event.offset(), event.callId(), event.sequence(), event.type(), subjects);
+        return summarizeEvent(event, subjects);
     }
 
     /** Summarizes an event of another checker's call, and checks only that no call of this ledger has its call id. */
@@ -66,6 +66,14 @@ final class CallLedger {
         if (event.isJoinOrSplit()) {
             Stream.concat(event.data().sources().stream(), event.data().targets().stream())
                     .forEach(related -> subjects.add(new Subject(lineage, related.agentIds(), related.queue())));
+        }
+        return summarizeEvent(event, subjects);
+    }
+
+    /** The first of {@code subjects} is the event's own call. */
+    private static EventSummary summarizeEvent(Event event, List<Subject> subjects) {
+        if (!event.otherQueue().isEmpty()) {
+            subjects.add(new Subject(subjects.getFirst().lineage(), event.agentIds(), event.otherQueue()));
         }
         return new EventSummary(event.offset(), event.callId(), event.sequence(), event.type(), subjects);
     }

@@ -21,6 +21,7 @@ record Event(
         String legId,
         List<String> agentIds,
         String queue,
+        String otherQueue,
         String requestId,
         long signalSequence,
         Data data) {
@@ -32,6 +33,7 @@ record Event(
         legId = requireNonNullElse(legId, "");
         agentIds = copyList(agentIds);
         queue = requireNonNullElse(queue, "");
+        otherQueue = requireNonNullElse(otherQueue, "");
         requestId = requireNonNullElse(requestId, "");
     }
 

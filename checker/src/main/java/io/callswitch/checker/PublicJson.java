@@ -52,6 +52,7 @@ final class PublicJson {
         String type = "";
         String interactionId = "";
         String queue = "";
+        String otherQueue = "";
         String requestId = "";
         List<String> agentIds = new ArrayList<>(2);
         try (JsonParser parser = MAPPER.tokenStreamFactory().createParser(ObjectReadContext.empty(), json)) {
@@ -65,6 +66,7 @@ final class PublicJson {
                     case "type" -> type = parser.getString();
                     case "interaction_id" -> interactionId = parser.getString();
                     case "queue" -> queue = parser.getString();
+                    case "other_queue" -> otherQueue = parser.getString();
                     case "request_id" -> requestId = parser.getString();
                     case "agent_ids" -> {
                         while (parser.nextToken() == JsonToken.VALUE_STRING) {
@@ -87,6 +89,7 @@ final class PublicJson {
                 "",
                 agentIds,
                 queue,
+                otherQueue,
                 requestId,
                 0,
                 EMPTY_DATA);

@@ -50,6 +50,10 @@ final class ReferenceFilter {
                 .setQueue(event.getQueue())
                 .addAllAgentIds(event.getAgentIdsList())
                 .build());
+        if (!event.getOtherQueue().isEmpty()) {
+            calls.add(
+                    calls.getLast().toBuilder().setQueue(event.getOtherQueue()).build());
+        }
         return (filter.getTypesCount() == 0
                         || filter.getTypesList().contains(EnumNames.EVENT_TYPES.getName(event.getType())))
                 && calls.stream().anyMatch(call -> matchesCall(filter, descendants, call));

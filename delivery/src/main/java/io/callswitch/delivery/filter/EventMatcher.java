@@ -123,7 +123,7 @@ public final class EventMatcher {
     public boolean matchesCall(CallState call) {
         List<String> callAgentIds = agentIds.isEmpty() ? List.of() : Calls.getAgentIds(call);
         return matchesValues(
-                new FilterKeys.Call(call.getCallId(), call.getInteractionId(), callAgentIds, call.getQueue()));
+                new FilterKeys.Call(call.getCallId(), call.getInteractionId(), callAgentIds, call.getQueue(), ""));
     }
 
     public boolean hasClosedCalls() {
@@ -172,7 +172,7 @@ public final class EventMatcher {
     }
 
     private boolean matchesValues(FilterKeys.Call call) {
-        return (queues.isEmpty() || queues.contains(call.queue()))
+        return (queues.isEmpty() || queues.contains(call.queue()) || queues.contains(call.otherQueue()))
                 && (agentIds.isEmpty() || containsAgent(call.agentIds()))
                 && (filter.getCallIdsCount() == 0 || callDescendants.contains(call.callId()))
                 && (interactionIds.isEmpty() || followsInteraction(call.callId(), call.interactionId()));

@@ -61,6 +61,9 @@ public final class FilterIndex<T> {
         byCallId.visitValues(call.callId(), visitor);
         byInteractionId.visitValues(call.interactionId(), visitor);
         byQueue.visitValues(call.queue(), visitor);
+        if (!call.otherQueue().isEmpty()) {
+            byQueue.visitValues(call.otherQueue(), visitor);
+        }
         for (int index = 0; index < call.agentIds().size(); index++) {
             byAgentId.visitValues(call.agentIds().get(index), visitor);
         }

@@ -10,8 +10,8 @@ import java.util.List;
 
 /** The values of an event that filters match. Only a join or a split has {@code sources} and {@code targets}. */
 public record FilterKeys(EventType type, Call call, List<Call> sources, List<Call> targets) {
-    /** The values of one call. */
-    public record Call(String callId, String interactionId, List<String> agentIds, String queue) {}
+    /** The values of one call. {@code otherQueue} is usually empty; see {@code Event.other_queue}. */
+    public record Call(String callId, String interactionId, List<String> agentIds, String queue, String otherQueue) {}
 
     public static FilterKeys fromEvent(WireMessage event) {
         return new FilterKeys(
@@ -20,7 +20,8 @@ public record FilterKeys(EventType type, Call call, List<Call> sources, List<Cal
                         event.getString(Event.CALL_ID_FIELD_NUMBER),
                         event.getString(Event.INTERACTION_ID_FIELD_NUMBER),
                         event.listStrings(Event.AGENT_IDS_FIELD_NUMBER),
-                        event.getString(Event.QUEUE_FIELD_NUMBER)),
+                        event.getString(Event.QUEUE_FIELD_NUMBER),
+                        event.getString(Event.OTHER_QUEUE_FIELD_NUMBER)),
                 event.listElements(Event.SOURCES_FIELD_NUMBER, FilterKeys::readRelatedCall),
                 event.listElements(Event.TARGETS_FIELD_NUMBER, FilterKeys::readRelatedCall));
     }
@@ -31,6 +32,7 @@ public record FilterKeys(EventType type, Call call, List<Call> sources, List<Cal
                 call.getString(RelatedCall.CALL_ID_FIELD_NUMBER),
                 call.getString(RelatedCall.INTERACTION_ID_FIELD_NUMBER),
                 call.listStrings(RelatedCall.AGENT_IDS_FIELD_NUMBER),
-                call.getString(RelatedCall.QUEUE_FIELD_NUMBER));
+                call.getString(RelatedCall.QUEUE_FIELD_NUMBER),
+                "");
     }
 }

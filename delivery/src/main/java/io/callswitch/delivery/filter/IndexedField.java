@@ -65,7 +65,10 @@ public enum IndexedField {
             case LINEAGE ->
                 Signatures.extendSignature(Signatures.extendSignature(signature, call.callId()), call.interactionId());
             case AGENT -> addValues(signature, call.agentIds());
-            case QUEUE -> Signatures.extendSignature(signature, call.queue());
+            case QUEUE ->
+                call.otherQueue().isEmpty()
+                        ? Signatures.extendSignature(signature, call.queue())
+                        : addValues(signature, List.of(call.queue(), call.otherQueue()));
             case TYPE -> signature;
         };
     }
