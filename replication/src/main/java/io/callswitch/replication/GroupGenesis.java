@@ -1,10 +1,10 @@
 package io.callswitch.replication;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.replication.group.Members;
-import io.callswitch.replication.group.RaftLog;
 import io.callswitch.replication.proto.GroupConfiguration;
 import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.replication.raft.Members;
+import io.callswitch.replication.raft.RaftLog;
 import io.callswitch.storage.Storage;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.List;

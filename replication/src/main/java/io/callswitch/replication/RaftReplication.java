@@ -1,8 +1,9 @@
 package io.callswitch.replication;
 
-import io.callswitch.replication.group.ReplicaHost;
+import io.callswitch.replication.health.LocalHealth;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
+import io.callswitch.replication.raft.ReplicaHost;
 import io.callswitch.replication.recovery.NodeRecovery;
 import io.callswitch.replication.recovery.RecoveryState;
 import io.callswitch.runtime.Environment;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Implements {@link Replication} with Raft. */
 public final class RaftReplication implements Replication {
     private final Environment environment;
+    private final LocalHealth health;
     private final ReplicaHost host;
     private final NodeRecovery recovery;
     private final PeerExchange exchange;
@@ -23,7 +25,9 @@ public final class RaftReplication implements Replication {
     public RaftReplication(Environment environment, Storage storage, ReplicationSettings settings) {
         this.environment = environment;
         var recoveryState = new RecoveryState(environment, storage);
-        this.host = new ReplicaHost(environment, storage, settings, recoveryState, recoveryState);
+        var policies = new NodePolicies(environment.scheduler(), storage, settings);
+        this.health = policies.getHealth();
+        this.host = new ReplicaHost(environment, storage, settings, policies, recoveryState, recoveryState);
         this.recovery = new NodeRecovery(environment, storage, recoveryState, host);
         this.exchange = host.getExchange();
     }
@@ -74,12 +78,12 @@ public final class RaftReplication implements Replication {
 
     @Override
     public void setAvoidLeadership(boolean avoidLeadership) {
-        host.setAvoidLeadership(avoidLeadership);
+        health.setAvoidLeadership(avoidLeadership);
     }
 
     @Override
     public boolean pollSlowCommits() {
-        return host.pollSlowCommits();
+        return health.pollSlowCommits();
     }
 
     @Override

@@ -5,12 +5,12 @@ import static io.callswitch.replication.Scenario.SECOND;
 import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.replication.group.Members;
-import io.callswitch.replication.group.RaftLog;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.StorageReport;
 import io.callswitch.replication.proto.StoredReplica;
+import io.callswitch.replication.raft.Members;
+import io.callswitch.replication.raft.RaftLog;
 import io.callswitch.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;

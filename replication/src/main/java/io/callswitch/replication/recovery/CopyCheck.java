@@ -1,7 +1,7 @@
 package io.callswitch.replication.recovery;
 
-import io.callswitch.replication.group.RaftLog;
-import io.callswitch.replication.group.ReplicaHost;
+import io.callswitch.replication.raft.RaftLog;
+import io.callswitch.replication.raft.ReplicaHost;
 import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.RecoveryCause;

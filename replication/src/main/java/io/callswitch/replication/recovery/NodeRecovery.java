@@ -1,8 +1,8 @@
 package io.callswitch.replication.recovery;
 
 import io.callswitch.replication.GroupRecovery;
-import io.callswitch.replication.group.RaftLog;
-import io.callswitch.replication.group.ReplicaHost;
+import io.callswitch.replication.raft.RaftLog;
+import io.callswitch.replication.raft.ReplicaHost;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StorageReport;

@@ -2,9 +2,9 @@ package io.callswitch.replication.recovery;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.recovery.Generation;
-import io.callswitch.replication.group.Members;
-import io.callswitch.replication.group.RaftLog;
-import io.callswitch.replication.group.ReplicaGate;
+import io.callswitch.replication.raft.Members;
+import io.callswitch.replication.raft.RaftLog;
+import io.callswitch.replication.raft.ReplicaGate;
 import io.callswitch.replication.peer.RecoveryGossip;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupSeed;

@@ -20,12 +20,12 @@ public enum PlantedBug {
     REPLY_BEFORE_SYNC(
             "OUTCOME_CHANGED|RESULT_MISMATCH|every confirmed event|CALL_NOT_FOUND",
             List.of(CLUSTER_POWER_LOSS, SLOW_DISK),
-            Site.beforeCall("replication.group.Follower", "runAfterSync", "runWithoutSync"),
-            Site.beforeCall("replication.group.Leader", "runAfterSync", "runWithoutSync")),
+            Site.beforeCall("replication.raft.Follower", "runAfterSync", "runWithoutSync"),
+            Site.beforeCall("replication.raft.Leader", "runAfterSync", "runWithoutSync")),
     MISSING_EPOCH_CHECK(
             "leads? group|conflicts with the local log",
             List.of(PAUSE, ISOLATION),
-            Site.afterCall("replication.group.Replica", "hasLeaderQuery", "acceptOldEpoch")),
+            Site.afterCall("replication.raft.Replica", "hasLeaderQuery", "acceptOldEpoch")),
     MISSING_CONSUMER_EPOCH_CHECK(
             "acknowledged under consumer_epoch",
             List.of(CRASH),
@@ -48,7 +48,7 @@ public enum PlantedBug {
             Site.beforeCall("simulation.fault.DiskFaults", "wipe", "wipeKeepingStorageId"),
             Site.afterCall("replication.peer.WitnessCheck", "getBootCount", "ignoreWitness"),
             Site.afterCall("replication.peer.WitnessCheck", "getBatchNumber", "ignoreWitness"),
-            Site.afterCall("replication.group.ReplicaHost", "hasSnapshotChunk", "openReplicaForVote"));
+            Site.afterCall("replication.raft.ReplicaHost", "hasSnapshotChunk", "openReplicaForVote"));
 
     private final Pattern symptom;
     private final List<FaultType> faultTypes;

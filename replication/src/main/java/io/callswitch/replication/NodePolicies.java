@@ -1,0 +1,40 @@
+package io.callswitch.replication;
+
+import io.callswitch.replication.health.LocalHealth;
+import io.callswitch.replication.pacing.ImmediatePacing;
+import io.callswitch.replication.pacing.RoundPacing;
+import io.callswitch.replication.raft.GroupContext;
+import io.callswitch.replication.raft.Pacing;
+import io.callswitch.replication.raft.Policies;
+import io.callswitch.replication.raft.Relaying;
+import io.callswitch.replication.relay.TreeRelaying;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.storage.Storage;
+
+/** The pacing, relaying and health rules that one node's replicas use. */
+final class NodePolicies implements Policies {
+    private final Scheduler scheduler;
+    private final RoundPacing roundPacing;
+    private final LocalHealth health;
+
+    NodePolicies(Scheduler scheduler, Storage storage, ReplicationSettings settings) {
+        this.scheduler = scheduler;
+        this.roundPacing = new RoundPacing(scheduler, storage);
+        this.health = new LocalHealth(scheduler, storage, settings.timing().diskStallMicros());
+    }
+
+    @Override
+    public Pacing createPacing(StateMachine stateMachine) {
+        return stateMachine.needsImmediateCommits() ? new ImmediatePacing(scheduler) : roundPacing;
+    }
+
+    @Override
+    public Relaying createRelaying(GroupContext group) {
+        return new TreeRelaying(group);
+    }
+
+    @Override
+    public LocalHealth getHealth() {
+        return health;
+    }
+}

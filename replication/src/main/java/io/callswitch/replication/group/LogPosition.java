@@ -1,8 +1,0 @@
-package io.callswitch.replication.group;
-
-/** The end of a log, ordered as Raft orders logs in an election. */
-record LogPosition(long term, long index) {
-    boolean isBefore(LogPosition other) {
-        return term < other.term || (term == other.term && index < other.index);
-    }
-}

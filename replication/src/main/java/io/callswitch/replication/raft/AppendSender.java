@@ -1,0 +1,207 @@
+package io.callswitch.replication.raft;
+
+import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.Append;
+import io.callswitch.replication.proto.AppendReply;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the local log to one member. Appends are pipelined up to a window of bytes. A lost one makes the member reject the next
+ * one, or the empty probe that follows a tick with no append, and the sender then rewinds.
+ */
+public final class AppendSender {
+    /** One small append may be in flight on a congested connection, so that bulk traffic cannot starve a group. */
+    private static final int CONGESTED_APPEND_BYTES = 4096;
+
+    private final GroupContext group;
+    private final NodeContext node;
+    private final RaftLog log;
+    private final Peer peer;
+    private final long storageId;
+    private final Source source;
+    private final FollowerProgress progress;
+    private final LongFunction<@Nullable LogEntry> cache;
+
+    private int sessionNumber;
+    private boolean probeRequested = true;
+    private boolean sentSinceTick;
+    private boolean reading;
+    private boolean closed;
+
+    /** The leader or the relay on whose behalf the appends are sent. */
+    public interface Source {
+        /** Returns the last index that the member may receive. */
+        long getSendLimit();
+
+        void sendAppend(Append.Builder append);
+    }
+
+    /** Starts with a probe at {@code firstProbeIndex}. */
+    public AppendSender(GroupContext group, Peer peer, long storageId, long firstProbeIndex, Source source) {
+        this.group = group;
+        this.node = group.getNode();
+        this.log = group.getLog();
+        this.peer = peer;
+        this.storageId = storageId;
+        this.source = source;
+        this.progress = new FollowerProgress(firstProbeIndex);
+        this.cache = log.getStore()::getCachedEntry;
+        this.sessionNumber = peer.getSessionNumber();
+    }
+
+    public Peer getPeer() {
+        return peer;
+    }
+
+    public long getStorageId() {
+        return storageId;
+    }
+
+    public FollowerProgress getProgress() {
+        return progress;
+    }
+
+    public boolean isReachable() {
+        return !closed && peer.isReachable() && peer.getStorageId() == storageId;
+    }
+
+    /** Returns whether the member's next entry is only in the snapshot. */
+    public boolean needsSnapshot() {
+        return progress.getSentIndex() < log.getSnapshotIndex();
+    }
+
+    /** Returns whether the peer has reconnected since the last {@link #resetSession}. */
+    public boolean hasNewSession() {
+        return sessionNumber != peer.getSessionNumber();
+    }
+
+    public void resetSession() {
+        sessionNumber = peer.getSessionNumber();
+        progress.onReconnected();
+        probeRequested = true;
+    }
+
+    boolean isProbeRequested() {
+        return probeRequested;
+    }
+
+    /** Makes the next flush send an append that the member must answer, even if there is no entry to send. */
+    void requestProbe() {
+        probeRequested = true;
+    }
+
+    public void close() {
+        closed = true;
+    }
+
+    /** Sends the entries that fit in the window, or else a probe or a new commit index. {@link #needsSnapshot} must be false. */
+    public void flush() {
+        sendPendingEntries();
+        flushProbe();
+        if (group.getPacing().sendsCommitIndexAtOnce() && progress.hasUnsentCommitIndex(log.getCommitIndex())) {
+            sendAppend(Append.newBuilder().setCommitOnly(true), 0);
+        }
+    }
+
+    void flushProbe() {
+        if (probeRequested) {
+            sendAppend(Append.newBuilder(), 0);
+        }
+    }
+
+    public void handleReply(AppendReply reply) {
+        if (progress.handleReply(reply)) {
+            node.incrementCounter(Counter.APPEND_REWINDS);
+            probeRequested = true;
+        }
+    }
+
+    /** Returns whether an append that needs a reply was sent since the previous call. */
+    public boolean pollSent() {
+        boolean sent = sentSinceTick;
+        sentSinceTick = false;
+        return sent;
+    }
+
+    /** Returns whether the member has anything to confirm. If so, probes it, unless {@code replyExpected}. */
+    public boolean probeIfUnconfirmed(boolean replyExpected) {
+        boolean unconfirmed = !progress.hasConfirmed(source.getSendLimit(), log.getCommitIndex());
+        if (unconfirmed && !replyExpected) {
+            probeRequested = true;
+            group.requestFlush();
+        }
+        return unconfirmed;
+    }
+
+    private void sendPendingEntries() {
+        while (progress.getSentIndex() < source.getSendLimit()
+                && progress.getInFlightBytes() < node.settings.flow().maxInFlightBytes()
+                && !reading) {
+            boolean congested = !node.outbox.isWritable(peer);
+            if (congested && progress.getInFlightBytes() > 0) {
+                group.requestRetry();
+                return;
+            }
+            if (!sendEntries(cache, congested)) {
+                reading = true;
+                node.catchUpReads.submitJob(this::sendEntriesFromDisk);
+            }
+        }
+    }
+
+    private void sendEntriesFromDisk(Runnable completion) {
+        long firstIndex = progress.getSentIndex() + 1;
+        Runnable finish = () -> {
+            reading = false;
+            group.requestFlush();
+            completion.run();
+        };
+        if (!isReachable() || needsSnapshot() || firstIndex > log.getLastIndex()) {
+            finish.run();
+            return;
+        }
+        node.incrementCounter(Counter.CATCH_UP_READS);
+        log.getStore().readEntries(firstIndex, node.settings.flow().maxAppendBytes(), entries -> {
+            if (isReachable() && firstIndex == progress.getSentIndex() + 1 && !entries.isEmpty()) {
+                sendEntries(
+                        index -> index - firstIndex < entries.size() ? entries.get((int) (index - firstIndex)) : null,
+                        !node.outbox.isWritable(peer));
+            }
+            finish.run();
+        });
+    }
+
+    /** Sends one append with the next entries that {@code entryByIndex} has, and returns whether it had any. */
+    private boolean sendEntries(LongFunction<@Nullable LogEntry> entryByIndex, boolean congested) {
+        var append = Append.newBuilder();
+        long limit = source.getSendLimit();
+        int maxBytes = congested ? CONGESTED_APPEND_BYTES : node.settings.flow().maxAppendBytes();
+        int byteCount = 0;
+        for (long index = progress.getSentIndex() + 1; index <= limit && byteCount < maxBytes; index++) {
+            LogEntry entry = entryByIndex.apply(index);
+            if (entry == null) {
+                break;
+            }
+            append.addEntries(entry);
+            byteCount += entry.getSerializedSize();
+        }
+        if (byteCount > 0) {
+            sendAppend(append, byteCount);
+        }
+        return byteCount > 0;
+    }
+
+    private void sendAppend(Append.Builder append, int entryBytes) {
+        append.setPreviousIndex(progress.getSentIndex())
+                .setPreviousTerm(log.getStore().getTerm(progress.getSentIndex()))
+                .setCommitIndex(log.getCommitIndex())
+                .setRewindCount(progress.getRewindCount())
+                .setReadSequence(progress.getReadSequence());
+        progress.onSent(append.getEntriesCount(), entryBytes, log.getCommitIndex());
+        probeRequested = false;
+        sentSinceTick |= !append.getCommitOnly();
+        source.sendAppend(append);
+    }
+}

@@ -1,0 +1,89 @@
+package io.callswitch.replication.raft;
+
+import io.callswitch.storage.GroupStore;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Passes a replica's committed entries to its state machine, a bounded amount per cycle. */
+final class Applier {
+    private final GroupContext group;
+    private final RaftLog log;
+    private final GroupStore store;
+    private final int maxBytesPerCycle;
+    private final EntryListener listener;
+
+    private boolean waiting;
+
+    /** Gets each entry after the state machine, and also the entries that have no payload. */
+    interface EntryListener {
+        void onEntryApplied(long index, LogEntry entry);
+    }
+
+    Applier(GroupContext group, EntryListener listener) {
+        this.listener = listener;
+        this.group = group;
+        this.log = group.getLog();
+        this.store = log.getStore();
+        this.maxBytesPerCycle = group.getNode().settings.flow().maxAppendBytes();
+    }
+
+    void applyCommittedEntries() {
+        if (log.isRestoring() || waiting || group.isClosed()) {
+            return;
+        }
+        int appliedBytes = 0;
+        while (log.getAppliedIndex() < log.getCommitIndex()) {
+            if (appliedBytes >= maxBytesPerCycle) {
+                waiting = true;
+                group.getNode().scheduler.schedule(0, this::resume);
+                return;
+            }
+            LogEntry entry = store.getCachedEntry(log.getAppliedIndex() + 1);
+            if (entry == null) {
+                applyFromDisk(log.getAppliedIndex() + 1);
+                return;
+            }
+            appliedBytes += entry.getSerializedSize();
+            applyEntry(entry);
+        }
+    }
+
+    void readAppliedEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+        long availableCount = log.getAppliedIndex() - firstIndex + 1;
+        if (group.isClosed() || firstIndex <= log.getSnapshotIndex() || availableCount <= 0) {
+            group.getNode().scheduler.execute(() -> callback.accept(List.of()));
+        } else {
+            store.readEntries(
+                    firstIndex,
+                    maxBytes,
+                    entries -> callback.accept(entries.subList(0, (int) Math.min(entries.size(), availableCount))));
+        }
+    }
+
+    private void applyFromDisk(long firstIndex) {
+        waiting = true;
+        store.readEntries(firstIndex, maxBytesPerCycle, entries -> {
+            if (firstIndex == log.getAppliedIndex() + 1 && !group.isClosed()) {
+                for (int i = 0; i < entries.size() && log.getAppliedIndex() < log.getCommitIndex(); i++) {
+                    applyEntry(entries.get(i));
+                }
+            }
+            resume();
+        });
+    }
+
+    private void resume() {
+        waiting = false;
+        group.requestFlush();
+    }
+
+    private void applyEntry(LogEntry entry) {
+        long index = log.getAppliedIndex() + 1;
+        log.markApplied(index);
+        if (entry.hasPayload()) {
+            group.getStateMachine().applyEntry(index, entry.getTerm(), entry.getPayload());
+        }
+        listener.onEntryApplied(index, entry);
+    }
+}

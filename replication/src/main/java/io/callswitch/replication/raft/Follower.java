@@ -1,0 +1,271 @@
+package io.callswitch.replication.raft;
+
+import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.proto.Append;
+import io.callswitch.replication.proto.AppendReply;
+import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.SnapshotChunk;
+import io.callswitch.replication.proto.VoteRequest;
+import io.callswitch.replication.raft.CompletedSync.AppendSynced;
+import io.callswitch.runtime.Messages;
+import io.callswitch.storage.proto.LogEntry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The role of a voter or learner that knows the leader of its term, and copies that leader's log.
+ *
+ * <p><b>Log matching.</b> An append is taken only if the log holds its {@code previous_index} with {@code previous_term}. One leader
+ * creates at most one entry for an index and a term, so by induction the two logs are then equal through the append's last entry.
+ * The commit index is raised only that far, because later local entries may be an earlier leader's. An acknowledgment names only
+ * {@code syncedIndex}, so what the leader counts survives a power loss.
+ */
+final class Follower implements Role {
+    private final Replica replica;
+    private final GroupContext group;
+    private final NodeContext node;
+    private final RaftLog log;
+    private final Peer leader;
+
+    private final SnapshotInstaller installer;
+    private final Relaying relaying;
+    private final SnapshotReceiver snapshotReceiver;
+    private final LeaderQueries queries;
+
+    /** The last index known to match the leader's log. */
+    private long matchIndex;
+
+    /** The last index that matches the leader's log and is synced. */
+    private long syncedIndex;
+
+    /** The index to apply before the replica counts as caught up. */
+    private long catchUpIndex = Long.MAX_VALUE;
+
+    private long readSequence;
+    private @Nullable RefusedPreVote refusedPreVote;
+
+    /** The pre-vote of a voter that may have noticed the loss of the leader first. */
+    private record RefusedPreVote(Peer sender, long term, VoteRequest request, long expiryMicros) {}
+
+    Follower(Replica replica, GroupContext group, Peer leader, SnapshotInstaller installer, Relaying relaying) {
+        this.replica = replica;
+        this.group = group;
+        this.node = group.getNode();
+        this.log = group.getLog();
+        this.leader = leader;
+
+        this.installer = installer;
+        this.relaying = relaying;
+        this.snapshotReceiver = new SnapshotReceiver(group, installer);
+        this.queries = new LeaderQueries(group);
+    }
+
+    void start() {
+        relaying.onLeaderFound(this::sendAcknowledgment);
+        group.requestTicks();
+    }
+
+    Peer getLeader() {
+        return leader;
+    }
+
+    /** Tells the leader that the log matches through {@code index}, once that is synced. */
+    void acknowledgeSnapshot(long index) {
+        acknowledgeIndex(leader, index);
+    }
+
+    @Override
+    public void handleMessage(Peer sender, GroupMessage message) {
+        switch (message.getBodyCase()) {
+            case APPEND -> handleAppend(sender, message.getAppend());
+            case SNAPSHOT_CHUNK -> handleSnapshotChunk(message.getSnapshotChunk());
+            default -> relaying.handleMessage(sender, message);
+        }
+    }
+
+    @Override
+    public void onPreVoteRefused(Peer sender, long term, VoteRequest request) {
+        long expiryMicros =
+                node.scheduler.getMonotonicMicros() + node.settings.timing().getFailureMicros();
+        refusedPreVote = new RefusedPreVote(sender, term, request, expiryMicros);
+    }
+
+    @Override
+    public void handleSync(CompletedSync sync) {
+        if (sync instanceof AppendSynced(Follower follower, Peer source, long index) && follower.equals(this)) {
+            syncedIndex = index;
+            sendAcknowledgment(source);
+        }
+    }
+
+    @Override
+    public void onPeersChanged() {
+        if (isLeaderLost()) {
+            startElection();
+        }
+    }
+
+    @Override
+    public boolean onTick() {
+        if (isLeaderLost()) {
+            return startElection().onTick();
+        }
+        if (replica.isCaughtUp()
+                && log.getCommitIndex() > log.getRemovalPosition().index()) {
+            return false;
+        }
+        queries.onTick();
+        return true;
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        return group.isDesiredMember() && hasAppliedBacklog();
+    }
+
+    @Override
+    public void checkInvariants() {
+        if (syncedIndex > matchIndex || matchIndex > log.getLastIndex()) {
+            throw new IllegalStateException("A follower needs syncedIndex %d <= matchIndex %d <= lastIndex: %s"
+                    .formatted(syncedIndex, matchIndex, log));
+        }
+    }
+
+    @Override
+    public void close() {
+        relaying.onLeaderLost();
+    }
+
+    /** Returns whether the leader's node is unreachable, or no longer announces its leadership of this term. */
+    private boolean isLeaderLost() {
+        return !leader.leadsGroup(group.getGroupId(), log.getTerm())
+                || leader.leadsGroup(group.getGroupId(), log.getTerm() + 1);
+    }
+
+    private Leaderless startElection() {
+        Leaderless leaderless = replica.becomeLeaderless();
+        group.requestFlush();
+        leaderless.scheduleCampaign();
+        if (refusedPreVote != null && node.scheduler.getMonotonicMicros() < refusedPreVote.expiryMicros()) {
+            leaderless.handlePreVote(refusedPreVote.sender(), refusedPreVote.term(), refusedPreVote.request());
+        }
+        return leaderless;
+    }
+
+    private boolean hasAppliedBacklog() {
+        return log.getAppliedIndex() >= catchUpIndex;
+    }
+
+    private void handleAppend(Peer source, Append append) {
+        if (!append.getRelayed()) {
+            readSequence = Math.max(readSequence, append.getReadSequence());
+            if (catchUpIndex == Long.MAX_VALUE) {
+                catchUpIndex = append.getCommitIndex();
+            }
+        }
+        if (installer.isInstalling()) {
+            return;
+        }
+        if (append.getEntriesCount() > 0
+                && (node.storage.isBacklogged() || !group.getStateMachine().canAcceptEntries())) {
+            node.incrementCounter(Counter.APPENDS_DROPPED);
+        } else if (log.containsEntry(append.getPreviousIndex(), append.getPreviousTerm())) {
+            acceptAppend(source, append);
+        } else {
+            rejectAppend(source, append);
+        }
+    }
+
+    private void acceptAppend(Peer source, Append append) {
+        long lastIndex = appendEntries(append);
+        log.commitThrough(Math.min(append.getCommitIndex(), lastIndex));
+        if (log.getCommitIndex() - log.getAppliedIndex() >= getApplyThreshold(lastIndex)) {
+            group.requestFlush();
+        }
+        group.requestTicks();
+        if (!append.getCommitOnly()) {
+            acknowledgeIndex(source, lastIndex);
+        }
+    }
+
+    private void rejectAppend(Peer source, Append append) {
+        long retryIndex = append.getPreviousIndex() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
+        sendReply(
+                source,
+                AppendReply.newBuilder()
+                        .setIndex(retryIndex)
+                        .setRejected(true)
+                        .setRewindCount(append.getRewindCount()));
+    }
+
+    /** Returns the index of the message's last entry. */
+    private long appendEntries(Append append) {
+        long index = append.getPreviousIndex();
+        for (int i = 0; i < append.getEntriesCount(); i++) {
+            LogEntry entry = append.getEntries(i);
+            index++;
+            // Only a conflict truncates. A late duplicate must not remove the acknowledged entries after it.
+            if (log.containsEntry(index, entry.getTerm())) {
+                continue;
+            }
+            if (index <= log.getLastIndex()) {
+                node.incrementCounter(Counter.LOG_TRUNCATIONS);
+                log.truncateAfter(index - 1);
+            }
+            log.appendEntry(entry.hasConfiguration() ? copyConfiguration(entry) : entry);
+        }
+        return index;
+    }
+
+    /** A configuration stays in memory, and must not keep the received frame alive. */
+    private static LogEntry copyConfiguration(LogEntry entry) {
+        return entry.toBuilder()
+                .setConfiguration(Messages.copyField(entry.getConfiguration()))
+                .build();
+    }
+
+    /** Defers only while {@code lastIndex} is uncommitted, because another append then follows. */
+    private int getApplyThreshold(long lastIndex) {
+        boolean deferrable = log.getCommitIndex() < lastIndex && !relaying.hasLearners() && hasAppliedBacklog();
+        return deferrable ? group.getPacing().getApplyBatchSize() : 1;
+    }
+
+    private void handleSnapshotChunk(SnapshotChunk chunk) {
+        if (chunk.getIndex() > log.getCommitIndex()) {
+            // The first append after the snapshot sets catchUpIndex.
+            catchUpIndex = Long.MAX_VALUE;
+            group.requestTicks();
+        }
+        if (installer.isInstalling()) {
+            return;
+        }
+        if (log.containsEntry(chunk.getIndex(), chunk.getTerm())) {
+            snapshotReceiver.discardChunks();
+            acknowledgeSnapshot(chunk.getIndex());
+        } else {
+            snapshotReceiver.addChunk(leader, chunk);
+        }
+    }
+
+    private void acknowledgeIndex(Peer source, long index) {
+        if (index <= matchIndex) {
+            sendAcknowledgment(source);
+        } else {
+            matchIndex = index;
+            node.storage.runAfterSync(() -> replica.handleSync(new AppendSynced(this, source, index)));
+        }
+    }
+
+    private void sendAcknowledgment(Peer source) {
+        sendReply(source, AppendReply.newBuilder().setIndex(syncedIndex));
+    }
+
+    private void sendReply(Peer source, AppendReply.Builder reply) {
+        StateMachine stateMachine = group.getStateMachine();
+        boolean ready = hasAppliedBacklog()
+                && stateMachine.canAcceptEntries()
+                && (group.isVoter() || stateMachine.isReadyForPromotion());
+        reply.setCommitIndex(log.getCommitIndex()).setReadSequence(readSequence).setLagging(!ready);
+        group.sendMessage(source, GroupMessage.newBuilder().setAppendReply(reply));
+    }
+}

@@ -1,0 +1,95 @@
+package io.callswitch.replication.raft;
+
+import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.replication.peer.LeaderDirectory;
+import io.callswitch.replication.peer.Outbox;
+import io.callswitch.replication.peer.Peer;
+import io.callswitch.replication.peer.PeerExchange;
+import io.callswitch.replication.peer.PeerTable;
+import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.storage.Storage;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** What the replicas of one node share. */
+public final class NodeContext {
+    private static final int MAX_CATCH_UP_READS = 4;
+    private static final int MAX_SNAPSHOT_TRANSFERS = 3;
+
+    public final ReplicationSettings settings;
+    public final PeerTable peers;
+    final String nodeId;
+    final Scheduler scheduler;
+    final Storage storage;
+
+    final Outbox outbox;
+    final LeaderDirectory directory;
+    final ReplicaScheduler replicaScheduler;
+    final Policies policies;
+    final NodeHealth health;
+    final JobQueue snapshotJobs;
+    final JobQueue snapshotTransfers;
+    final JobQueue catchUpReads;
+
+    int replicaCount;
+
+    private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
+
+    NodeContext(
+            Environment environment,
+            Storage storage,
+            ReplicationSettings settings,
+            PeerExchange exchange,
+            Policies policies) {
+        this.nodeId = environment.nodeId();
+        this.scheduler = environment.scheduler();
+        this.storage = storage;
+        this.settings = settings;
+        this.peers = exchange.getPeers();
+        this.outbox = exchange.getOutbox();
+        this.directory = exchange.getDirectory();
+        this.replicaScheduler =
+                new ReplicaScheduler(scheduler, settings.timing().tickMicros());
+        this.policies = policies;
+        this.health = policies.getHealth();
+        this.snapshotJobs = new JobQueue(scheduler, 1, settings.snapshots().spacingMicros());
+        this.snapshotTransfers = new JobQueue(scheduler, MAX_SNAPSHOT_TRANSFERS, 0);
+        this.catchUpReads = new JobQueue(scheduler, MAX_CATCH_UP_READS, 0);
+        for (Counter counter : Counter.values()) {
+            environment
+                    .metrics()
+                    .registerCounter(
+                            counter.getMetricName(), counter.getHelp(), () -> counts.getOrDefault(counter, 0L));
+        }
+        environment
+                .metrics()
+                .registerGauge(
+                        "replication_active_groups",
+                        "Local replicas that are not idle.",
+                        replicaScheduler::getActiveCount);
+    }
+
+    public void incrementCounter(Counter counter) {
+        counts.merge(counter, 1L, Long::sum);
+    }
+
+    boolean isLocal(GroupMember member) {
+        return member.getStorageId() == storage.getStorageId()
+                && member.getNodeId().equals(nodeId);
+    }
+
+    /** Returns the storage id under which a node is reachable, or 0 if it is unreachable. */
+    long getReachableStorageId(String memberNodeId) {
+        if (memberNodeId.equals(nodeId)) {
+            return storage.getStorageId();
+        }
+        Peer peer = peers.findPeer(memberNodeId);
+        return peer != null && peer.isReachable() ? peer.getStorageId() : 0;
+    }
+
+    boolean isReachable(GroupMember member) {
+        return getReachableStorageId(member.getNodeId()) == member.getStorageId();
+    }
+}

@@ -1,0 +1,207 @@
+package io.callswitch.replication.relay;
+
+import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.proto.RelayPlan;
+import io.callswitch.replication.raft.GroupContext;
+import io.callswitch.replication.raft.Relaying;
+import io.callswitch.replication.raft.Replicator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's plan of which member sends the log to each learner. Every member gets as many learners as its link
+ * carries at the recent rate of the log, nearest to the leader first. See {@code journal/feed-replication.md}.
+ */
+final class RelayTree implements Relaying.Router {
+    private static final int RATE_WINDOW_TICKS = 5;
+
+    /** The fan-out follows the highest rate of this many windows, so that routes seldom change. */
+    private static final int RATE_WINDOW_COUNT = 10;
+
+    /** Voters serve no consumers at the rates at which this applies, and it halves the depth of the tree. */
+    private static final int MIN_VOTER_FAN_OUT = 2;
+
+    private static final long MICROS_PER_SECOND = 1_000_000;
+
+    private final GroupContext group;
+    private final LongSupplier replicatedIndex;
+    private final long maxBytesPerWindow;
+    private final ArrayDeque<Long> recentWindowBytes = new ArrayDeque<>();
+
+    /** A route's index is its priority for a source near the leader. */
+    private final List<LearnerRoute> routes = new ArrayList<>();
+
+    private final Map<Replicator, Long> voterMatchIndexes = new HashMap<>();
+    private final List<Replicator> stalledVoters = new ArrayList<>();
+    private List<Replicator> voters = List.of();
+    private long windowBytes;
+    private int windowTicks;
+    private boolean relaying;
+    private boolean hasRelayed;
+
+    /** A member that can serve more learners. {@code relay} is null for the leader. */
+    private static final class Source {
+        final @Nullable Replicator relay;
+        int freeCount;
+
+        Source(@Nullable Replicator relay, int freeCount) {
+            this.relay = relay;
+            this.freeCount = freeCount;
+        }
+    }
+
+    RelayTree(GroupContext group, LongSupplier replicatedIndex, boolean previouslyRelayed) {
+        this.replicatedIndex = replicatedIndex;
+        this.group = group;
+        this.maxBytesPerWindow = group.getNode().settings.flow().maxFanOutBytesPerSecond()
+                * RATE_WINDOW_TICKS
+                * group.getNode().settings.timing().tickMicros()
+                / MICROS_PER_SECOND;
+        // Until the rate is measured, the previous leader's need for relays is the only sign of it.
+        recentWindowBytes.add(previouslyRelayed ? maxBytesPerWindow : 0);
+    }
+
+    @Override
+    public void setMembers(List<Replicator> members, List<Replicator> newVoters) {
+        voters = newVoters;
+        voterMatchIndexes.clear();
+        List<Replicator> learners = new ArrayList<>(members);
+        learners.removeAll(voters);
+        routes.removeIf(route -> !learners.contains(route.getLearner()));
+        routes.forEach(route -> learners.remove(route.getLearner()));
+        learners.forEach(learner -> routes.add(new LearnerRoute(group.getNode(), learner)));
+        voters.forEach(voter -> voter.setRelayed(false));
+        assignRelays();
+    }
+
+    @Override
+    public void addProposedBytes(int byteCount) {
+        windowBytes += byteCount;
+    }
+
+    @Override
+    public void onRelaySilent(Replicator learner) {
+        routes.stream().filter(route -> route.getLearner().equals(learner)).forEach(LearnerRoute::onRelaySilent);
+    }
+
+    @Override
+    public boolean onTick(long dueIndex) {
+        if (routes.isEmpty()) {
+            windowBytes = 0;
+            return false;
+        }
+        if (++windowTicks == RATE_WINDOW_TICKS) {
+            closeWindow();
+        }
+        findStalledVoters(dueIndex);
+        List<LearnerRoute> slowRoutes = new ArrayList<>();
+        for (LearnerRoute route : routes) {
+            if (route.onTick(dueIndex, voters)) {
+                slowRoutes.add(route);
+            }
+        }
+        slowRoutes.forEach(route -> demoteRoute(route, dueIndex));
+        assignRelays();
+        return relaying;
+    }
+
+    private void findStalledVoters(long dueIndex) {
+        stalledVoters.clear();
+        for (Replicator voter : voters) {
+            Long previousIndex = voterMatchIndexes.put(voter, voter.getMatchIndex());
+            if (previousIndex != null && previousIndex == voter.getMatchIndex() && previousIndex < dueIndex) {
+                stalledVoters.add(voter);
+            }
+        }
+    }
+
+    /** Swaps the route with the last of the most advanced ones after it, so that few learners change their relay. */
+    private void demoteRoute(LearnerRoute route, long dueIndex) {
+        int index = routes.indexOf(route);
+        int bestIndex = index;
+        long bestMatchIndex = route.getLearner().getMatchIndex();
+        for (int i = index + 1; i < routes.size(); i++) {
+            Replicator candidate = routes.get(i).getLearner();
+            if (candidate.canRelay() && candidate.getMatchIndex() >= bestMatchIndex) {
+                bestIndex = i;
+                bestMatchIndex = Math.min(candidate.getMatchIndex(), dueIndex);
+            }
+        }
+        Collections.swap(routes, index, bestIndex);
+    }
+
+    private void closeWindow() {
+        recentWindowBytes.add(windowBytes);
+        if (recentWindowBytes.size() > RATE_WINDOW_COUNT) {
+            recentWindowBytes.remove();
+        }
+        windowBytes = 0;
+        windowTicks = 0;
+    }
+
+    private void assignRelays() {
+        long copyCount = maxBytesPerWindow / Math.max(1, Collections.max(recentWindowBytes));
+        int fanOut = Integer.highestOneBit(Math.clamp(copyCount, 1, Integer.MAX_VALUE));
+        int voterFanOut = Math.max(MIN_VOTER_FAN_OUT, fanOut);
+        var leader = new Source(null, voterFanOut);
+        List<Source> sources = new ArrayList<>(List.of(leader));
+        for (Replicator voter : voters) {
+            if (voter.canRelay()) {
+                leader.freeCount--;
+                if (!stalledVoters.contains(voter)) {
+                    sources.add(new Source(voter, voterFanOut));
+                }
+            }
+        }
+        relaying = false;
+        for (LearnerRoute route : routes) {
+            if (route.getLearner().canRelay()) {
+                assignRelay(route, sources);
+                sources.add(new Source(route.getLearner(), fanOut));
+            }
+        }
+        for (LearnerRoute route : routes) {
+            if (route.getLearner().isReachable() && !route.getLearner().canRelay()) {
+                assignRelay(route, sources);
+            }
+        }
+        hasRelayed |= relaying;
+        if (hasRelayed) {
+            sendPlans();
+        }
+    }
+
+    private void sendPlans() {
+        var plan = RelayPlan.newBuilder();
+        if (relaying) {
+            plan.setReplicatedIndex(replicatedIndex.getAsLong());
+        }
+        voters.forEach(voter -> sendPlan(voter, plan));
+        routes.forEach(route -> sendPlan(route.getLearner(), plan.setRelayId(route.getRelayId())));
+    }
+
+    private void sendPlan(Replicator member, RelayPlan.Builder plan) {
+        if (member.isReachable()) {
+            group.sendMessage(member.getPeer(), GroupMessage.newBuilder().setRelayPlan(plan));
+        }
+    }
+
+    /** Takes the first source with room, or else the least overloaded one that is farthest from the leader. */
+    private void assignRelay(LearnerRoute route, List<Source> sources) {
+        Source best = sources.getFirst();
+        for (Source source : sources) {
+            if (best.freeCount <= 0 && source.freeCount >= best.freeCount && !route.hasFailedWith(source.relay)) {
+                best = source;
+            }
+        }
+        best.freeCount--;
+        relaying |= best.relay != null;
+        route.setRelay(best.relay);
+    }
+}
