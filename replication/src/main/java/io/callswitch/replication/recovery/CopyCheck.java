@@ -1,10 +1,10 @@
 package io.callswitch.replication.recovery;
 
-import io.callswitch.replication.raft.RaftLog;
-import io.callswitch.replication.raft.ReplicaHost;
 import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.RecoveryCause;
+import io.callswitch.replication.raft.RaftLog;
+import io.callswitch.replication.raft.ReplicaHost;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Worker;
 import io.callswitch.storage.FileBinding;

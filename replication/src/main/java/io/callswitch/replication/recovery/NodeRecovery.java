@@ -1,12 +1,12 @@
 package io.callswitch.replication.recovery;
 
 import io.callswitch.replication.GroupRecovery;
-import io.callswitch.replication.raft.RaftLog;
-import io.callswitch.replication.raft.ReplicaHost;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StorageReport;
 import io.callswitch.replication.proto.StoredReplica;
+import io.callswitch.replication.raft.RaftLog;
+import io.callswitch.replication.raft.ReplicaHost;
 import io.callswitch.runtime.Environment;
 import io.callswitch.storage.Storage;
 import java.util.List;

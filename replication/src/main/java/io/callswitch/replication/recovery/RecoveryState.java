@@ -2,14 +2,14 @@ package io.callswitch.replication.recovery;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.recovery.Generation;
-import io.callswitch.replication.raft.Members;
-import io.callswitch.replication.raft.RaftLog;
-import io.callswitch.replication.raft.ReplicaGate;
 import io.callswitch.replication.peer.RecoveryGossip;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StoredSeeds;
+import io.callswitch.replication.raft.Members;
+import io.callswitch.replication.raft.RaftLog;
+import io.callswitch.replication.raft.ReplicaGate;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Messages;
 import io.callswitch.storage.FileBinding;
