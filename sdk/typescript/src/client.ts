@@ -14,7 +14,7 @@ import type { RequestOptions } from "./transport/retries.js";
 const SNAPSHOT_ATTEMPT_TIMEOUT_MS = 5000;
 
 export interface ClientOptions {
-  /** The URLs of gateways. List several, so that the client can fail over. */
+  /** The URLs of gateways. List several, or one of a load balancer, so that the client can fail over. */
   urls: readonly string[];
   /** The application's bearer token. */
   token: string;
@@ -24,7 +24,10 @@ export interface ClientOptions {
   commandTransport?: "http" | "websocket";
   /** The limit for all attempts of a request together. The default is 30,000. */
   requestTimeoutMs?: number;
-  /** The time after which an unanswered attempt moves to the next node. It starts at 1,000 by default, and doubles. */
+  /**
+   * The time after which an unanswered attempt moves to the next node, and which then doubles. The default is 1,000,
+   * after six attempts of 400 if there is only one URL.
+   */
   attemptTimeoutMs?: number;
 }
 
@@ -43,7 +46,7 @@ export class CallswitchClient {
   #closed = false;
 
   constructor(options: ClientOptions) {
-    const { token, commandTransport = "http", requestTimeoutMs = 30_000, attemptTimeoutMs = 1000 } = options;
+    const { token, commandTransport = "http", requestTimeoutMs = 30_000, attemptTimeoutMs } = options;
     if (typeof token !== "string" || !/^[!-~]+$/.test(token)) {
       throw new TypeError("token must be a non-empty string of printable ASCII characters with no whitespace");
     }
@@ -70,7 +73,7 @@ export class CallswitchClient {
   async sendSignal(callId: string, signal: api.Signal, options?: RequestOptions): Promise<api.SignalResult> {
     const path = `${formatResourcePath("calls", callId)}/signals`;
     return this.#usesWebSocket
-      ? this.#requests.sendWebSocketMessage(this.#commandNodes, { call_id: callId, signal }, options)
+      ? this.#requests.sendWebSocketMessage(this.#commandNodes, { call_id: callId, signal }, path, signal, options)
       : this.#requests.sendHttp(this.#commandNodes, "POST", path, signal, options);
   }
 
@@ -174,7 +177,13 @@ export class CallswitchClient {
     const command = { ...fields, request_id: fields.request_id ?? generateRequestId() };
     try {
       return await (this.#usesWebSocket
-        ? this.#requests.sendWebSocketMessage<T>(this.#commandNodes, { call_id: callId, command }, options)
+        ? this.#requests.sendWebSocketMessage<T>(
+            this.#commandNodes,
+            { call_id: callId, command },
+            path,
+            command,
+            options,
+          )
         : this.#requests.sendHttp<T>(this.#commandNodes, "POST", path, command, options));
     } catch (error) {
       if (!(error instanceof CallswitchError)) throw error;

@@ -37,6 +37,15 @@ export function convertProblem(problem: Problem): CallswitchError {
   return new CallswitchError(problem.code, problem.outcome, problem.detail, problem);
 }
 
+/** Converts an unexpected response from `url`. A body with no `outcome` is a proxy's, even if it is a problem document. */
+export function convertResponse(url: string, status: number, contentType: string, body: unknown): CallswitchError {
+  if (typeof body === "object" && body !== null && "outcome" in body) return convertProblem(body as Problem);
+  // The query is omitted because it may contain a ticket.
+  const message = `${url.split("?")[0]} returned the unexpected status ${status} or content type "${contentType}"`;
+  const outcome = status >= 300 && status < 500 ? "refused" : "unknown";
+  return new CallswitchError("invalid_response", outcome, message, { status });
+}
+
 /** Classifies the failure of one attempt on the node at `url`. Only a failure to connect proves that it had no effect. */
 export function convertFailure(url: string, cause: unknown): CallswitchError {
   if (cause instanceof CallswitchError) return cause;

@@ -4,4 +4,5 @@ export type { ConsumerOptions, EventConsumer } from "./consumer/event-consumer.j
 export { consumeWithTickets, type TicketConsumerOptions } from "./consumer/tickets.js";
 export { CallswitchError } from "./errors.js";
 export type * from "./generated/schemas.js";
+export { ExactNumber } from "./json.js";
 export type { RequestOptions } from "./transport/retries.js";

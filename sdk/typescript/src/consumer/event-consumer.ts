@@ -13,13 +13,14 @@ export interface ConsumerOptions {
   concurrency?: number;
   /** The time between acknowledgments. The default is 1,000. */
   ackIntervalMs?: number;
-  /** The silence after which the consumer changes gateways. A gateway sends a heartbeat each second. The default is 5,000. */
+  /** The silence after which the consumer changes gateways. A gateway sends a heartbeat each second. The default is 5,000, or 1,200 with one URL. */
   idleTimeoutMs?: number;
   /** `zstd` saves bandwidth, but is off by default because it costs CPU (journal/typescript-sdk.md). Use it on a slow link. */
   compression?: "none" | "zstd";
-  onConnected?: (connection: Connection) => void;
+  /** Called for each connection. If this or `onRetry` throws or rejects, the consumer stops with that error. */
+  onConnected?: (connection: Connection) => unknown;
   /** Called for each failed connection or acknowledgment that the consumer will retry. The default logs a warning. */
-  onRetry?: (error: CallswitchError) => void;
+  onRetry?: (error: CallswitchError) => unknown;
 }
 
 interface ConsumerSource extends StreamSource {
@@ -29,13 +30,10 @@ interface ConsumerSource extends StreamSource {
 
 /** A running consumer. It passes each event to its handler once, and resumes on any gateway after a failure. */
 export class EventConsumer {
-  /**
-   * Resolves after `stop`. Rejects with the handler's exception, or with a `CallswitchError` such as
-   * `consumer_superseded` or `cursor_expired`. Either way, no handler is still running.
-   */
-  readonly done: Promise<void>;
+  readonly #done: Promise<void>;
+  #isDoneObserved = false;
   readonly #stopController = new AbortController();
-  readonly #onRetry: (error: CallswitchError) => void;
+  readonly #onRetry: (error: CallswitchError) => unknown;
   readonly #stream: ResumingStream;
   readonly #dispatcher: Dispatcher;
   readonly #acknowledger: Acknowledger | undefined;
@@ -45,7 +43,7 @@ export class EventConsumer {
   #failure: { error: unknown } | undefined;
 
   constructor(source: ConsumerSource, handler: EventHandler, options: ConsumerOptions) {
-    const { afterOffset, concurrency = 1, ackIntervalMs = 1000, idleTimeoutMs = 5000 } = options;
+    const { afterOffset, concurrency = 1, ackIntervalMs = 1000, idleTimeoutMs } = options;
     requireIntegers(0, { afterOffset });
     requireIntegers(1, { concurrency, ackIntervalMs, idleTimeoutMs });
     const { signal } = this.#stopController;
@@ -66,7 +64,21 @@ export class EventConsumer {
         ? new SerialDispatcher(handler, signal, this.#stopWithFailure)
         : new ParallelDispatcher(handler, signal, this.#stopWithFailure, concurrency);
     this.#acknowledger = source.sendAcknowledgment && new Acknowledger(source.sendAcknowledgment);
-    this.done = this.#consumeStream(ackIntervalMs).finally(() => source.onStopped?.());
+    this.#done = this.#consumeStream(ackIntervalMs).finally(() => source.onStopped?.());
+    // An unhandled rejection would end a Node.js process.
+    this.#done.catch((error: unknown) => {
+      if (!this.#isDoneObserved) console.error("A callswitch consumer has stopped:", error);
+    });
+  }
+
+  /**
+   * Resolves after `stop`. Rejects with the handler's exception, or with a `CallswitchError` such as
+   * `consumer_superseded` or `cursor_expired`. Either way, no handler is still running. If the application has not read
+   * this property by then, the error is logged.
+   */
+  get done(): Promise<void> {
+    this.#isDoneObserved = true;
+    return this.#done;
   }
 
   /** An offset through which every matching event is handled. Without `afterOffset`, undefined until connected. */
@@ -85,7 +97,7 @@ export class EventConsumer {
   /** Lets running handlers finish, acknowledges their events and returns `done`, which a handler must not await. */
   stop(): Promise<void> {
     this.#stopController.abort();
-    return this.done;
+    return this.#done;
   }
 
   readonly #stopWithFailure = (error: unknown): void => {
@@ -115,7 +127,7 @@ export class EventConsumer {
       await this.#saveProgress(signal).catch((error: CallswitchError) => {
         // This consumer's own next connection also supersedes the acknowledgment's epoch.
         if (signal.aborted || connection !== this.#stream.connection) return;
-        if (error.retryable) this.#callListener(this.#onRetry, error);
+        if (this.#stream.isTemporary(error)) this.#callListener(this.#onRetry, error);
         else this.#stopWithFailure(error);
       });
     }
@@ -129,9 +141,9 @@ export class EventConsumer {
     await this.#acknowledger?.saveProgress(progress, signal);
   }
 
-  #callListener<T>(listener: ((argument: T) => void) | undefined, argument: T): void {
+  #callListener<T>(listener: ((argument: T) => unknown) | undefined, argument: T): void {
     try {
-      listener?.(argument);
+      Promise.resolve(listener?.(argument)).catch(this.#stopWithFailure);
     } catch (error) {
       this.#stopWithFailure(error);
     }

@@ -1,12 +1,17 @@
 import { v4 as generateUuid } from "uuid";
 import { CallswitchError, convertFailure } from "../errors.js";
 import type { CallEvent, ControlMessage } from "../generated/schemas.js";
-import type { Endpoints } from "../transport/endpoints.js";
+import { parseJson } from "../json.js";
+import { type Endpoints, SHORT_ATTEMPT_COUNT, SHORT_ATTEMPT_TIMEOUT_MS } from "../transport/endpoints.js";
 import { appendQuery } from "../transport/paths.js";
 import { openEventStream, openWebSocketStream, type StreamReader } from "../transport/stream-readers.js";
 import { AttemptController, getBackoffMs, waitForDelay } from "../transport/timers.js";
 
 const MAX_BACKOFF_MS = 1000;
+const DEFAULT_IDLE_TIMEOUT_MS = 5000;
+/** With these, several short attempts fit into a failover of 3 s through a load balancer. */
+const SINGLE_URL_HEARTBEAT_MS = 500;
+const SINGLE_URL_IDLE_TIMEOUT_MS = 1200;
 
 export interface StreamSource {
   gateways: Endpoints;
@@ -40,14 +45,25 @@ export class ResumingStream {
   #attemptCount = 0;
   #failureCount = 0;
   #retryHintMs = 0;
+  #hasConnected = false;
+  readonly #usesShortTimeouts: boolean;
+  readonly #timeoutMs: number;
 
   /** @param receivedOffset the offset through which every matching event was passed to `sink` */
   constructor(
     private readonly source: StreamSource,
     private readonly sink: StreamSink,
-    private readonly idleTimeoutMs: number,
+    idleTimeoutMs: number | undefined,
     public receivedOffset: number | undefined,
-  ) {}
+  ) {
+    this.#usesShortTimeouts = idleTimeoutMs === undefined && source.gateways.hasSingleUrl;
+    this.#timeoutMs = idleTimeoutMs ?? DEFAULT_IDLE_TIMEOUT_MS;
+  }
+
+  /** Once a connection has proved the URL right, any error from a proxy is temporary, such as a 404 during its reload. */
+  isTemporary(failure: CallswitchError): boolean {
+    return failure.retryable || (this.#hasConnected && failure.code === "invalid_response");
+  }
 
   /** Resolves when `stopSignal` aborts, and rejects on a failure that a new connection cannot fix. */
   async readEvents(stopSignal: AbortSignal): Promise<void> {
@@ -55,38 +71,49 @@ export class ResumingStream {
       const url = this.source.gateways.currentUrl;
       const attempt = new AttemptController(stopSignal);
       const failure = await this.#readConnection(url, attempt).catch((error) => convertFailure(url, error));
+      const timedOut = attempt.signal.aborted;
       attempt.detachFromParent();
       attempt.abort();
       this.connection = undefined;
       if (stopSignal.aborted) return;
-      if (!failure.retryable) throw failure;
+      if (!this.isTemporary(failure)) throw failure;
 
       this.source.gateways.reportFailure(url);
       this.sink.onDisconnected(failure);
-      // A retry hint describes one gateway, so the first failover ignores it.
-      const minDelayMs = ++this.#failureCount === 1 ? 0 : this.#retryHintMs;
+      // A retry hint describes one gateway, so the first failovers ignore it.
+      const ignoresHint = ++this.#failureCount === 1 || (this.#isShortAttempt() && failure.code === "unavailable");
+      const minDelayMs = ignoresHint ? 0 : this.#retryHintMs;
       this.#retryHintMs = 0;
+      if (timedOut) continue;
       await waitForDelay(Math.max(minDelayMs, getBackoffMs(this.#failureCount, MAX_BACKOFF_MS)), stopSignal);
     }
   }
 
+  #isShortAttempt(): boolean {
+    return this.#usesShortTimeouts && this.#failureCount > 0 && this.#failureCount <= SHORT_ATTEMPT_COUNT;
+  }
+
   async #readConnection(url: string, attempt: AttemptController): Promise<never> {
-    const readMessages = await attempt.runWithTimeout(this.idleTimeoutMs, () =>
-      this.#openConnection(url, attempt.signal),
+    const idleTimeoutMs = this.#usesShortTimeouts ? SINGLE_URL_IDLE_TIMEOUT_MS : this.#timeoutMs;
+    const reconnectTimeoutMs = this.#isShortAttempt() ? SHORT_ATTEMPT_TIMEOUT_MS : this.#timeoutMs;
+    const path = await attempt.runWithTimeout(this.#timeoutMs, () => this.source.getPath());
+    const readMessages = await attempt.runWithTimeout(
+      this.#failureCount === 0 ? idleTimeoutMs : reconnectTimeoutMs,
+      () => this.#openConnection(url + path, attempt.signal),
     );
     for (;;) {
       // The timeout runs only during a read, so a slow handler does not look like a silent gateway.
-      const messages = await attempt.runWithTimeout(this.idleTimeoutMs, readMessages);
+      const messages = await attempt.runWithTimeout(idleTimeoutMs, readMessages);
       if (!messages) throw new CallswitchError("unavailable", "refused", `The stream from ${url} has ended`);
       await this.#handleMessages(url, messages);
     }
   }
 
   async #openConnection(url: string, signal: AbortSignal): Promise<StreamReader> {
-    const path = await this.source.getPath();
     const createAttemptUrl = () =>
-      appendQuery(url + path, {
+      appendQuery(url, {
         after_offset: this.sink.getResumeOffset(),
+        heartbeat_ms: this.#usesShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
         instance_id: this.#instanceId,
         attempt: ++this.#attemptCount,
       });
@@ -99,7 +126,7 @@ export class ResumingStream {
     const events: CallEvent[] = [];
     let offset = this.receivedOffset;
     for (const json of messages) {
-      const message = JSON.parse(json) as CallEvent | ControlMessage;
+      const message = parseJson(json) as CallEvent | ControlMessage;
       if ("offset" in message) {
         // A new connection repeats the events that were received but not yet handled.
         if (offset === undefined || message.offset > offset) {
@@ -111,6 +138,7 @@ export class ResumingStream {
       } else if (message.type === "ready") {
         offset = this.receivedOffset ??= message.after_offset;
         this.#failureCount = 0;
+        this.#hasConnected = true;
         this.connection = { url, consumerEpoch: message.consumer_epoch, afterOffset: message.after_offset };
         this.sink.onConnected(this.connection);
       } else if (message.type === "superseded") {

@@ -1,5 +1,5 @@
 import WebSocket from "ws";
-import { CallswitchError, convertFailure, convertProblem } from "../errors.js";
+import { CallswitchError, convertFailure, convertProblem, convertResponse } from "../errors.js";
 import type { Problem, ReplyMessage } from "../generated/schemas.js";
 
 interface PendingRequest {
@@ -10,6 +10,8 @@ interface PendingRequest {
 
 /** One WebSocket of pipelined commands and signals. Node.js only, because a browser cannot set its headers. */
 export class CommandSocket {
+  /** Whether the upgrade got status 400, as it does behind a proxy that removes the `Upgrade` header. */
+  upgradeUnsupported = false;
   readonly #url: string;
   readonly #socket: WebSocket;
   readonly #pendingRequests = new Map<ReplyMessage["id"], PendingRequest>();
@@ -26,12 +28,15 @@ export class CommandSocket {
       })
       .on("message", (data: Buffer) => this.#handleReply(data.toString()))
       .on("unexpected-response", (_, response) => {
+        const { statusCode = 0, headers } = response;
+        this.upgradeUnsupported = statusCode === 400;
         response
           .toArray()
-          .then((chunks: Buffer[]) =>
-            this.#failRequests(convertProblem(JSON.parse(Buffer.concat(chunks).toString()) as Problem)),
-          )
-          .catch(() => this.#failRequests(new Error(`The WebSocket upgrade got status ${response.statusCode}`)));
+          .then((chunks: Buffer[]) => {
+            const body: unknown = JSON.parse(Buffer.concat(chunks).toString());
+            this.#failRequests(convertResponse(url, statusCode, headers["content-type"] ?? "", body));
+          })
+          .catch(() => this.#failRequests(new Error(`The WebSocket upgrade got status ${statusCode}`)));
       })
       .on("error", (error) => this.#failRequests(error))
       .on("close", (status) => this.#failRequests(new Error(`The WebSocket closed with status ${status}`)));

@@ -1,7 +1,16 @@
+/**
+ * A single URL may be a load balancer's, which sends some attempts to a silent node. Only another attempt can reach a
+ * different node, so the first attempts have a short timeout.
+ */
+export const SHORT_ATTEMPT_COUNT = 6;
+export const SHORT_ATTEMPT_TIMEOUT_MS = 400;
+const SLOW_RESPONSE_PERIOD_MS = 10_000;
+
 /** Interchangeable nodes. Uses one, chosen at random, until it fails. */
 export class Endpoints {
   readonly #urls: string[];
   #index: number;
+  #lastSlowResponseMs = -Infinity;
 
   constructor(urls: readonly string[]) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\/[^/]/.test(url))) {
@@ -13,6 +22,19 @@ export class Endpoints {
 
   get currentUrl(): string {
     return this.#urls[this.#index]!;
+  }
+
+  get hasSingleUrl(): boolean {
+    return this.#urls.length === 1;
+  }
+
+  /** False for a while after a slow response, because short attempts would only add to an overloaded cluster's work. */
+  get allowsShortAttempts(): boolean {
+    return this.hasSingleUrl && performance.now() - this.#lastSlowResponseMs > SLOW_RESPONSE_PERIOD_MS;
+  }
+
+  reportSuccess(durationMs: number): void {
+    if (durationMs > SHORT_ATTEMPT_TIMEOUT_MS) this.#lastSlowResponseMs = performance.now();
   }
 
   /** Concurrent failures of one node advance the selection only once. */

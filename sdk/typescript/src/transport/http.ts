@@ -1,6 +1,6 @@
 import { Decompress } from "fzstd";
-import { CallswitchError, convertProblem } from "../errors.js";
-import type { Problem } from "../generated/schemas.js";
+import { convertResponse } from "../errors.js";
+import { parseJson } from "../json.js";
 
 export type HttpMethod = "GET" | "POST" | "PUT" | "DELETE";
 
@@ -26,25 +26,22 @@ export async function fetchResponse(url: string, mediaType: string, request: Htt
   const response = await (IS_NODE ? sendNodeRequest : sendBrowserRequest)(url, request);
   const { status, contentType } = response;
   if (status === 200 && contentType.startsWith(mediaType)) return response;
-  if (contentType.startsWith("application/problem+json")) throw convertProblem(await readJson<Problem>(response));
-
+  const problem = contentType.startsWith("application/problem+json") ? await readJson(response) : undefined;
   await response.discardBody();
-  // The query is omitted because it may contain a ticket.
-  const message = `${url.split("?")[0]} returned status ${status} and content type "${contentType}", not ${mediaType}`;
-  const outcome = status >= 300 && status < 500 ? "refused" : "unknown";
-  throw new CallswitchError("invalid_response", outcome, message, { status });
+  throw convertResponse(url, status, contentType, problem);
 }
 
 export async function readJson<T>(response: HttpResponse): Promise<T> {
   let json = "";
   for (let chunk = await response.readChunk(); chunk !== undefined; chunk = await response.readChunk()) json += chunk;
-  return JSON.parse(json) as T;
+  return parseJson(json) as T;
 }
 
 /** Avoids `fetch`, some versions of which crash the process if a paused stream closes (nodejs/undici#5360). */
-function sendNodeRequest(url: string, { body, ...options }: HttpRequest): Promise<HttpResponse> {
+function sendNodeRequest(url: string, { body, signal, ...options }: HttpRequest): Promise<HttpResponse> {
   const http = process.getBuiltinModule(url.startsWith("https:") ? "node:https" : "node:http");
   return new Promise((resolve, reject) => {
+    signal.throwIfAborted();
     const request = http.request(url, options, (response) => {
       const isCompressed = response.headers["content-encoding"] === "zstd";
       const chunks = isCompressed ? decompressText(response) : response.setEncoding("utf8")[Symbol.asyncIterator]();
@@ -55,6 +52,11 @@ function sendNodeRequest(url: string, { body, ...options }: HttpRequest): Promis
         discardBody: () => response.destroy(),
       });
     });
+    // The `signal` option would destroy the socket with an error. If the whole response has arrived but is unread, that
+    // socket is on its way back to the pool and has no error listener, so the error would end the process.
+    const destroyRequest = () => request.destroy();
+    signal.addEventListener("abort", destroyRequest);
+    request.on("close", () => signal.removeEventListener("abort", destroyRequest));
     request.on("error", reject).end(body);
   });
 }

@@ -1,4 +1,5 @@
 import { CallswitchError, requireIntegers } from "../errors.js";
+import { formatJson } from "../json.js";
 import { CommandSocket } from "./command-socket.js";
 import type { Endpoints } from "./endpoints.js";
 import { fetchResponse, type HttpMethod, readJson } from "./http.js";
@@ -14,7 +15,7 @@ export interface SendOptions extends RequestOptions {
 
 /** A node closes the connection on a much larger body, which would look like an unknown outcome and be retried. */
 function serializeBody(body: object): string {
-  const json = JSON.stringify(body);
+  const json = formatJson(body);
   const byteCount = new TextEncoder().encode(json).length;
   if (byteCount <= MAX_BODY_BYTES) return json;
   throw new CallswitchError(
@@ -33,7 +34,7 @@ export class Requests {
   constructor(
     readonly headers: Record<string, string>,
     private readonly requestTimeoutMs: number,
-    private readonly attemptTimeoutMs: number,
+    private readonly attemptTimeoutMs: number | undefined,
   ) {
     requireIntegers(1, { requestTimeoutMs, attemptTimeoutMs });
   }
@@ -45,20 +46,23 @@ export class Requests {
     body?: object,
     options?: SendOptions,
   ): Promise<T> {
-    const headers = body ? { ...this.headers, "content-type": "application/json" } : this.headers;
-    const request = { method, headers, body: body && serializeBody(body) };
-    return this.#sendRequest(endpoints, options, async (url, signal) => {
-      const response = await fetchResponse(url + path, "application/json", { ...request, signal });
-      return readJson<T>(response);
-    });
+    return this.#sendRequest(endpoints, options, this.#createHttpSender<T>(method, path, body));
   }
 
-  async sendWebSocketMessage<T>(endpoints: Endpoints, message: object, options?: SendOptions): Promise<T> {
+  /** Sends `message`, or posts `body` to `path` for a URL that does not support WebSocket. */
+  async sendWebSocketMessage<T>(
+    endpoints: Endpoints,
+    message: object,
+    path: string,
+    body: object,
+    options?: SendOptions,
+  ): Promise<T> {
     const messageJson = serializeBody(message);
-    return this.#sendRequest(
-      endpoints,
-      options,
-      (url, signal) => this.#getSocket(url).sendMessage(messageJson, signal) as Promise<T>,
+    let sendHttpAttempt: AttemptSender<T> | undefined;
+    return this.#sendRequest(endpoints, options, (url, signal) =>
+      this.#sockets.get(url)?.upgradeUnsupported
+        ? (sendHttpAttempt ??= this.#createHttpSender<T>("POST", path, body))(url, signal)
+        : (this.#getSocket(url).sendMessage(messageJson, signal) as Promise<T>),
     );
   }
 
@@ -66,6 +70,13 @@ export class Requests {
     this.#closed = true;
     this.#pendingRequests.forEach((controller) => controller.abort());
     this.#sockets.forEach((socket) => socket.close());
+  }
+
+  #createHttpSender<T>(method: HttpMethod, path: string, body: object | undefined): AttemptSender<T> {
+    const headers = body ? { ...this.headers, "content-type": "application/json" } : this.headers;
+    const request = { method, headers, body: body && serializeBody(body) };
+    return async (url, signal) =>
+      readJson<T>(await fetchResponse(url + path, "application/json", { ...request, signal }));
   }
 
   #getSocket(url: string): CommandSocket {

@@ -1,8 +1,9 @@
 import { CallswitchError, convertFailure } from "../errors.js";
-import type { Endpoints } from "./endpoints.js";
+import { type Endpoints, SHORT_ATTEMPT_COUNT, SHORT_ATTEMPT_TIMEOUT_MS } from "./endpoints.js";
 import { AttemptController, getBackoffMs, waitForDelay } from "./timers.js";
 
 const MAX_BACKOFF_MS = 250;
+const DEFAULT_ATTEMPT_TIMEOUT_MS = 1000;
 
 export interface RequestOptions {
   /** The limit for all attempts together. The default is the client's `requestTimeoutMs`. */
@@ -13,7 +14,9 @@ export interface RequestOptions {
   signal?: AbortSignal;
 }
 
-export interface RetryPolicy extends Required<RequestOptions> {
+export interface RetryPolicy extends RequestOptions {
+  timeoutMs: number;
+  signal: AbortSignal;
   /** Whether the request may be sent again after an attempt with an unknown outcome. */
   idempotent: boolean;
 }
@@ -28,16 +31,21 @@ export async function sendWithRetries<T>(
 ): Promise<T> {
   const deadline = performance.now() + policy.timeoutMs;
   const getRemainingMs = () => Math.max(0, deadline - performance.now());
-  let attemptTimeoutMs = policy.idempotent ? policy.attemptTimeoutMs : policy.timeoutMs;
+  let attemptTimeoutMs = policy.idempotent ? (policy.attemptTimeoutMs ?? DEFAULT_ATTEMPT_TIMEOUT_MS) : policy.timeoutMs;
+  const usesDefaultTimeout = policy.idempotent && policy.attemptTimeoutMs === undefined;
   let failure = new CallswitchError("aborted", "refused", "The request was aborted, or the client is closed");
   let mayHaveTakenEffect = false;
 
   for (let attemptCount = 1; !policy.signal.aborted; attemptCount++) {
     const url = endpoints.currentUrl;
     const attempt = new AttemptController(policy.signal);
+    const isShort = usesDefaultTimeout && attemptCount <= SHORT_ATTEMPT_COUNT && endpoints.allowsShortAttempts;
+    const startMs = performance.now();
     try {
-      const timeoutMs = Math.min(attemptTimeoutMs, getRemainingMs());
-      return await attempt.runWithTimeout(timeoutMs, () => sendAttempt(url, attempt.signal));
+      const timeoutMs = Math.min(isShort ? SHORT_ATTEMPT_TIMEOUT_MS : attemptTimeoutMs, getRemainingMs());
+      const result = await attempt.runWithTimeout(timeoutMs, () => sendAttempt(url, attempt.signal));
+      if (usesDefaultTimeout) endpoints.reportSuccess(performance.now() - startMs);
+      return result;
     } catch (error) {
       failure = convertFailure(url, error);
     } finally {
@@ -49,8 +57,8 @@ export async function sendWithRetries<T>(
     // An attempt just before the deadline could only time out, and turn a refusal into an unknown outcome.
     const backoffMs = getBackoffMs(attemptCount, MAX_BACKOFF_MS);
     if (2 * backoffMs >= getRemainingMs() || (mayHaveTakenEffect && !policy.idempotent)) break;
-    if (attempt.signal.aborted) attemptTimeoutMs *= 2;
-    await waitForDelay(backoffMs, policy.signal);
+    if (!attempt.signal.aborted) await waitForDelay(backoffMs, policy.signal);
+    else if (!isShort) attemptTimeoutMs *= 2;
   }
 
   // A refusal describes only the last attempt.

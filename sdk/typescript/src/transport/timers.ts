@@ -1,3 +1,6 @@
+/** After a blocked event loop, timers run before input is read. A timeout waits this much longer for such input. */
+const INPUT_POLL_MS = 5;
+
 /** Returns an exponential delay with jitter, which spreads the clients of a failed node over time. */
 export function getBackoffMs(failureCount: number, maxDelayMs: number): number {
   return Math.min(maxDelayMs, 10 * 2 ** failureCount) * (0.5 + Math.random() / 2);
@@ -32,10 +35,11 @@ export class AttemptController {
 
   /** Settles like `operation`, or rejects once `signal` aborts, which it does after `timeoutMs`. */
   runWithTimeout<T>(timeoutMs: number, operation: () => Promise<T>): Promise<T> {
-    const timer = setTimeout(
-      () => this.#controller.abort(new DOMException(`No response in ${Math.round(timeoutMs)} ms`, "TimeoutError")),
-      timeoutMs,
-    );
+    const abortAttempt = () =>
+      this.#controller.abort(new DOMException(`No response in ${Math.round(timeoutMs)} ms`, "TimeoutError"));
+    let timer = setTimeout(() => {
+      timer = setTimeout(abortAttempt, INPUT_POLL_MS);
+    }, timeoutMs);
     let handleAbort: () => void;
     return new Promise<T>((resolve, reject) => {
       handleAbort = () => reject(this.signal.reason as Error);
