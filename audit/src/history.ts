@@ -27,7 +27,7 @@ export type ConsumerRecord = { consumer: string } & (
   | { kind: "ack_sent" | "ack_confirmed"; offset: number }
 );
 
-/** What a client sent or received. `event` records are the unfiltered feed from offset 1. */
+/** What a client sent or received. `event` records are the unfiltered feed from its first event. */
 export type HistoryRecord =
   | (Action & Attempt)
   | ConsumerRecord

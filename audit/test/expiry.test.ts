@@ -21,8 +21,9 @@ test("expired outcomes and events are 410, and retention waits for a subscriptio
   assertProblem(await api.sendCommand(call_id, hangup), 410, "request_expired", "expired");
 
   const stream = await api.openStream("sse", `${path}/events`);
-  assert.equal((await stream.readThrough(3)).length, 3);
-  await api.requireSuccess("POST", `${path}/acks`, { consumer_epoch: stream.ready.consumer_epoch, offset: 3 });
+  const offset = stream.ready.after_offset! + 3;
+  assert.equal((await stream.readThrough(offset)).length, 3);
+  await api.requireSuccess("POST", `${path}/acks`, { consumer_epoch: stream.ready.consumer_epoch, offset });
   const readJournal = () => api.sendRequest("GET", `/v1/calls/${call_id}/events`);
   await waitUntil("the events' expiry", async () => (await readJournal()).status !== 200);
   assert.equal((await readJournal()).status, 410);

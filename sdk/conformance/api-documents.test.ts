@@ -149,8 +149,9 @@ test("calls, journals and snapshots are as documented", async () => {
 test("a compressed WebSocket has the events of a plain one", async () => {
   async function readEvents(compression: string): Promise<unknown[]> {
     const stream = await channels.openWebSocket("streamEvents", { parameters: { after_offset: 0, compression } });
-    await stream.waitForMessage({ offset: 50 });
-    return stream.serverMessages.filter(({ offset }) => Number(offset) <= 50);
+    const { after_offset } = await stream.waitForMessage<{ after_offset: number }>({ type: "ready" });
+    await stream.waitForMessage({ offset: after_offset + 50 });
+    return stream.serverMessages.filter(({ offset }) => Number(offset) <= after_offset + 50);
   }
   assert.deepEqual(await readEvents("zstd"), await readEvents("none"));
 });
@@ -235,6 +236,7 @@ test("a subscription's lifecycle is as documented", async () => {
 test("the official CloudEvents SDK accepts every event, on both transports", async () => {
   const { offset } = await http.sendRequest<api.Snapshot>("getSnapshot");
   const plainStream = await channels.openWebSocket("streamEvents", { parameters: { after_offset: 0 } });
+  const { after_offset } = await plainStream.waitForMessage<{ after_offset: number }>({ type: "ready" });
   const input = { parameters: { after_offset: 0, format: "cloudevents" } };
   for (const stream of [
     await channels.openWebSocket("streamEvents", input),
@@ -242,7 +244,7 @@ test("the official CloudEvents SDK accepts every event, on both transports", asy
   ]) {
     await stream.waitForMessage({ sequence: String(offset).padStart(19, "0") });
     for (const [index, message] of stream.serverMessages.filter((item) => "specversion" in item).entries()) {
-      const expected = await plainStream.waitForMessage<api.CallEvent>({ offset: index + 1 });
+      const expected = await plainStream.waitForMessage<api.CallEvent>({ offset: after_offset + index + 1 });
       const event = HTTP.toEvent({
         headers: { "content-type": "application/cloudevents+json" },
         body: JSON.stringify(message),

@@ -82,6 +82,7 @@ const CLIENT_FACTORIES: Record<string, ClientFactory> = {
 };
 
 test("Chromium, eventsource and ws resume across a gateway's crash and restart with no gap or repeat", async (context) => {
+  const { offset: startOffset } = await client.getSnapshot();
   const { call_id } = await client.createCall({ type: "originate", trunk: "manual", to: "200" });
   const readers = new Map<string, OffsetReader>();
   for (const [name, connectClient] of Object.entries(CLIENT_FACTORIES)) {
@@ -97,11 +98,11 @@ test("Chromium, eventsource and ws resume across a gateway's crash and restart w
       await CLIENT_FACTORIES[name]!(context, "/v1/events?after_offset=0&compression=zstd"),
     );
   }
-  // The cluster has one call, so its sequence is also the offset.
-  let lastOffset = 1;
+  // The cluster has one call, so its sequence counts the offsets.
+  let lastOffset = startOffset + 1;
   const stopTraffic = repeatUntilStopped(async () => {
-    const attributes = { text: "é\n😀".repeat(lastOffset % 500) };
-    lastOffset = (await client.sendCommand(call_id, { type: "set_attributes", attributes })).sequence;
+    const attributes = { text: "é\n😀".repeat((lastOffset - startOffset) % 500) };
+    lastOffset = startOffset + (await client.sendCommand(call_id, { type: "set_attributes", attributes })).sequence;
   });
   context.after(stopTraffic);
   async function waitForOffset(offset: number): Promise<void> {
@@ -110,7 +111,7 @@ test("Chromium, eventsource and ws resume across a gateway's crash and restart w
     }
   }
 
-  await waitForOffset(20);
+  await waitForOffset(startOffset + 20);
   for (const signal of ["SIGKILL", "SIGTERM"] as const) {
     await cluster.killNode(gatewayUrl, signal);
     const offsetAtExit = lastOffset;
@@ -121,7 +122,7 @@ test("Chromium, eventsource and ws resume across a gateway's crash and restart w
   await stopTraffic();
   await waitForOffset(lastOffset);
 
-  const expectedOffsets = Array.from({ length: lastOffset }, (_, index) => index + 1);
+  const expectedOffsets = Array.from({ length: lastOffset - startOffset }, (_, index) => startOffset + index + 1);
   for (const [name, readOffsets] of readers) assert.deepEqual(await readOffsets(), expectedOffsets, name);
 });
 

@@ -13,7 +13,7 @@ export class Checker {
   private readonly feed: FeedRules;
   private readonly actions: ActionRules;
   private readonly consumers = new Map<string, ConsumerRules>();
-  private readonly checksums = [0];
+  private readonly checksums = new Map<number, number>();
   private readonly offsetsByCall = new Map<string, number[]>();
   private readonly queries: Extract<HistoryRecord, { kind: "snapshot" | "journal" }>[] = [];
   private stateCount = 0;
@@ -57,11 +57,11 @@ export class Checker {
     const consumers = [...this.consumers.values()];
     this.actions.checkResults(this.feed);
     this.feed.checkEnded(new Set(this.offsetsByCall.keys()));
-    for (const consumer of consumers) consumer.checkDeliveries(this.checksums);
+    for (const consumer of consumers) consumer.checkDeliveries(this.feed, this.checksums);
     this.checkQueries();
     return {
       violations: this.violations.counts,
-      events: this.feed.lastOffset,
+      events: this.feed.lastOffset - this.feed.startOffset,
       replies: this.actions.replyCounts,
       examples: this.violations.examples,
       joins: this.feed.joinCount,
@@ -76,7 +76,7 @@ export class Checker {
 
   private addEvent(json: string, timeMs: number): void {
     const event = JSON.parse(json) as CallEvent;
-    this.checksums[event.offset] = crc32(json);
+    this.checksums.set(event.offset, crc32(json));
     this.feed.checkEvent(event);
     for (const consumer of this.consumers.values()) consumer.addFeedEvent(event);
     if (!event.interaction_id?.startsWith(INTERACTION_PREFIX)) return;
@@ -89,7 +89,7 @@ export class Checker {
       // A gateway may lag, so a journal must be a prefix of the call's events.
       const [actual, expected] =
         query.kind === "snapshot"
-          ? [query.sequenceSum, this.feed.sequenceSums[query.offset]]
+          ? [query.sequenceSum, this.feed.getSequenceSum(query.offset)]
           : [query.offsets.join(), this.offsetsByCall.get(query.callId)?.slice(0, query.offsets.length).join()];
       if (actual !== expected) this.violations.add(query.kind, `${JSON.stringify(query)}, expected ${expected}`);
     }

@@ -9,6 +9,7 @@ export class ConsumerRules {
   private readonly expectedOffsets: number[] = [];
   private readonly offsets: number[] = [];
   private readonly checksums: number[] = [];
+  private startOffset = 0;
   private position = 0;
   private epoch = 0;
   private sentAckOffset = 0;
@@ -43,16 +44,19 @@ export class ConsumerRules {
     this.deliveryCount++;
   }
 
-  /** `feedChecksums` is indexed by offset. Deliveries past its end are not judged. */
-  checkDeliveries(feedChecksums: number[]): void {
-    const offsets = this.offsets.filter((offset) => offset < feedChecksums.length);
+  /** Deliveries past the feed's last offset are not judged. */
+  checkDeliveries(feed: { startOffset: number; lastOffset: number }, feedChecksums: Map<number, number>): void {
+    if (this.startOffset !== feed.startOffset) {
+      this.violations.add("cursor", `${this.name} started after ${this.startOffset}, expected ${feed.startOffset}`);
+    }
+    const offsets = this.offsets.filter((offset) => offset <= feed.lastOffset);
     for (let index = 0; index < Math.max(offsets.length, this.expectedOffsets.length); index++) {
       const [offset, expectedOffset] = [offsets[index], this.expectedOffsets[index]];
       if (offset !== expectedOffset) {
         this.violations.add("exact_delivery", `${this.name} got offset ${offset}, expected ${expectedOffset}`);
         return;
       }
-      if (this.checksums[index] !== feedChecksums[offset!]) {
+      if (this.checksums[index] !== feedChecksums.get(offset!)) {
         this.violations.add("exact_delivery", `${this.name} got different content at offset ${offset}`);
       }
     }
@@ -62,6 +66,9 @@ export class ConsumerRules {
     if (control.type === "heartbeat") this.position = Math.max(this.position, control.scanned_offset!);
     if (control.type !== "ready") return;
     const [epoch, afterOffset] = [control.consumer_epoch!, control.after_offset!];
+    if (this.connectionCount === 0) {
+      this.startOffset = this.position = this.sentAckOffset = this.confirmedAckOffset = afterOffset;
+    }
     const [minimum, maximum] = this.resumesFromCursor
       ? [this.confirmedAckOffset, this.sentAckOffset]
       : [this.position, this.position];

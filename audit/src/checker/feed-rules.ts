@@ -31,9 +31,10 @@ export class FeedRules {
   private readonly hungUpLegIds = new Set<string>();
   /** The call that opened each unfinished activity. */
   private readonly openActivities = new Map<string, string>();
-  /** The sum of the live calls' sequences after each offset, which a snapshot must reproduce. */
-  readonly sequenceSums = [0];
+  private readonly sequenceSums = [0];
   private sequenceSum = 0;
+  /** The offset before the first event. */
+  startOffset = 0;
   lastOffset = 0;
   joinCount = 0;
 
@@ -43,7 +44,13 @@ export class FeedRules {
     return this.calls.get(callId)?.sequence ?? 0;
   }
 
+  /** Returns the sum of the live calls' sequences after `offset`, which a snapshot must reproduce. */
+  getSequenceSum(offset: number): number | undefined {
+    return this.sequenceSums[offset - this.startOffset];
+  }
+
   checkEvent(event: CallEvent): void {
+    if (this.lastOffset === 0) this.startOffset = this.lastOffset = event.offset - 1;
     if (event.offset !== this.lastOffset + 1)
       this.addViolation("offset_order", event, `follows offset ${this.lastOffset}`);
     this.lastOffset = event.offset;
@@ -62,7 +69,7 @@ export class FeedRules {
     this.checkActivity(event);
     if (event.type === "call.joined" || event.type === "call.split") this.checkSuccession(event, call);
     if (event.type === "call.ended") this.closeCall(call);
-    this.sequenceSums[event.offset] = this.sequenceSum;
+    this.sequenceSums[event.offset - this.startOffset] = this.sequenceSum;
   }
 
   /** Requires that the calls, which the client has hung up, have ended with all their activities. */

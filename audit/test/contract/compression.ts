@@ -33,7 +33,7 @@ export function registerCompressionTests(api: Application): void {
         });
         const { offset } = await api.waitForResultEvent(reply);
         const events = await compressed.readThrough(offset);
-        assert.equal(events.length, offset);
+        assert.equal(events.length, offset - compressed.ready.after_offset!);
         assert.deepEqual(events, await plain.readThrough(offset));
       }
     });

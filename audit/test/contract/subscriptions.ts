@@ -33,12 +33,12 @@ function registerStreamTests(api: Application, transport: Transport): void {
     const second = await api.useNode("gateway-3").openStream(transport, `${path}/events`);
     assert.deepEqual(await second.readThrough(offsets[3]), events.slice(2));
     await assert.rejects(api.openStream(transport, `${path}/events?after_offset=${offsets[0]}`), /409 cursor_conflict/);
-    for (const offset of ["999999999", "-1", "abc"]) {
+    for (const offset of [String(Number.MAX_SAFE_INTEGER), "-1", "abc"]) {
       await assert.rejects(api.openStream(transport, `${path}/events?after_offset=${offset}`), /400 invalid_request/);
     }
     const { consumer_epoch } = second.ready;
     assertProblem(
-      await api.sendRequest("POST", `${path}/acks`, { consumer_epoch, offset: 999_999_999 }),
+      await api.sendRequest("POST", `${path}/acks`, { consumer_epoch, offset: Number.MAX_SAFE_INTEGER }),
       400,
       "invalid_request",
     );

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { parseOffset } from "../../src/client/event-stream.js";
 import type { CallEvent, Snapshot } from "../../src/client/model.js";
 import type { HistoryRecord } from "../../src/history.js";
 import { recordHistory } from "../../src/recorder/recording.js";
@@ -58,7 +59,9 @@ test("a recovery of shards under load loses only what the manual states", async 
   });
   const { offset: lastOffset } = await api.requireSuccess<Snapshot>("GET", "/v1/snapshot");
   const listEventRecords = () => records.filter((record) => record.kind === "event");
-  await waitUntil(`offset ${lastOffset}`, () => listEventRecords().length >= lastOffset);
+  await waitUntil(`offset ${lastOffset}`, () =>
+    listEventRecords().some((record) => parseOffset(record.json) >= lastOffset),
+  );
   controller.abort();
   await recording;
 

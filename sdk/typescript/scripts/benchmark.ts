@@ -33,6 +33,7 @@ async function runCall(client: CallswitchClient, index: number): Promise<void> {
 }
 
 async function produceEvents(client: CallswitchClient): Promise<void> {
+  const { offset: startOffset } = await client.getSnapshot();
   let callCount = 0;
   const runCalls = async () => {
     while (callCount < eventCount / EVENTS_PER_CALL) await runCall(client, callCount++);
@@ -40,7 +41,7 @@ async function produceEvents(client: CallswitchClient): Promise<void> {
   await Promise.all(Array.from({ length: CONCURRENT_CALL_COUNT }, runCalls));
   await waitUntil(
     `the feed has ${eventCount} events`,
-    async () => (await client.getCluster()).feed_offset === eventCount,
+    async () => (await client.getCluster()).feed_offset === startOffset + eventCount,
   );
 }
 

@@ -75,7 +75,7 @@ test("the transport sse opens no WebSocket", async (context) => {
 });
 
 test("a refused WebSocket upgrade stops the consumer with the gateway's error", async (context) => {
-  assert.equal((await openTab(context, "refused", { afterOffset: 1e9 })).status, "invalid_request");
+  assert.equal((await openTab(context, "refused", { afterOffset: Number.MAX_SAFE_INTEGER })).status, "invalid_request");
 });
 
 test("a blocked handler closes its WebSocket, and then gets every event once", async (context) => {

@@ -119,9 +119,12 @@ test("waitUntilReady reports a permanent error", async () => {
   await assert.rejects(client.consumeSubscription("absent", () => undefined).waitUntilReady(), {
     code: "subscription_not_found",
   });
-  await assert.rejects(client.consumeEvents(() => undefined, { afterOffset: 1e9 }).waitUntilReady(), {
-    code: "invalid_request",
-  });
+  await assert.rejects(
+    client.consumeEvents(() => undefined, { afterOffset: Number.MAX_SAFE_INTEGER }).waitUntilReady(),
+    {
+      code: "invalid_request",
+    },
+  );
 });
 
 test("heartbeats advance the cursor of a filter that matches nothing, and seek and delete stop its consumer", async () => {

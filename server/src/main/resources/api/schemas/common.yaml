@@ -3,7 +3,7 @@ Names: {type: array, items: {$ref: '#/components/schemas/Name'}}
 Time: {type: string, format: date-time}
 Count: {type: integer, format: int64, minimum: 0}
 Sequence: {type: integer, format: int64, minimum: 1}
-Offset: {type: integer, format: int64, minimum: 0, description: A position among all events. The first event has 1.}
+Offset: {type: integer, format: int64, minimum: 0, description: A position among all events. It is below 2^53.}
 TimeoutMs: {type: integer, minimum: 1, maximum: 604800000}
 Attributes: {type: object, additionalProperties: true, description: 'Any JSON values, up to 32 KiB a call.'}
 ConferenceRole: {type: string, enum: [participant, monitor, whisper, barge]}

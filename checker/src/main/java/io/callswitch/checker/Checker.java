@@ -71,6 +71,19 @@ public final class Checker {
         legPartitions = stages.getLegPartitions();
     }
 
+    /**
+     * Records that the feed's first event follows {@code afterOffset}, which is 0 by default. Call it before any event is
+     * recorded. A history that starts there, or at 0 for the beginning, has every call whole.
+     */
+    public synchronized void recordFeedStart(long afterOffset) {
+        history.write(new Observation.FeedStart(afterOffset));
+        window.setFeedStartOffset(afterOffset);
+        if (submittedOffset == 0) {
+            window.setStartOffset(afterOffset);
+            submittedOffset = afterOffset;
+        }
+    }
+
     /** Adds a consumer that must get every event after {@code afterOffset} that {@code filter} matches. */
     public synchronized ConsumerRecorder addConsumer(String name, EventFilter filter, long afterOffset) {
         if (!knowsAllLineages

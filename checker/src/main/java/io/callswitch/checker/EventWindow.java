@@ -14,6 +14,7 @@ final class EventWindow {
     private final int hashWindow;
     private final int[] @Nullable [] hashChunks;
     private final @Nullable EventSummary[] summaries;
+    private volatile long feedStartOffset;
     private volatile long startOffset;
     private volatile long headOffset;
 
@@ -21,6 +22,10 @@ final class EventWindow {
         hashWindow = settings.hashWindow();
         hashChunks = new int[hashWindow / CHUNK_SIZE + 2][];
         summaries = new EventSummary[settings.replayWindow()];
+    }
+
+    void setFeedStartOffset(long offset) {
+        feedStartOffset = offset;
     }
 
     /** Declares that the recorded events start after {@code offset}. */
@@ -31,7 +36,7 @@ final class EventWindow {
 
     /** Returns whether the recorded events start at the feed's first, so that no call or leg is older. */
     boolean isComplete() {
-        return startOffset == 0;
+        return startOffset == feedStartOffset;
     }
 
     long getStartOffset() {

@@ -67,6 +67,7 @@ public final class HistoryFile {
                 checker.recordSignalConfirmation(line.legId(), line.signalSequence());
             case Observation.Phone line -> checker.recordPhone(line.phone());
             case Observation.EventContent line -> replayEvent(line.json().getBytes(UTF_8));
+            case Observation.FeedStart line -> checker.recordFeedStart(line.afterOffset());
             case Observation.Consumer line ->
                 consumers.add(checker.addConsumer(line.name(), line.filter(), line.afterOffset()));
             case Observation.Connection line ->

@@ -14,6 +14,7 @@ import java.util.List;
     @JsonSubTypes.Type(value = Observation.SignalConfirmation.class, name = "signal_confirmation"),
     @JsonSubTypes.Type(value = Observation.Phone.class, name = "phone"),
     @JsonSubTypes.Type(value = Observation.EventContent.class, name = "event"),
+    @JsonSubTypes.Type(value = Observation.FeedStart.class, name = "feed_start"),
     @JsonSubTypes.Type(value = Observation.Consumer.class, name = "consumer"),
     @JsonSubTypes.Type(value = Observation.Connection.class, name = "connection"),
     @JsonSubTypes.Type(value = Observation.Deliveries.class, name = "deliveries"),
@@ -41,6 +42,8 @@ sealed interface Observation {
     record Phone(PhoneRecord phone) implements Observation {}
 
     record EventContent(String json) implements Observation {}
+
+    record FeedStart(long afterOffset) implements Observation {}
 
     record Consumer(String name, EventFilter filter, long afterOffset) implements Observation {}
 

@@ -295,7 +295,7 @@ class ConsumerApiTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             GET  | /v1/events?after_offset=-1        | ""                               | after_offset
-            GET  | /v1/events?after_offset=999999999 | ""                               | past the end
+            GET  | /v1/events?after_offset=9007199254740991 | ""                        | past the end
             GET  | /v1/events?types=leg.hungup       | ""                               | not an event type
             GET  | /v1/events?agent_id=a1            | ""                               | agent_ids
             GET  | /v1/events?queues=                | ""                               | queues

@@ -95,6 +95,7 @@ public final class ConsumerFleet implements AutoCloseable {
             throw new LaunchException("Partition " + plan.partition().number()
                     + " has no unfiltered consumer. Use fewer partitions, or more unfiltered consumers.");
         }
+        FeedStart.findOffset(cluster.getClient()).ifPresent(checker::recordFeedStart);
         long historyOffset = createCursor(specifications.getFirst()).join();
         runInBatches(
                 specifications.stream()

@@ -1,5 +1,6 @@
 package io.callswitch.bench.paths;
 
+import io.callswitch.bench.consumers.FeedStart;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.CommandTransport;
@@ -112,7 +113,8 @@ public final class PathBenchmark {
         if (eviction.waitForExit() != 0) {
             throw eviction.createFailure("failed");
         }
-        timer.timeTask("Catch-up on " + endOffset + " events from cold disk", () -> {
+        long eventCount = endOffset - FeedStart.findOffset(client).orElseThrow();
+        timer.timeTask("Catch-up on " + eventCount + " events from cold disk", () -> {
             var caughtUp = new CompletableFuture<Long>();
             try (EventConsumer consumer = client.consumeEvents(Filter.ALL)
                     .afterOffset(0)

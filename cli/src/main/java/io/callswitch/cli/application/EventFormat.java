@@ -13,7 +13,7 @@ final class EventFormat {
     private EventFormat() {}
 
     static String formatEvent(Event event) {
-        return "%8d  %s  %-10s %3d  %-23s %-12s %s"
+        return "%8d  %s  %-14s %3d  %-23s %-16s %s"
                 .formatted(
                         event.getOffset(),
                         TIME_FORMAT.format(event.getTime()),

@@ -208,12 +208,12 @@ public final class FeedBenchmark implements Callable<Integer> {
     private void waitUntilDelivered(TargetCluster cluster, EventConsumer consumer) throws InterruptedException {
         long eventCount = offerLoad(cluster, 0, 0);
         long deadlineMicros = OrderChecker.getClockMicros() + DRAIN_TIMEOUT_MICROS;
-        while (checker.getLastOffset() != eventCount) {
+        while (checker.getEventCount() != eventCount) {
             // This throws the checker's exception, if there is one.
             var _ = consumer.getCompletion().getNow(0L);
             if (OrderChecker.getClockMicros() > deadlineMicros) {
                 throw new IllegalStateException(
-                        "The consumer has " + checker.getLastOffset() + " events, expected " + eventCount);
+                        "The consumer has " + checker.getEventCount() + " events, expected " + eventCount);
             }
             offerLoad(cluster, 0, 0);
         }

@@ -20,7 +20,8 @@ final class OrderChecker {
 
     private final Long2LongOpenHashMap lastSequencesByCall = new Long2LongOpenHashMap(1 << 21);
     private final Recorder latencyMicros = new Recorder(3);
-    private volatile long lastOffset;
+    private long firstOffset;
+    private volatile long eventCount;
 
     static long getClockMicros() {
         return (System.nanoTime() - ORIGIN_NANOS) / 1000;
@@ -34,7 +35,10 @@ final class OrderChecker {
         long callKey = toCallKey(prefix.substring(prefix.indexOf(CALL_ID_KEY) + CALL_ID_KEY.length(), callIdEnd));
         int sequenceStart = callIdEnd + SEQUENCE_KEY.length();
         long sequence = Long.parseLong(prefix, sequenceStart, prefix.indexOf(',', sequenceStart), 10);
-        checkValue(event, "offset", event.getOffset(), lastOffset + 1);
+        if (eventCount == 0) {
+            firstOffset = event.getOffset();
+        }
+        checkValue(event, "offset", event.getOffset(), firstOffset + eventCount);
         checkValue(event, "sequence", sequence, lastSequencesByCall.put(callKey, sequence) + 1);
         if (sequence == 1) {
             for (Event.RelatedCall source : event.getSources()) {
@@ -50,11 +54,11 @@ final class OrderChecker {
             throw new IllegalStateException("The user_data has no stamp in " + event);
         }
         latencyMicros.recordValue(getClockMicros() - Stamps.getScheduledMicros(stamp));
-        lastOffset = event.getOffset();
+        eventCount = event.getOffset() - firstOffset + 1;
     }
 
-    long getLastOffset() {
-        return lastOffset;
+    long getEventCount() {
+        return eventCount;
     }
 
     /** Returns the latencies since the previous call, in microseconds. */

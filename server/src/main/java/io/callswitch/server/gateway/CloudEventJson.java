@@ -3,6 +3,7 @@ package io.callswitch.server.gateway;
 import io.callswitch.calls.json.EnumNames;
 import io.callswitch.delivery.FeedEvent;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.server.http.Json;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -28,12 +29,23 @@ final class CloudEventJson {
                 .array();
     }
 
+    /**
+     * Sequence 0 may repeat in a call, so the offset makes that id unique. A recovered shard may reuse the sequence of a
+     * lost event, so the time does; unlike the offset, it survives a recovery of the feed. Events of release 0.1.0 keep
+     * their ids.
+     */
+    private static String formatId(long offset, Event event) {
+        String id = event.getCallId() + ":" + event.getSequence();
+        if (event.getSequence() == 0) {
+            return id + ":" + offset;
+        }
+        return Generation.ofTerm(event.getEpoch()).isAfterLegacyGenerations() ? id + ":" + event.getTimeMicros() : id;
+    }
+
     private static void writeAttributes(JsonGenerator generator, long offset, Event event) {
         generator.writeStartObject();
         generator.writeStringProperty("specversion", "1.0");
-        // Sequence 0 may repeat in a call, so the offset makes that id unique.
-        generator.writeStringProperty(
-                "id", event.getCallId() + ":" + event.getSequence() + (event.getSequence() == 0 ? ":" + offset : ""));
+        generator.writeStringProperty("id", formatId(offset, event));
         generator.writeStringProperty("source", "/callswitch");
         generator.writeStringProperty("type", "io.callswitch." + EnumNames.EVENT_TYPES.getName(event.getType()));
         generator.writeStringProperty("subject", event.getCallId());

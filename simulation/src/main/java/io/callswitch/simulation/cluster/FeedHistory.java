@@ -30,6 +30,8 @@ public final class FeedHistory implements FeedListener {
     private final LiveCalls liveCalls = new LiveCalls();
     private final List<Consumer<Event>> listeners = new ArrayList<>();
 
+    private long startOffset;
+
     FeedHistory(Checker checker) {
         this.checker = checker;
         this.recorder = checker.addConsumer("feed", EventFilter.ALL, 0);
@@ -38,10 +40,14 @@ public final class FeedHistory implements FeedListener {
     @Override
     public void onEvents(EventBatch batch) {
         long offset = batch.getFirstOffset();
+        if (events.isEmpty()) {
+            startOffset = offset - 1;
+            checker.recordFeedStart(startOffset);
+        }
         for (ByteString encoded : batch.getEvents()) {
-            if (offset > events.size()) {
+            if (offset > getEndOffset()) {
                 addEvent(offset, encoded);
-            } else if (!encodedEvents.get((int) offset - 1).equals(encoded)) {
+            } else if (!encodedEvents.get((int) (offset - startOffset) - 1).equals(encoded)) {
                 throw new AssertionError("Two replicas of the feed applied different events at offset " + offset);
             }
             offset++;
@@ -53,13 +59,22 @@ public final class FeedHistory implements FeedListener {
         listeners.add(listener);
     }
 
-    /** Returns a view in which the event with offset N has index N - 1. */
+    /** Returns a view of the events after {@link #getStartOffset}. */
     public List<Event> getEvents() {
         return Collections.unmodifiableList(events);
     }
 
+    public List<Event> getEventsThrough(long offset) {
+        return events.isEmpty() ? List.of() : getEvents().subList(0, Math.toIntExact(offset - startOffset));
+    }
+
+    /** Returns the offset before the first event, or 0 for the beginning while there is none. */
+    public long getStartOffset() {
+        return startOffset;
+    }
+
     public long getEndOffset() {
-        return events.size();
+        return startOffset + events.size();
     }
 
     public List<CallState> getLiveCalls() {

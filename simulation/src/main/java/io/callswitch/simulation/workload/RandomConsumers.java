@@ -49,7 +49,7 @@ public final class RandomConsumers {
         switch (random.nextInt(10)) {
             case 0, 1 -> consumer.disconnect();
             case 2 -> consumer.stallReading(random.nextLong(4 * SECOND_MICROS));
-            case 3 -> consumer.seekTo(random.nextLong(events.size() + 1L));
+            case 3 -> consumer.seekTo(cluster.getHistory().getStartOffset() + random.nextLong(events.size() + 1L));
             case 4, 5 -> queries.verifySnapshot();
             case 6, 7 -> queries.verifyJournal(cluster.pickRandom(events).getCallId());
             default -> {
