@@ -5,6 +5,7 @@ import io.callswitch.cli.application.JournalCommand;
 import io.callswitch.cli.application.TailCommand;
 import io.callswitch.cli.cluster.AddNodeCommand;
 import io.callswitch.cli.cluster.AddTrunkCommand;
+import io.callswitch.cli.cluster.ConfigCommand;
 import io.callswitch.cli.cluster.DrainCommand;
 import io.callswitch.cli.cluster.InitCommand;
 import io.callswitch.cli.cluster.NodeCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Command;
             NodeCommand.class,
             PhonesCommand.class,
             StatusCommand.class,
+            ConfigCommand.class,
             DrainCommand.class,
             UndrainCommand.class,
             AddNodeCommand.class,

@@ -51,6 +51,15 @@ public final class Administration {
         return client.sendRequest("DELETE", formatNodePath(nodeId), null);
     }
 
+    public CompletableFuture<JsonNode> listSettings() {
+        return client.sendRequest("GET", "/v1/settings", null);
+    }
+
+    /** Changes a setting on every node. {@code value} has its unit, as in {@code 48h} or {@code 64GiB}. */
+    public CompletableFuture<JsonNode> putSetting(String name, String value) {
+        return client.sendRequest("PUT", Paths.formatResource("settings", name), Map.of("value", value));
+    }
+
     public CompletableFuture<JsonNode> listTokens() {
         return client.sendRequest("GET", "/v1/tokens", null);
     }

@@ -83,7 +83,7 @@ public final class Controller implements ClusterView {
         speed = new NodeSpeed(storage, replication, settings.tickMicros());
         peers = new PeerAvailability(environment, replication, settings);
         reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
-        monitor = new MemberMonitor(replication, replica, submitter, collector, settings);
+        monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings);
         admin = new ClusterAdmin(environment, replica, submitter, collector, settings, this::getShardCount);
     }
 

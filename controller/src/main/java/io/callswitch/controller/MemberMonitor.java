@@ -4,6 +4,7 @@ import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.replication.ReplicatedLog;
@@ -23,6 +24,7 @@ final class MemberMonitor {
     private final ChangeSubmitter submitter;
     private final ReportCollector collector;
     private final ControllerSettings settings;
+    private final SettingsRegistry clusterSettings;
     private final Map<String, Long> mismatchSinceMicros = new HashMap<>();
     private boolean collecting;
 
@@ -31,12 +33,14 @@ final class MemberMonitor {
             ControllerReplica replica,
             ChangeSubmitter submitter,
             ReportCollector collector,
-            ControllerSettings settings) {
+            ControllerSettings settings,
+            SettingsRegistry clusterSettings) {
         this.replication = replication;
         this.replica = replica;
         this.submitter = submitter;
         this.collector = collector;
         this.settings = settings;
+        this.clusterSettings = clusterSettings;
     }
 
     /** A leader that is not {@code online} is on the minority side of a partition, and judges no other node. */
@@ -63,7 +67,8 @@ final class MemberMonitor {
             return;
         }
         long elapsedMicros = nowMicros - mismatchSinceMicros.computeIfAbsent(nodeId, _ -> nowMicros);
-        if (elapsedMicros >= (unreachable ? settings.lostNodeTimeoutMicros() : settings.balanceDelayMicros())) {
+        long lostTimeoutMicros = clusterSettings.getSettings().getValue(ClusterSetting.LOST_NODE_TIMEOUT);
+        if (elapsedMicros >= (unreachable ? lostTimeoutMicros : settings.balanceDelayMicros())) {
             changeTopology(
                     topology -> TopologyChanges.setLost(topology, nodeId, unreachable),
                     nodeId,

@@ -1,6 +1,7 @@
 package io.callswitch.controller;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.Scope;
@@ -61,8 +62,9 @@ final class ControllerCluster {
             var storage = WalStorage.open(environment, StorageSettings.createSmall());
             var replication = new RaftReplication(environment, storage, ReplicationSettings.createSmall());
             replications.put(number, replication);
-            var settings = ControllerSettings.createDefault().withLostNodeTimeoutMicros(20_000_000);
-            var controller = new Controller(environment, storage, replication, settings, ClusterSettings.DEFAULTS);
+            var settings = ControllerSettings.createDefault();
+            var seeds = ClusterSettings.DEFAULTS.withValue(ClusterSetting.LOST_NODE_TIMEOUT, 20_000_000);
+            var controller = new Controller(environment, storage, replication, settings, seeds);
             controller.start(new IdleRole());
             replication.start(
                     log -> log.getGroupId() == Groups.CONTROLLER ? controller.createStateMachine() : new IdleRole());

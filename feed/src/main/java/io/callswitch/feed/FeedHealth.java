@@ -15,11 +15,13 @@ final class FeedHealth {
 
     private final FeedStateMachine machine;
     private final EventStore store;
+    private final FeedSpace space;
     private final Availability availability;
 
-    FeedHealth(FeedStateMachine machine, EventStore store, Availability availability) {
+    FeedHealth(FeedStateMachine machine, EventStore store, FeedSpace space, Availability availability) {
         this.machine = machine;
         this.store = store;
+        this.space = space;
         this.availability = availability;
     }
 
@@ -46,6 +48,10 @@ final class FeedHealth {
                 "feed_paused_shards",
                 "Shards that a full holdback queue pauses; 0 except on the leader.",
                 this::getPausedShardCount);
+        metrics.registerGauge(
+                "feed_refusing_events",
+                "1 on a leader that takes no events for lack of disk space.",
+                () -> isRefusingEvents() ? 1 : 0);
         registerPerSubscription(
                 metrics, "subscription_lag_events", "Offsets after the cursor.", Subscription::lagEvents);
         registerPerSubscription(
@@ -62,8 +68,12 @@ final class FeedHealth {
 
     List<String> getWarnings() {
         List<String> warnings = new ArrayList<>();
-        if (store.isRunningOutOfSpace()) {
-            warnings.add("The disk will fill before events reach the retention size cap; lower the cap or add space");
+        if (isRefusingEvents()) {
+            warnings.add(
+                    "The feed takes no new events, because its sequencers lack disk space; lower max_event_storage or add space");
+        } else if (store.isRunningOutOfSpace()) {
+            warnings.add(
+                    "The disk will fill before events reach the retention size cap; lower max_event_storage or add space");
         }
         if (getPausedShardCount() > 0) {
             warnings.add("The holdback queue is full and pauses " + getPausedShardCount()
@@ -92,6 +102,10 @@ final class FeedHealth {
 
     private double getRetentionRatio(Subscription subscription) {
         return subscription.expired() ? 1 : store.estimateCapacityRatio(subscription.lagEvents());
+    }
+
+    private boolean isRefusingEvents() {
+        return machine.getLeader() != null && space.isRefusingEvents();
     }
 
     private int getPausedShardCount() {

@@ -7,6 +7,8 @@ import io.callswitch.feed.recovery.Reconciliation;
 import io.callswitch.feed.sequencer.EntryProposer;
 import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventStore;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.replication.ReplicatedLog;
@@ -17,10 +19,11 @@ import io.callswitch.runtime.Worker;
 /** What the feed's leader does in one term. */
 final class FeedLeader {
     private final String nodeId;
-    private final FeedSettings settings;
+    private final ClusterView cluster;
     private final ReplicatedLog log;
     private final FeedState state;
     private final EventStore store;
+    private final FeedSpace space;
     private final PublicationIntake intake;
     private final EntryProposer proposer;
     private final Reconciliation reconciliation;
@@ -29,16 +32,18 @@ final class FeedLeader {
             Environment environment,
             Replication replication,
             FeedSettings settings,
-            int shardCount,
+            ClusterView cluster,
             ReplicatedLog log,
             FeedState state,
             EventStore store,
+            FeedSpace space,
             Worker compressor) {
         nodeId = environment.nodeId();
-        this.settings = settings;
+        this.cluster = cluster;
         this.log = log;
         this.state = state;
         this.store = store;
+        this.space = space;
         intake = new PublicationIntake(environment, state.getSequencer(), settings.maxHoldbackBytes());
         proposer = new EntryProposer(
                 environment.scheduler(),
@@ -47,8 +52,8 @@ final class FeedLeader {
                 settings,
                 compressor,
                 store::canAcceptEvents);
-        reconciliation =
-                new Reconciliation(environment, replication, state.getSequencer(), store, proposer, shardCount);
+        reconciliation = new Reconciliation(
+                environment, replication, state.getSequencer(), store, proposer, cluster::getShardCount);
         if (state.isBehindGenerationOf(log.getTerm())) {
             // Any entry of this term starts its generation.
             proposer.addRecoveryStep(RecoveryStep.newBuilder());
@@ -65,7 +70,7 @@ final class FeedLeader {
 
     void handlePublications(String senderId, PublicationMessage message) {
         for (PublishedEntry entry : PublishedEntry.decodeEntries(message.getPublication())) {
-            if (!proposer.isFull() && intake.acceptEntry(senderId, entry)) {
+            if (!proposer.isFull() && !space.isRefusingEvents() && intake.acceptEntry(senderId, entry)) {
                 proposer.addShardEntry(entry);
             }
         }
@@ -91,7 +96,9 @@ final class FeedLeader {
 
     /** Proposes a higher retention floor if age or size calls for one. */
     void enforceRetention() {
-        long agedOffset = state.findExpiredOffset(settings.retentionMicros());
+        long agedOffset = cluster.hasCurrentSettings()
+                ? state.findExpiredOffset(cluster.getSettings().getValue(ClusterSetting.EVENT_RETENTION))
+                : 0;
         long forcedOffset = Math.min(state.getOffsets().toPublic(store.getSizeFloorOffset()), state.getEndOffset());
         long floorOffset = state.getFloorOffset();
         if (forcedOffset > floorOffset
@@ -103,9 +110,9 @@ final class FeedLeader {
         }
     }
 
-    /** Hands the leadership over while this replica copies events, since it cannot propose until it has them all. */
+    /** Hands the leadership over while this replica cannot take events, because it copies earlier ones or has no space. */
     void transferIfIncomplete() {
-        if (!store.isComplete() && log.canPropose()) {
+        if ((!store.isComplete() || store.isDiskExhausted()) && log.canPropose()) {
             log.getMembers().stream()
                     .filter(member -> member.voter()
                             && member.caughtUp()

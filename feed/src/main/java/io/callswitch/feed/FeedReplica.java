@@ -9,12 +9,14 @@ import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventCopier;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import java.util.List;
 import java.util.Optional;
@@ -31,6 +33,7 @@ public final class FeedReplica implements Feed {
     private final Replication replication;
     private final FeedListeners listeners = new FeedListeners();
     private final EventStore store;
+    private final FeedSpace space;
     private final EventCopier copier;
     private final Availability availability;
     private final FeedStateMachine machine;
@@ -42,11 +45,13 @@ public final class FeedReplica implements Feed {
             Environment environment,
             Replication replication,
             FeedSettings settings,
-            int shardCount,
+            ClusterView cluster,
+            DiskBudget diskBudget,
             boolean servesSnapshots) {
         this.environment = environment;
         this.replication = replication;
-        store = new EventStore(environment, settings, servesSnapshots, this::updateStatus);
+        store = new EventStore(environment, settings, diskBudget, servesSnapshots, this::updateStatus);
+        space = new FeedSpace(replication, cluster, diskBudget, store, this::sendMessage);
         copier = new EventCopier(
                 environment,
                 store,
@@ -58,9 +63,10 @@ public final class FeedReplica implements Feed {
         var forwarder = new OperationForwarder(
                 environment, settings.operationTimeoutMicros(), this::getAppliedBatchCount, this::sendToLeader);
         machine = new FeedStateMachine(
-                environment, replication, settings, shardCount, store, forwarder, availability, listeners);
-        subscriptions = new ForwardedSubscriptions(settings, machine::getState, forwarder, store, availability);
-        health = new FeedHealth(machine, store, availability);
+                environment, replication, settings, cluster, store, space, forwarder, availability, listeners);
+        subscriptions =
+                new ForwardedSubscriptions(settings, cluster, machine::getState, forwarder, store, availability);
+        health = new FeedHealth(machine, store, space, availability);
         health.registerMetrics(environment.metrics());
 
         environment.network().registerReceiver(CHANNEL, this::handleMessage);
@@ -79,9 +85,11 @@ public final class FeedReplica implements Feed {
             runIfLeader(FeedLeader::transferIfIncomplete);
             runIfLeader(FeedLeader::reconcileShards);
         });
-        environment
-                .scheduler()
-                .scheduleRepeating(RETENTION_INTERVAL_MICROS, () -> runIfLeader(FeedLeader::enforceRetention));
+        environment.scheduler().scheduleRepeating(RETENTION_INTERVAL_MICROS, () -> {
+            // A new leader must compute its own size cap first.
+            updateStatus();
+            runIfLeader(FeedLeader::enforceRetention);
+        });
     }
 
     /** Returns the state machine of the group {@link Groups#FEED}. */
@@ -189,6 +197,14 @@ public final class FeedReplica implements Feed {
                                 senderId,
                                 FeedMessage.newBuilder().setCopyReply(reply).build()));
             case COPY_REPLY -> copier.handleReply(senderId, message.getCopyReply());
+            case SPACE_REPORT ->
+                runIfLeader(_ -> space.handleReport(
+                        senderId, message.getSpaceReport(), getOffsets().toStored(getFloorOffset())));
+            case SPACE_LIMIT -> {
+                if (generationLead == 0) {
+                    space.handleLimit(message.getSpaceLimit(), getOffsets().toStored(getEndOffset()));
+                }
+            }
             case CONTENT_NOT_SET -> {}
         }
     }
@@ -196,13 +212,14 @@ public final class FeedReplica implements Feed {
     private void updateStatus() {
         ReplicatedLog log = machine.getLog();
         if (log != null) {
+            space.onTick(log);
             if (log.isIsolated()) {
                 availability.reset();
             }
             availability.update(
                     log.isCaughtUp()
                             && !machine.getState().isBehindGenerationOf(log.getTerm())
-                            && store.canAcceptEvents(),
+                            && machine.canAcceptEntries(),
                     store.isComplete());
             machine.onProposalsResumed();
             copier.copyMissingEvents();

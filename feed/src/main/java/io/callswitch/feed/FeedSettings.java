@@ -3,14 +3,10 @@ package io.callswitch.feed;
 /**
  * The feed's limits and timeouts.
  *
- * @param retentionMicros the age at which an event expires, unless a subscription has not acknowledged it
- * @param maxStoredBytes the size of the segments above which the oldest expire regardless of age and cursors
- * @param maxDiskPercent the same limit as a part of the disk's size; the lower of the two applies
  * @param segmentBytes the size at which a segment is sealed
  * @param blockBytes the size of the events that are compressed and read together
  * @param cacheBytes half of the bound on the events that are applied but not yet written
  * @param maxHoldbackBytes the size of the events that may wait for a join's source
- * @param maxSubscriptions the limit for the whole cluster
  * @param maxAckedOffsets the limit on one subscription's acknowledged offsets above its cursor
  * @param operationTimeoutMicros how long a subscription operation waits for its commit
  * @param leaderlessTimeoutMicros how long a replica stays available without a leader
@@ -18,63 +14,25 @@ package io.callswitch.feed;
  * @param segmentsPerCheckpoint the least distance between periodic checkpoints of the live calls
  */
 public record FeedSettings(
-        long retentionMicros,
-        long maxStoredBytes,
-        int maxDiskPercent,
         long segmentBytes,
         int blockBytes,
         int cacheBytes,
         long maxHoldbackBytes,
-        int maxSubscriptions,
         int maxAckedOffsets,
         long operationTimeoutMicros,
         long leaderlessTimeoutMicros,
         long maxPlainBytesPerSecond,
         int segmentsPerCheckpoint) {
     public static FeedSettings createDefault() {
-        return new FeedSettings(
-                24 * 3_600_000_000L,
-                64L << 30,
-                25,
-                64L << 20,
-                32 << 10,
-                32 << 20,
-                64L << 20,
-                100_000,
-                65_536,
-                5_000_000,
-                800_000,
-                16 << 20,
-                16);
-    }
-
-    public FeedSettings withRetention(long retentionMicros, long maxStoredBytes) {
-        return new FeedSettings(
-                retentionMicros,
-                maxStoredBytes,
-                maxDiskPercent,
-                segmentBytes,
-                blockBytes,
-                cacheBytes,
-                maxHoldbackBytes,
-                maxSubscriptions,
-                maxAckedOffsets,
-                operationTimeoutMicros,
-                leaderlessTimeoutMicros,
-                maxPlainBytesPerSecond,
-                segmentsPerCheckpoint);
+        return new FeedSettings(64L << 20, 32 << 10, 32 << 20, 64L << 20, 65_536, 5_000_000, 800_000, 16 << 20, 16);
     }
 
     public FeedSettings withSizes(long segmentBytes, int blockBytes, int cacheBytes, long maxHoldbackBytes) {
         return new FeedSettings(
-                retentionMicros,
-                maxStoredBytes,
-                maxDiskPercent,
                 segmentBytes,
                 blockBytes,
                 cacheBytes,
                 maxHoldbackBytes,
-                maxSubscriptions,
                 maxAckedOffsets,
                 operationTimeoutMicros,
                 leaderlessTimeoutMicros,

@@ -11,6 +11,7 @@ import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.PublishedEntry;
@@ -29,8 +30,9 @@ final class FeedStateMachine implements StateMachine {
     private final Environment environment;
     private final Replication replication;
     private final FeedSettings settings;
-    private final int shardCount;
+    private final ClusterView cluster;
     private final EventStore store;
+    private final FeedSpace space;
     private final OperationForwarder forwarder;
     private final Availability availability;
     private final FeedListener listener;
@@ -46,16 +48,18 @@ final class FeedStateMachine implements StateMachine {
             Environment environment,
             Replication replication,
             FeedSettings settings,
-            int shardCount,
+            ClusterView cluster,
             EventStore store,
+            FeedSpace space,
             OperationForwarder forwarder,
             Availability availability,
             FeedListener listener) {
         this.environment = environment;
         this.replication = replication;
         this.settings = settings;
-        this.shardCount = shardCount;
+        this.cluster = cluster;
         this.store = store;
+        this.space = space;
         this.forwarder = forwarder;
         this.availability = availability;
         this.listener = listener;
@@ -194,7 +198,15 @@ final class FeedStateMachine implements StateMachine {
     @Override
     public void onLeadershipAcquired(long term) {
         leader = new FeedLeader(
-                environment, replication, settings, shardCount, Objects.requireNonNull(log), state, store, compressor);
+                environment,
+                replication,
+                settings,
+                cluster,
+                Objects.requireNonNull(log),
+                state,
+                store,
+                space,
+                compressor);
     }
 
     @Override
@@ -216,7 +228,7 @@ final class FeedStateMachine implements StateMachine {
 
     @Override
     public boolean canAcceptEntries() {
-        return store.canAcceptEvents();
+        return store.canAcceptEvents() && !store.isDiskExhausted();
     }
 
     @Override

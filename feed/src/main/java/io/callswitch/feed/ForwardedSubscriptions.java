@@ -6,6 +6,8 @@ import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -25,6 +27,7 @@ final class ForwardedSubscriptions implements Subscriptions {
     private static final int MAX_FILTER_BYTES = 64 << 10;
 
     private final FeedSettings settings;
+    private final ClusterView cluster;
     private final Supplier<FeedState> state;
     private final OperationForwarder forwarder;
     private final EventStore store;
@@ -32,11 +35,13 @@ final class ForwardedSubscriptions implements Subscriptions {
 
     ForwardedSubscriptions(
             FeedSettings settings,
+            ClusterView cluster,
             Supplier<FeedState> state,
             OperationForwarder forwarder,
             EventStore store,
             Availability availability) {
         this.settings = settings;
+        this.cluster = cluster;
         this.state = state;
         this.forwarder = forwarder;
         this.store = store;
@@ -64,7 +69,7 @@ final class ForwardedSubscriptions implements Subscriptions {
                     .setFilter(filter)
                     .setStartEarliest(startEarliest)
                     .setApplicationQuota(quota)
-                    .setClusterQuota(settings.maxSubscriptions());
+                    .setClusterQuota((int) cluster.getSettings().getValue(ClusterSetting.MAX_SUBSCRIPTIONS));
             submit(createOperation(key).setPut(put), callback);
         }
     }

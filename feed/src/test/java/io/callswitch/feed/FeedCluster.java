@@ -3,11 +3,13 @@ package io.callswitch.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.replication.ReplicationCluster;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.runtime.DiskBudget;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
@@ -28,6 +30,7 @@ final class FeedCluster {
     final ReplicationCluster nodes;
     final CallScript script = new CallScript(4);
     final ScriptPublisher publisher;
+    final SettingsView view = new SettingsView();
 
     /** The event at each offset, from 1. */
     final List<ByteString> appliedEvents = new ArrayList<>();
@@ -51,7 +54,12 @@ final class FeedCluster {
         nodes = new ReplicationCluster(
                 simulation, nodeIds, ReplicationSettings.createSmall(), StorageSettings.createSmall(), node -> {
                     var feed = new FeedReplica(
-                            node.environment(), node.replication(), settings, /* shardCount= */ 0, servesSnapshots);
+                            node.environment(),
+                            node.replication(),
+                            settings,
+                            view,
+                            new DiskBudget(node.environment()),
+                            servesSnapshots);
                     feed.addListener(new FeedListener() {
                         @Override
                         public void onEvents(EventBatch batch) {
@@ -68,6 +76,11 @@ final class FeedCluster {
                 .start(environment -> new ScriptPublisher(
                         environment, script, () -> nodes.findLeader(Groups.FEED).map(ReplicationCluster.Node::getId)));
         startNodes();
+    }
+
+    void setRetention(long retentionMicros, long maxStoredBytes) {
+        view.setValue(ClusterSetting.EVENT_RETENTION, retentionMicros);
+        view.setValue(ClusterSetting.MAX_EVENT_STORAGE, maxStoredBytes);
     }
 
     void startNodes() {

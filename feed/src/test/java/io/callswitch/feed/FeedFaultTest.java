@@ -23,11 +23,10 @@ class FeedFaultTest {
     @MethodSource("getSeeds")
     void everyReplicaEndsWithEachEventOnceAndEveryConfirmedCursor(long seed) {
         boolean expiresEvents = seed % 2 == 1;
-        var cluster = new FeedCluster(
-                seed,
-                expiresEvents
-                        ? FeedCluster.SMALL_SETTINGS.withRetention(2_000_000, 100_000)
-                        : FeedCluster.SMALL_SETTINGS);
+        var cluster = new FeedCluster(seed, FeedCluster.SMALL_SETTINGS);
+        if (expiresEvents) {
+            cluster.setRetention(2_000_000, 100_000);
+        }
         RandomGenerator random = cluster.simulation.getRandom();
         List<String> nodeIds = cluster.nodes.getNodeIds();
         long epoch = new SubscriptionClient(cluster, "gateway-4").openConnection();

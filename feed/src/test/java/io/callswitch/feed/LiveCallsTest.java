@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 
 class LiveCallsTest {
     private static final String NODE_ID = "gateway-1";
-    private static final FeedSettings EXPIRING_SETTINGS = FeedCluster.SMALL_SETTINGS.withRetention(1_000_000, 1 << 30);
 
     @Test
     void restartedGatewayLoadsLiveCallsBeforeTheFirstQuery() {
@@ -27,7 +26,8 @@ class LiveCallsTest {
 
     @Test
     void sequencerHoldsLiveCallsInMemoryOnlyAfterTheFirstQuery() {
-        var cluster = new FeedCluster(1, EXPIRING_SETTINGS, 1, 0, /* servesSnapshots= */ false);
+        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS, 1, 0, /* servesSnapshots= */ false);
+        cluster.setRetention(1_000_000, 1 << 30);
         cluster.publishRandomActions(3000);
         cluster.simulation.runFor(5_000_000);
         assertThat(cluster.getMetric(NODE_ID, "feed_checkpoints")).isPositive();
@@ -46,7 +46,8 @@ class LiveCallsTest {
 
     @Test
     void copiesTheOldestCheckpointFromAnotherReplicaIfItIsDamaged() {
-        var cluster = new FeedCluster(2, EXPIRING_SETTINGS, 3, 1, /* servesSnapshots= */ false);
+        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS, 3, 1, /* servesSnapshots= */ false);
+        cluster.setRetention(1_000_000, 1 << 30);
         cluster.publishRandomActions(500);
         cluster.simulation.runFor(5_000_000);
         var disk = cluster.getMachine(NODE_ID).getDisk();

@@ -189,7 +189,8 @@ class ReplicaRecoveryTest {
 
     @Test
     void rebuiltReplicaKnowsLiveCallsAndLineageWhoseEventsHaveExpired() {
-        var cluster = new FeedCluster(4, FeedCluster.SMALL_SETTINGS.withRetention(1_000_000, 1 << 30));
+        var cluster = new FeedCluster(4, FeedCluster.SMALL_SETTINGS);
+        cluster.setRetention(1_000_000, 1 << 30);
         String ancestorId = cluster.script.createCall(0);
         String descendantId = cluster.script.joinCalls(cluster.script.createCall(1), ancestorId);
         for (int count = 0; count < 500; count++) {

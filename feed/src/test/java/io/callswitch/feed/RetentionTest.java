@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class RetentionTest {
     @Test
     void eventsExpireByAgeOnlyUpToTheLowestCursor() {
-        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS.withRetention(10_000_000, 1 << 30));
+        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS);
+        cluster.setRetention(10_000_000, 1 << 30);
         var client = new SubscriptionClient(cluster, "gateway-4");
         Feed feed = cluster.getFeed("gateway-4");
         long epoch = client.openConnection();
@@ -32,7 +33,8 @@ class RetentionTest {
 
     @Test
     void abandonedCursorGetsAWarningThenExpiresAndCannotFillTheDisk() {
-        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS.withRetention(86_400_000_000L, 40_000));
+        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS);
+        cluster.setRetention(86_400_000_000L, 40_000);
         var client = new SubscriptionClient(cluster, "gateway-4");
         FeedReplica feed = cluster.getFeed("gateway-4");
         client.openConnection();
@@ -84,12 +86,28 @@ class RetentionTest {
         assertThat(cluster.getFeed("gateway-4").getWarnings()).isEmpty();
 
         var disk = cluster.getMachine("gateway-4").getDisk();
+        disk.setTotalBytes(160_000);
         disk.setCapacityBytes(disk.getUsedBytes() + 20_000);
+        cluster.simulation.runFor(500_000);
         cluster.assertRetainedEvents("gateway-4");
         assertThat(cluster.getFeed("gateway-4").getWarnings())
                 .singleElement()
                 .asString()
                 .contains("disk will fill");
+    }
+
+    @Test
+    void expiresNothingBySettingsThatMayBeStale() {
+        var cluster = new FeedCluster(6, FeedCluster.SMALL_SETTINGS);
+        cluster.view.setCurrent(false);
+        cluster.setRetention(1_000_000, 1024);
+        cluster.publishRandomActions(1000);
+        cluster.simulation.runFor(5_000_000);
+        Feed feed = cluster.getFeed("gateway-4");
+        assertThat(feed.getFloorOffset()).isZero();
+
+        cluster.view.setCurrent(true);
+        cluster.runUntil(() -> feed.getFloorOffset() == feed.getEndOffset());
     }
 
     @Test

@@ -4,20 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.testkit.LinkConditions;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SubscriptionsTest {
-    private final FeedCluster cluster = new FeedCluster(
-            1,
-            new FeedSettings(
-                    86_400_000_000L, 1 << 30, 25, 4096, 256, 2048, 2048, 3, 4, 5_000_000, 2_000_000, 2048, 16));
+    private final FeedCluster cluster =
+            new FeedCluster(1, new FeedSettings(4096, 256, 2048, 2048, 4, 5_000_000, 2_000_000, 2048, 16));
     private final SubscriptionClient voter = new SubscriptionClient(cluster, "gateway-2");
     private final SubscriptionClient learner = new SubscriptionClient(cluster, "gateway-4");
+
+    @BeforeEach
+    void limitSubscriptions() {
+        cluster.view.setValue(ClusterSetting.MAX_SUBSCRIPTIONS, 3);
+    }
 
     @Test
     void sendsAcknowledgmentsOfOneIntervalInOneBatch() {
@@ -29,7 +34,7 @@ class SubscriptionsTest {
         new SubscriptionClient(feeds, "gateway-4", new SubscriptionKey("routing", "third")).openConnection();
         List<Integer> batchSizes = new ArrayList<>();
         feeds.simulation.getNetwork().addInterceptor(envelope -> {
-            if (envelope.message() instanceof FeedMessage message) {
+            if (envelope.message() instanceof FeedMessage message && message.hasOperationBatch()) {
                 batchSizes.add(message.getOperationBatch().getOperationsCount());
             }
             return true;

@@ -155,12 +155,7 @@ public final class ClusterInitializer {
 
     private static ObjectNode createSharedConfig(ClusterPlan plan, ClusterFile cluster) {
         var section = new NodeConfig.Cluster(
-                cluster.clusterId(),
-                Secrets.generateSecret(),
-                cluster.trunkSecret(),
-                Map.of(),
-                plan.shardCount(),
-                Map.of());
+                cluster.clusterId(), Secrets.generateSecret(), cluster.trunkSecret(), Map.of(), Map.of());
         ObjectNode config = ConfigFiles.toTree(Map.of("cluster", section));
         if (cluster.tls() != null) {
             config.set("tls", ConfigFiles.toTree(ClusterDirectory.TLS_FILES));

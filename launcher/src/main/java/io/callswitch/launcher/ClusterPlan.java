@@ -1,6 +1,5 @@
 package io.callswitch.launcher;
 
-import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import java.util.Map;
  */
 public record ClusterPlan(List<NodePlan> nodes, int shardCount, TlsPlan tls, Map<String, String> settings) {
     public static final int DEFAULT_SHARD_COUNT = 192;
+    private static final int MAX_SHARD_COUNT = 4096;
 
     private static final String LOOPBACK_HOST = "127.0.0.1";
     private static final int SEQUENCER_COUNT = 3;
@@ -21,7 +21,7 @@ public record ClusterPlan(List<NodePlan> nodes, int shardCount, TlsPlan tls, Map
     private static final int MAX_NODES_PER_ROLE = 1000;
 
     public ClusterPlan {
-        checkCount("shard count", shardCount, NodeConfig.Cluster.MAX_SHARD_COUNT);
+        checkCount("shard count", shardCount, MAX_SHARD_COUNT);
     }
 
     /** Plans a cluster on the loopback address. Each node takes two ports, from {@code basePort + 1}. */

@@ -17,6 +17,7 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.CallRequests;
 import io.callswitch.shard.ShardHost;
+import io.callswitch.shard.ShardSettings;
 import io.callswitch.storage.Storage;
 import io.callswitch.storage.WalStorage;
 import java.util.Collection;
@@ -42,7 +43,7 @@ public final class Node {
     public Node(
             Environment environment,
             Collection<Role> roles,
-            int shardCount,
+            ClusterSettings settingSeeds,
             NodeSettings settings,
             List<Scheduler> deliverySchedulers) {
         this.environment = environment;
@@ -51,17 +52,23 @@ public final class Node {
         firstStartOfCluster = storage.getRecoveredPosition().bootCount() == Genesis.BOOT_COUNT;
         diskBudget = new DiskBudget(environment);
         replication = new RaftReplication(environment, storage, settings.replication());
-        controller = new Controller(environment, storage, replication, settings.controller(), createSeeds(settings));
+        controller = new Controller(environment, storage, replication, settings.controller(), settingSeeds);
         callRequests = new CallRequests(environment, replication, controller, settings.shard());
         shards = roles.contains(Role.SWITCH)
-                ? new ShardHost(environment, replication, controller, callRequests, settings.shard())
+                ? new ShardHost(
+                        environment,
+                        replication,
+                        controller,
+                        callRequests,
+                        settings.shard().withRetention(getInitialLifetimes(settingSeeds)))
                 : null;
         feed = roles.contains(Role.SEQUENCER) || roles.contains(Role.GATEWAY)
                 ? new FeedReplica(
                         environment,
                         replication,
                         settings.feed(),
-                        shardCount,
+                        controller,
+                        diskBudget,
                         /* servesSnapshots= */ roles.contains(Role.GATEWAY))
                 : null;
         gateway = feed != null && roles.contains(Role.GATEWAY) ? createGateway(feed, deliverySchedulers) : null;
@@ -116,15 +123,11 @@ public final class Node {
                 callback);
     }
 
-    private static ClusterSettings createSeeds(NodeSettings settings) {
-        return ClusterSettings.DEFAULTS
-                .withValue(
-                        ClusterSetting.REQUEST_ID_LIFETIME,
-                        settings.shard().retention().outcomeMicros())
-                .withValue(
-                        ClusterSetting.CREATION_ID_LIFETIME,
-                        settings.shard().retention().creationMicros())
-                .withValue(ClusterSetting.TRUNK_TIMEOUT, settings.shard().trunkTimeoutMicros());
+    /** Entries and snapshots of release 0.1.0 name no lifetimes, so they apply with those in the node's own file. */
+    private static ShardSettings.Retention getInitialLifetimes(ClusterSettings seeds) {
+        return new ShardSettings.Retention(
+                seeds.getValue(ClusterSetting.REQUEST_ID_LIFETIME),
+                seeds.getValue(ClusterSetting.CREATION_ID_LIFETIME));
     }
 
     private Gateway createGateway(FeedReplica feedReplica, List<Scheduler> deliverySchedulers) {

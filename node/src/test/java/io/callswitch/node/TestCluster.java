@@ -15,6 +15,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.phones.PhoneSimulator;
 import io.callswitch.phones.TrunkClient;
 import io.callswitch.phones.TrunkSettings;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.Trunks;
@@ -50,8 +51,8 @@ final class TestCluster {
     final List<String> switchIds;
     final List<String> gatewayIds = List.of("gateway-1", "gateway-2", "gateway-3", "gateway-4");
     final TrunkClient trunk;
+    final Map<String, ClusterSettings> seedsByNodeId;
     final DeliveredEvents delivered = new DeliveredEvents();
-    private final int shardCount;
     private final NodeSettings settings;
     private final Map<String, ClusterNode> members = new LinkedHashMap<>();
     private final Map<String, Node> nodes = new HashMap<>();
@@ -71,8 +72,17 @@ final class TestCluster {
     }
 
     TestCluster(long seed, int switchCount, int shardCount, NodeSettings settings) {
+        this(seed, switchCount, shardCount, settings, Map.of());
+    }
+
+    TestCluster(
+            long seed,
+            int switchCount,
+            int shardCount,
+            NodeSettings settings,
+            Map<String, ClusterSettings> seedsByNodeId) {
+        this.seedsByNodeId = new HashMap<>(seedsByNodeId);
         simulation = new Simulation(seed);
-        this.shardCount = shardCount;
         this.settings = settings;
         switchIds = IntStream.rangeClosed(1, switchCount)
                 .mapToObj(number -> "switch-" + number)
@@ -122,7 +132,7 @@ final class TestCluster {
                 machine.start(environment -> new Node(
                         environment,
                         roles,
-                        shardCount,
+                        seedsByNodeId.getOrDefault(nodeId, ClusterSettings.DEFAULTS),
                         settings,
                         List.of(machine.getProcess().createScheduler()))));
         if (roles.contains(Role.GATEWAY)) {

@@ -1,5 +1,6 @@
 package io.callswitch.protocol;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,7 +29,7 @@ public enum Quantity {
     public static final long UNLIMITED = Long.MAX_VALUE;
 
     private static final String UNLIMITED_TEXT = "unlimited";
-    private static final Pattern SYNTAX = Pattern.compile("([0-9]{1,18}) ?([A-Za-z]*)");
+    private static final Pattern SYNTAX = Pattern.compile("([0-9]{1,30}) ?([A-Za-z]*)");
 
     private final String description;
 
@@ -58,8 +59,10 @@ public enum Quantity {
         Matcher matcher = SYNTAX.matcher(text);
         for (Unit unit : ascendingUnits) {
             if (matcher.matches() && (unit.symbol.equals(matcher.group(2)) || text.equals("0"))) {
-                long unitCount = Long.parseLong(matcher.group(1));
-                return unitCount > UNLIMITED / unit.factor ? UNLIMITED : unitCount * unit.factor;
+                return new BigInteger(matcher.group(1))
+                        .multiply(BigInteger.valueOf(unit.factor))
+                        .min(BigInteger.valueOf(UNLIMITED))
+                        .longValue();
             }
         }
         throw new IllegalArgumentException("expected " + description);

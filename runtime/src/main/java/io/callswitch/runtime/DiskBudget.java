@@ -7,8 +7,12 @@ package io.callswitch.runtime;
  */
 public final class DiskBudget {
     private static final long SAMPLE_INTERVAL_MICROS = 250_000;
+
+    /** A replica that catches up writes as fast as the disk allows, so samples are more frequent near the reserve. */
+    private static final long SHORT_SAMPLE_INTERVAL_MICROS = 10_000;
+
     private static final int TOTAL_TO_RESERVE_RATIO = 8;
-    private static final long MAX_RESERVE_BYTES = 1L << 30;
+    private static final long MAX_RESERVE_BYTES = 512L << 20;
 
     private final Scheduler scheduler;
     private final Disk disk;
@@ -53,8 +57,9 @@ public final class DiskBudget {
     }
 
     private void scheduleSample() {
+        boolean nearReserve = sample.freeBytes < 2 * getReserveBytes();
         scheduler.schedule(
-                SAMPLE_INTERVAL_MICROS,
+                nearReserve ? SHORT_SAMPLE_INTERVAL_MICROS : SAMPLE_INTERVAL_MICROS,
                 () -> worker.submit(this::readSample, newSample -> {
                     sample = newSample;
                     scheduleSample();

@@ -1,5 +1,7 @@
 package io.callswitch.server;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.callswitch.controller.Controller;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.node.Node;
@@ -8,6 +10,7 @@ import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.server.admin.ClusterRoutes;
 import io.callswitch.server.admin.RecoveryRoutes;
+import io.callswitch.server.admin.SettingsRoutes;
 import io.callswitch.server.admin.TicketRoutes;
 import io.callswitch.server.admin.TokenRoutes;
 import io.callswitch.server.auth.AccessControl;
@@ -35,13 +38,11 @@ import io.callswitch.transport.peer.PeerCredentials;
 import io.callswitch.transport.peer.PeerNetwork;
 import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,14 +77,16 @@ final class NodeServer implements AutoCloseable {
         disk = FileDisk.open(config.dataDir());
         NodeConfig.Threads threads = config.threads();
         // Without the switch role, the core thread gets only input that another thread has already batched.
-        long coreRoundMicros = config.roles().contains(NodeRole.SWITCH) ? threads.roundIntervalMicros() : 0;
-        core = EventLoopScheduler.start("core", threads.coreCycleIntervalMicros(), coreRoundMicros, fatalErrorHandler);
+        long coreRoundMicros =
+                config.roles().contains(NodeRole.SWITCH) ? MICROSECONDS.convert(threads.roundInterval()) : 0;
+        core = EventLoopScheduler.start(
+                "core", MICROSECONDS.convert(threads.coreCycleInterval()), coreRoundMicros, fatalErrorHandler);
         if (config.roles().contains(NodeRole.GATEWAY)) {
             for (int number = 1; number <= threads.deliveryCount(); number++) {
                 deliverySchedulers.add(EventLoopScheduler.start(
                         "delivery-" + number,
-                        threads.deliveryCycleIntervalMicros(),
-                        threads.roundIntervalMicros(),
+                        MICROSECONDS.convert(threads.deliveryCycleInterval()),
+                        MICROSECONDS.convert(threads.roundInterval()),
                         fatalErrorHandler));
             }
         }
@@ -102,7 +105,7 @@ final class NodeServer implements AutoCloseable {
             cluster.seeds().forEach((nodeId, address) -> network.addPeer(nodeId, address.toString()));
             var roles = NodeRole.toRoles(config.roles());
             return new Node(
-                    environment, roles, cluster.shardCount(), config.settings(), List.copyOf(deliverySchedulers));
+                    environment, roles, config.getSettingSeeds(), config.internal(), List.copyOf(deliverySchedulers));
         });
     }
 
@@ -140,14 +143,13 @@ final class NodeServer implements AutoCloseable {
         LOGGER.info("Handing off before stopping");
         var finished = new CompletableFuture<Boolean>();
         core.execute(() -> node.prepareToStop(() -> finished.complete(true)));
-        long timeoutMicros = config.settings().controller().stopTimeoutMicros() + HANDOFF_MARGIN_MICROS;
-        if (!finished.completeOnTimeout(false, timeoutMicros, TimeUnit.MICROSECONDS)
-                .join()) {
+        long timeoutMicros = config.internal().controller().stopTimeoutMicros() + HANDOFF_MARGIN_MICROS;
+        if (!finished.completeOnTimeout(false, timeoutMicros, MICROSECONDS).join()) {
             LOGGER.warn("Stopping with no handoff, because the core thread is blocked");
         }
         // The JVM's exit takes over 300 ms, during which open sockets would accept requests and answer none.
         CompletableFuture.runAsync(this::close)
-                .completeOnTimeout(null, HANDOFF_MARGIN_MICROS, TimeUnit.MICROSECONDS)
+                .completeOnTimeout(null, HANDOFF_MARGIN_MICROS, MICROSECONDS)
                 .join();
     }
 
@@ -163,7 +165,7 @@ final class NodeServer implements AutoCloseable {
         var options = new HttpServer.Options(
                 tls == null ? null : tls.createServerContext(ClientAuth.NONE),
                 config.http().corsOrigins(),
-                Duration.ofMillis(config.http().requestTimeoutMs()),
+                config.http().requestTimeout(),
                 config.http().maxConnections());
         List<EventLoopScheduler> schedulers = deliverySchedulers.isEmpty() ? List.of(core) : deliverySchedulers;
         var server = new HttpServer(options, schedulers, createRouter(access), access);
@@ -182,6 +184,7 @@ final class NodeServer implements AutoCloseable {
             new JournalRoutes(core, gateway.getQueries(), node.getCallRequests()).register(router);
         }
         new ClusterRoutes(core, controller.getAdmin(), config.cluster().id()).register(router);
+        new SettingsRoutes(core, controller.getAdmin(), controller).register(router);
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
         new TicketRoutes(access.tickets()).register(router);

@@ -85,7 +85,7 @@ final class WarmUp {
         var tokens = List.of(TokenRegistry.createRecord(token, NAME, Principal.ALL_SCOPES, 0));
         try (FileDisk disk = FileDisk.open(config.dataDir())) {
             new Genesis(List.of(member), SHARD_COUNT, tokens, new SecureRandom())
-                    .writeNode(NAME, disk, config.settings().storage());
+                    .writeNode(NAME, disk, config.internal().storage());
         }
         try (var server = new NodeServer(config, WarmUp::logFailure);
                 EventLoopScheduler scheduler = EventLoopScheduler.start(NAME, 0, WarmUp::logFailure)) {
@@ -106,16 +106,16 @@ final class WarmUp {
                         ? List.of(NodeRole.values())
                         : List.of(NodeRole.SWITCH, NodeRole.SEQUENCER),
                 directory,
-                new NodeConfig.Cluster(
-                        NAME, Secrets.generateSecret(), Secrets.generateSecret(), Map.of(), SHARD_COUNT, Map.of()),
-                new NodeConfig.Http(ANY_LOOPBACK_PORT, List.of(), TIMEOUT.toMillis(), 100),
+                new NodeConfig.Cluster(NAME, Secrets.generateSecret(), Secrets.generateSecret(), Map.of(), Map.of()),
+                new NodeConfig.Http(ANY_LOOPBACK_PORT, List.of(), TIMEOUT, 100),
                 new NodeConfig.Peer(ANY_LOOPBACK_PORT, Map.of()),
                 /* tls= */ null,
                 /* allowPlaintext= */ false,
                 /* warmUpNewCluster= */ false,
                 new NodeConfig.Quotas(100, 100_000),
-                new NodeConfig.Threads(1, 0, 0, 0),
+                new NodeConfig.Threads(1, Duration.ZERO, Duration.ZERO, Duration.ZERO),
                 realConfig.logLevel(),
+                /* clusterSettings= */ Map.of(),
                 NodeSettings.createDefault());
     }
 

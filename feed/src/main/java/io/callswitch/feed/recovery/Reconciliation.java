@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -41,7 +42,7 @@ public final class Reconciliation {
     private final Sequencer sequencer;
     private final EventStore store;
     private final EntryProposer proposer;
-    private final int shardCount;
+    private final IntSupplier shardCount;
     private final Map<Integer, ShardInventory> inventories = new TreeMap<>();
     private ReconciliationRequest.Builder request = ReconciliationRequest.newBuilder();
     private long lossCount;
@@ -54,7 +55,7 @@ public final class Reconciliation {
             Sequencer sequencer,
             EventStore store,
             EntryProposer proposer,
-            int shardCount) {
+            IntSupplier shardCount) {
         this.environment = environment;
         this.replication = replication;
         this.sequencer = sequencer;
@@ -80,7 +81,7 @@ public final class Reconciliation {
     public void onTick() {
         LossState losses = sequencer.getLosses();
 
-        if (!losses.getReconciling() || reading) {
+        if (!losses.getReconciling() || reading || shardCount.getAsInt() == 0) {
             return;
         }
         if (lossCount != losses.getLossCount()) {
@@ -100,7 +101,7 @@ public final class Reconciliation {
 
     private void advanceToBarrier() {
         boolean truncated = truncateRecoveringShards();
-        if (inventories.size() < shardCount) {
+        if (inventories.size() < shardCount.getAsInt()) {
             sendRequests(shard -> !inventories.containsKey(shard));
         } else if (request.getPhase() == ReconciliationPhase.MARK) {
             finishMarking();
@@ -154,7 +155,7 @@ public final class Reconciliation {
                 Map<Integer, List<CallState>> callsByShard = snapshot.calls().stream()
                         .map(LiveCall::decodeState)
                         .collect(Collectors.groupingBy(call -> CallIds.parseShard(call.getCallId())));
-                for (int shard = 0; shard < shardCount; shard++) {
+                for (int shard = 0; shard < shardCount.getAsInt(); shard++) {
                     List<CallState> calls = callsByShard.getOrDefault(shard, List.of());
                     sendToOwner(request.clone()
                             .setShard(shard)
@@ -172,7 +173,7 @@ public final class Reconciliation {
     }
 
     private void sendRequests(IntPredicate shardFilter) {
-        IntStream.range(0, shardCount)
+        IntStream.range(0, shardCount.getAsInt())
                 .filter(shardFilter)
                 .forEach(shard -> sendToOwner(request.clone().setShard(shard)));
     }

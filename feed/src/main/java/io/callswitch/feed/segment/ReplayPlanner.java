@@ -29,6 +29,7 @@ public final class ReplayPlanner {
     private final FeedSettings settings;
     private final int segmentsPerCheckpoint;
     private long replayedOffset;
+    private boolean spaceLow;
 
     ReplayPlanner(
             SegmentRun run,
@@ -44,6 +45,11 @@ public final class ReplayPlanner {
                 settings.segmentsPerCheckpoint() * (servesSnapshots ? 1 : DISTANCE_FACTOR_WITHOUT_SNAPSHOTS);
     }
 
+    /** While the space is low, a checkpoint is due as soon as it lets one segment be deleted. */
+    void setSpaceLow(boolean newSpaceLow) {
+        spaceLow = newSpaceLow;
+    }
+
     /** Returns the last offset of the sealed segment after which a checkpoint is due, or 0. */
     public long findDueOffset() {
         long expiredBytes = 0;
@@ -55,7 +61,7 @@ public final class ReplayPlanner {
             expiredBytes += segment.getSize();
             expiredOffset = segment.getLastOffset();
         }
-        if (expiredBytes * STORED_TO_EXPIRED_BYTES_RATIO >= run.getSegmentBytes()) {
+        if (expiredBytes * STORED_TO_EXPIRED_BYTES_RATIO >= run.getSegmentBytes() || (spaceLow && expiredBytes > 0)) {
             return expiredOffset;
         }
         long latestOffset = checkpoints.findFloor(run.getLastOffset() + 1);

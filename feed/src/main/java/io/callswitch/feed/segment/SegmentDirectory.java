@@ -122,14 +122,6 @@ final class SegmentDirectory {
         disk.syncDirectory(QUARANTINE_PATH);
     }
 
-    long getTotalBytes() {
-        return disk.getTotalBytes();
-    }
-
-    long getFreeBytes() {
-        return disk.getFreeBytes();
-    }
-
     private void sync() {
         disk.syncDirectory(PATH);
     }

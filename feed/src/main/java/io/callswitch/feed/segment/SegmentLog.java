@@ -27,6 +27,7 @@ public final class SegmentLog {
     private final SegmentRun run;
     private final ReplayPlanner planner;
     private final FeedSettings settings;
+    private long maxStoredBytes = Long.MAX_VALUE;
 
     public SegmentLog(Disk disk, FeedSettings settings, boolean servesSnapshots) {
         directory = new SegmentDirectory(disk);
@@ -50,14 +51,18 @@ public final class SegmentLog {
         return run.getLastOffset();
     }
 
+    /** Sets the size cap, and whether expired segments must be deleted at once. */
+    public void setSpaceLimits(long newMaxStoredBytes, boolean spaceLow) {
+        maxStoredBytes = newMaxStoredBytes;
+        planner.setSpaceLow(spaceLow);
+    }
+
     public Status getStatus() {
         long sizeFloorOffset = getFirstOffset() - 1;
         long storedBytes = run.getSegmentBytes() + checkpoints.getTotalBytes();
         long retainedBytes = storedBytes;
-        long maxBytes =
-                Math.min(settings.maxStoredBytes(), directory.getTotalBytes() / 100 * settings.maxDiskPercent());
         for (SealedSegment segment : run.getSealedSegments().values()) {
-            if (retainedBytes <= maxBytes) {
+            if (retainedBytes <= maxStoredBytes) {
                 break;
             }
             retainedBytes -= segment.getSize();
@@ -68,8 +73,7 @@ public final class SegmentLog {
                 run.getActive().getSyncedOffset(),
                 getLastOffset() - getFirstOffset() + 1,
                 storedBytes,
-                maxBytes,
-                directory.getFreeBytes(),
+                maxStoredBytes,
                 sizeFloorOffset,
                 run.getDamageCount(),
                 planner.findDueOffset() > 0);
@@ -257,7 +261,7 @@ public final class SegmentLog {
             long eventCount,
             long storedBytes,
             long maxStoredBytes,
-            long freeBytes,
+
             long sizeFloorOffset,
             long damageCount,
             boolean checkpointDue) {}

@@ -76,9 +76,9 @@ public final class EventCopier {
                 "feed_abandoned_gaps", "Ranges of events that were lost on every replica.", () -> abandonedGapCount);
     }
 
-    /** Requests the next chunk, unless the store has no gap or a chunk is in progress. */
+    /** Requests the next chunk, unless the store has no gap or no space, or a chunk is in progress. */
     public void copyMissingEvents() {
-        if (busy || !store.hasGap()) {
+        if (busy || !store.hasGap() || store.isDiskExhausted()) {
             return;
         }
         if (gapOffset != store.getContiguousOffset()) {

@@ -15,6 +15,7 @@ import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
+import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Worker;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -39,6 +40,7 @@ public final class EventStore {
     private static final int CACHE_TO_WRITTEN_RATIO = 32;
 
     private final FeedSettings settings;
+    private final DiskBudget diskBudget;
     private final Worker worker;
     private final Runnable statusListener;
     private final EventCache cache = new EventCache();
@@ -48,7 +50,7 @@ public final class EventStore {
     private final SegmentLog segments;
     private final CopySource copySource;
 
-    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, false);
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, false);
     private boolean opened;
     private long endOffset;
     private long floorOffset;
@@ -63,11 +65,18 @@ public final class EventStore {
     private long unsubmittedBytes;
     private int queuedTaskCount;
     private int queuedRestartCount;
+    private long maxStoredBytes = Long.MAX_VALUE;
+    private boolean spaceLow;
 
     /** Creates the store. {@code statusListener} runs after each task of the worker. */
     public EventStore(
-            Environment environment, FeedSettings settings, boolean servesSnapshots, Runnable statusListener) {
+            Environment environment,
+            FeedSettings settings,
+            DiskBudget diskBudget,
+            boolean servesSnapshots,
+            Runnable statusListener) {
         this.settings = settings;
+        this.diskBudget = diskBudget;
         this.statusListener = statusListener;
         worker = environment.scheduler().createWorker("event-store");
         segments = new SegmentLog(environment.disk(), settings, servesSnapshots);
@@ -107,7 +116,21 @@ public final class EventStore {
 
     /** Returns the lowest retention floor at which the segments fit the size cap and hold every retained event. */
     public long getSizeFloorOffset() {
-        return status.sizeFloorOffset();
+        return status.maxStoredBytes() == maxStoredBytes ? status.sizeFloorOffset() : 0;
+    }
+
+    /** Sets the size cap, and whether expired segments must be deleted at once. */
+    public void setSpaceLimits(long newMaxStoredBytes, boolean newSpaceLow) {
+        if (newMaxStoredBytes != maxStoredBytes || newSpaceLow != spaceLow) {
+            maxStoredBytes = newMaxStoredBytes;
+            spaceLow = newSpaceLow;
+            update(log -> log.setSpaceLimits(newMaxStoredBytes, newSpaceLow), () -> {});
+        }
+    }
+
+    /** Returns whether the disk has no space for further events, applied or copied. */
+    public boolean isDiskExhausted() {
+        return diskBudget.isExhausted();
     }
 
     /** Returns the part of the size cap that {@code eventCount} events of the average stored size use. */
@@ -119,7 +142,8 @@ public final class EventStore {
 
     /** Returns whether the segments have used half of their disk space, which ends before the size cap. */
     public boolean isRunningOutOfSpace() {
-        return status.freeBytes() < Math.min(status.storedBytes(), status.maxStoredBytes() - status.storedBytes());
+        return diskBudget.getFreeBytes()
+                < Math.min(status.storedBytes(), status.maxStoredBytes() - status.storedBytes());
     }
 
     /** Adds the next applied events. */
@@ -224,9 +248,9 @@ public final class EventStore {
         return opened && status.checkpointDue();
     }
 
-    /** Returns whether expired segments, which wait for a checkpoint, exceed a quarter of the size cap. */
+    /** Returns whether expired segments, which wait for a checkpoint, exceed a quarter of the size cap or fill the disk. */
     boolean isDeletionOverdue() {
-        return status.storedBytes() - status.maxStoredBytes() > status.maxStoredBytes() / 4;
+        return spaceLow || status.storedBytes() - status.maxStoredBytes() > status.maxStoredBytes() / 4;
     }
 
     long getWrittenOffset() {

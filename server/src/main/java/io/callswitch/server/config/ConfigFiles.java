@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
@@ -50,6 +51,7 @@ public final class ConfigFiles {
             .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
             .changeDefaultNullHandling(_ -> JsonSetter.Value.forContentNulls(Nulls.FAIL))
             .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+            .addModule(DurationModule.createModule())
             .addModule(new SimpleModule()
                     .addSerializer(Path.class, ToStringSerializer.instance)
                     .addDeserializer(Path.class, new RelativePathDeserializer())
@@ -65,10 +67,14 @@ public final class ConfigFiles {
      * @throws ConfigException if a file is unreadable or the result is invalid
      */
     public static <T> T readFiles(List<Path> files, Object defaults, Class<T> type) {
+        return readFiles(files, ConfigFiles::readTree, defaults, type);
+    }
+
+    static <T> T readFiles(List<Path> files, Function<Path, ObjectNode> treeReader, Object defaults, Class<T> type) {
         ObjectNode merged = toTree(defaults);
         SequencedMap<Path, ObjectNode> treesByFile = new LinkedHashMap<>();
         for (Path file : files) {
-            ObjectNode tree = readTree(file);
+            ObjectNode tree = treeReader.apply(file);
             treesByFile.put(file, tree);
             mergeTree(merged, tree);
         }

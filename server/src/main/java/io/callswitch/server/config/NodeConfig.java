@@ -5,16 +5,26 @@ import static io.callswitch.server.config.InvalidKeyException.checkPresent;
 import static io.callswitch.server.config.InvalidKeyException.checkRange;
 
 import io.callswitch.node.NodeSettings;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
+import tools.jackson.databind.node.ObjectNode;
 
-/** The content of {@code node.yaml}. {@code docs/configuration.md} describes each key. */
+/**
+ * The content of {@code node.yaml}, after {@link KeyAliases}. {@code docs/configuration.md} describes each key.
+ *
+ * @param clusterSettings this node's seeds of the replicated settings
+ * @param internal the modules' own sizes and timeouts, which tests shrink; their names are not a public interface
+ */
 public record NodeConfig(
         String nodeId,
         List<NodeRole> roles,
@@ -28,23 +38,26 @@ public record NodeConfig(
         Quotas quotas,
         Threads threads,
         Level logLevel,
-        NodeSettings settings) {
+        Map<String, String> clusterSettings,
+        NodeSettings internal) {
     public static final String NODE_ID_RULE =
             "must have 1 to 64 letters, digits, '.', '_' or '-', and start with a letter or digit";
 
     private static final Pattern NODE_ID_SYNTAX = Pattern.compile("[A-Za-z0-9][\\w.-]{0,63}");
     private static final int MIN_SECRET_LENGTH = 32;
-    private static final long MAX_TIMEOUT_MILLIS = 600_000;
-    private static final long MAX_CYCLE_INTERVAL_MICROS = 50_000;
+    private static final Duration MIN_REQUEST_TIMEOUT = Duration.ofMillis(100);
+    private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration MAX_CYCLE_INTERVAL = Duration.ofMillis(50);
 
     public NodeConfig {
         checkPresent(nodeId, "node_id");
         checkKey(isValidNodeId(nodeId), "node_id", NODE_ID_RULE);
         checkKey(!roles.isEmpty(), "roles", "must list at least one of switch, sequencer and gateway");
         checkPresent(dataDir, "data_dir");
-        ConfigFiles.toTree(settings)
+        var _ = parseSeeds(clusterSettings);
+        ConfigFiles.toTree(internal)
                 .forEachEntry((module, section) -> section.forEachEntry((key, value) ->
-                        checkKey(value.asDouble(0) >= 0, "settings." + module + "." + key, "must not be negative")));
+                        checkKey(value.asDouble(0) >= 0, "internal." + module + "." + key, "must not be negative")));
         if (tls != null) {
             checkPresent(tls.caCertificate(), "tls.ca_certificate");
             checkPresent(tls.certificate(), "tls.certificate");
@@ -62,9 +75,9 @@ public record NodeConfig(
                 "roles",
                 List.of(),
                 "cluster",
-                Map.of("min_trunk_key_versions", Map.of(), "shard_count", 0, "seeds", Map.of()),
+                Map.of("min_trunk_key_versions", Map.of(), "seeds", Map.of()),
                 "http",
-                new Http(new HostPort("127.0.0.1", 7401), List.of(), 5000, 50_000),
+                new Http(new HostPort("127.0.0.1", 7401), List.of(), Duration.ofSeconds(5), 50_000),
                 "peer",
                 new Peer(new HostPort("127.0.0.1", 7402), Map.of()),
                 "allow_plaintext",
@@ -74,12 +87,32 @@ public record NodeConfig(
                 "quotas",
                 new Quotas(10_000, 10_000),
                 "threads",
-                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), 0, 0, 1000),
+                new Threads(
+                        Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
+                        Duration.ZERO,
+                        Duration.ZERO,
+                        Duration.ofMillis(1)),
                 "log_level",
                 Level.INFO,
-                "settings",
+                "internal",
                 NodeSettings.createDefault());
-        return ConfigFiles.readFiles(files, defaults, NodeConfig.class);
+        ObjectNode defaultTree = ConfigFiles.toTree(defaults);
+        defaultTree.putObject("cluster_settings");
+        return ConfigFiles.readFiles(files, KeyAliases::readTree, defaultTree, NodeConfig.class);
+    }
+
+    public ClusterSettings getSettingSeeds() {
+        return parseSeeds(clusterSettings);
+    }
+
+    private static ClusterSettings parseSeeds(Map<String, String> textsByKey) {
+        Map<ClusterSetting, Long> values = new EnumMap<>(ClusterSetting.class);
+        textsByKey.forEach((key, text) -> {
+            String path = "cluster_settings." + key;
+            ClusterSetting setting = InvalidKeyException.parseKey(path, () -> ClusterSetting.parseKey(key));
+            values.put(setting, InvalidKeyException.parseKey(path, () -> setting.parseValue(text)));
+        });
+        return new ClusterSettings(values);
     }
 
     public static boolean isValidNodeId(String nodeId) {
@@ -92,16 +125,14 @@ public record NodeConfig(
             String secret,
             String trunkSecret,
             Map<String, Integer> minTrunkKeyVersions,
-            int shardCount,
+
             Map<String, HostPort> seeds) {
-        public static final int MAX_SHARD_COUNT = 4096;
 
         public Cluster {
             checkPresent(id, "id");
             checkSecret(secret, "secret");
             checkSecret(trunkSecret, "trunk_secret");
             checkKey(!trunkSecret.equals(secret), "trunk_secret", "must differ from cluster.secret");
-            checkRange(shardCount, 1, MAX_SHARD_COUNT, "shard_count");
         }
 
         private static void checkSecret(String secret, String key) {
@@ -119,7 +150,7 @@ public record NodeConfig(
     }
 
     /** The listener for applications. */
-    public record Http(HostPort listen, List<String> corsOrigins, long requestTimeoutMs, int maxConnections) {
+    public record Http(HostPort listen, List<String> corsOrigins, Duration requestTimeout, int maxConnections) {
         public Http {
             for (String origin : corsOrigins) {
                 checkKey(
@@ -127,7 +158,7 @@ public record NodeConfig(
                         "cors_origins",
                         "expected \"*\" or scheme://host[:port] with no path, but found \"" + origin + "\"");
             }
-            checkRange(requestTimeoutMs, 100, MAX_TIMEOUT_MILLIS, "request_timeout_ms");
+            checkRange(requestTimeout, MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT, "request_timeout");
             checkRange(maxConnections, 1, Integer.MAX_VALUE, "max_connections");
         }
     }
@@ -145,15 +176,12 @@ public record NodeConfig(
 
     /** The thread count of a gateway, and the pacing of each kind of thread. */
     public record Threads(
-            int deliveryCount,
-            long coreCycleIntervalMicros,
-            long deliveryCycleIntervalMicros,
-            long roundIntervalMicros) {
+            int deliveryCount, Duration coreCycleInterval, Duration deliveryCycleInterval, Duration roundInterval) {
         public Threads {
             checkRange(deliveryCount, 1, 256, "delivery_count");
-            checkRange(roundIntervalMicros, 0, MAX_CYCLE_INTERVAL_MICROS, "round_interval_micros");
-            checkRange(coreCycleIntervalMicros, 0, MAX_CYCLE_INTERVAL_MICROS, "core_cycle_interval_micros");
-            checkRange(deliveryCycleIntervalMicros, 0, MAX_CYCLE_INTERVAL_MICROS, "delivery_cycle_interval_micros");
+            checkRange(roundInterval, Duration.ZERO, MAX_CYCLE_INTERVAL, "round_interval");
+            checkRange(coreCycleInterval, Duration.ZERO, MAX_CYCLE_INTERVAL, "core_cycle_interval");
+            checkRange(deliveryCycleInterval, Duration.ZERO, MAX_CYCLE_INTERVAL, "delivery_cycle_interval");
         }
     }
 }

@@ -17,7 +17,6 @@ import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.shard.CallView;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulatedNode;
-import io.callswitch.simulation.cluster.SimulationSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -125,7 +124,7 @@ public final class ApiClient {
     private boolean isPossible(ErrorCode code) {
         return switch (code) {
             case CALL_NOT_FOUND, REQUEST_ID_CONFLICT -> false;
-            case REQUEST_EXPIRED -> SimulationSettings.hasShortOutcomeRetention(cluster.getSettings());
+            case REQUEST_EXPIRED -> cluster.getSettings().hasShortOutcomeRetention();
             default -> true;
         };
     }

@@ -12,7 +12,6 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.cluster.SimulatedCluster;
-import io.callswitch.simulation.cluster.SimulationSettings;
 import io.callswitch.testkit.Simulation;
 import java.util.Map;
 import java.util.Objects;
@@ -180,8 +179,8 @@ public final class SimulatedConsumer {
     }
 
     private boolean canExpire() {
-        return SimulationSettings.hasSmallFeedCap(cluster.getSettings())
-                || (mode == Mode.EPHEMERAL && SimulationSettings.hasShortFeedRetention(cluster.getSettings()));
+        return cluster.getSettings().hasSmallFeedCap()
+                || (mode == Mode.EPHEMERAL && cluster.getSettings().hasShortFeedRetention());
     }
 
     /** How a consumer keeps its position. */

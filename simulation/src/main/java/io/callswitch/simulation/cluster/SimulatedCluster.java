@@ -8,7 +8,6 @@ import io.callswitch.checker.Verdict;
 import io.callswitch.feed.Feed;
 import io.callswitch.node.Genesis;
 import io.callswitch.node.Node;
-import io.callswitch.node.NodeSettings;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.runtime.Scheduler;
@@ -32,7 +31,7 @@ public final class SimulatedCluster {
 
     private final Simulation simulation;
     private final int shardCount;
-    private final NodeSettings settings;
+    private final SimulationSettings settings;
     private final Checker checker =
             new Checker(new CheckerSettings(CHECKER_WINDOW, CHECKER_WINDOW, CHECKER_WINDOW, CHECKER_WINDOW));
     private final FeedHistory history = new FeedHistory(checker);
@@ -41,14 +40,15 @@ public final class SimulatedCluster {
     private final List<String> trace = new ArrayList<>();
 
     /** Writes the genesis records and starts every node. */
-    public SimulatedCluster(Simulation simulation, ClusterLayout layout, NodeSettings settings) {
+    public SimulatedCluster(Simulation simulation, ClusterLayout layout, SimulationSettings settings) {
         this.simulation = simulation;
         this.shardCount = layout.shardCount();
         this.settings = settings;
         layout.nodeRoles().forEach(this::addNode);
         var genesis =
                 new Genesis(nodes.stream().map(SimulatedNode::getMember).toList(), shardCount, List.of(), getRandom());
-        nodes.forEach(node -> genesis.writeNode(node.getId(), node.getMachine().getDisk(), settings.storage()));
+        nodes.forEach(node -> genesis.writeNode(
+                node.getId(), node.getMachine().getDisk(), settings.node().storage()));
         nodes.forEach(SimulatedNode::startIfStopped);
         addTrace("start " + nodes + " with " + shardCount + " shards");
     }
@@ -65,7 +65,7 @@ public final class SimulatedCluster {
         return values.get(getRandom().nextInt(values.size()));
     }
 
-    public NodeSettings getSettings() {
+    public SimulationSettings getSettings() {
         return settings;
     }
 
@@ -165,7 +165,7 @@ public final class SimulatedCluster {
         List<Scheduler> deliverySchedulers = roles.contains(Role.GATEWAY)
                 ? List.of(process.createScheduler(), process.createScheduler())
                 : List.of();
-        var node = new Node(process.getEnvironment(), roles, shardCount, settings, deliverySchedulers);
+        var node = new Node(process.getEnvironment(), roles, settings.cluster(), settings.node(), deliverySchedulers);
         Feed feed = node.getFeed();
         if (feed != null) {
             feed.addListener(history);

@@ -4,36 +4,34 @@ import io.callswitch.controller.ControllerSettings;
 import io.callswitch.delivery.DeliverySettings;
 import io.callswitch.feed.FeedSettings;
 import io.callswitch.node.NodeSettings;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.storage.StorageSettings;
 import java.util.random.RandomGenerator;
 
-/** Node settings whose sizes are so small that a few hundred events reach snapshots, new segments and cache misses. */
-public final class SimulationSettings {
+/** Settings whose sizes are so small that a few hundred events reach snapshots, new segments and cache misses. */
+public record SimulationSettings(NodeSettings node, ClusterSettings cluster) {
     public static final long SECOND_MICROS = 1_000_000;
 
     private static final int KIB = 1024;
 
-    private SimulationSettings() {}
-
     /** Returns small sizes with the production timeouts, quotas and retention. */
-    public static NodeSettings createSmall() {
+    public static SimulationSettings createSmall() {
         FeedSettings feed = FeedSettings.createDefault();
-        return combineSettings(
-                ControllerSettings.createDefault(), ShardSettings.createDefault(), feed, feed.maxHoldbackBytes());
+        return combineSettings(ClusterSettings.DEFAULTS, ShardSettings.createDefault(), feed, feed.maxHoldbackBytes());
     }
 
     /** Also shrinks a random subset of the timeouts, quotas and retention periods. */
-    public static NodeSettings drawSettings(RandomGenerator random) {
-        ControllerSettings controller = ControllerSettings.createDefault();
+    public static SimulationSettings drawSettings(RandomGenerator random) {
+        ClusterSettings cluster = ClusterSettings.DEFAULTS;
         if (random.nextInt(3) == 0) {
-            controller = controller.withLostNodeTimeoutMicros(SECOND_MICROS);
+            cluster = cluster.withValue(ClusterSetting.LOST_NODE_TIMEOUT, SECOND_MICROS);
         }
         ShardSettings shard = ShardSettings.createDefault();
         if (random.nextInt(5) == 0) {
-            shard = shard.withRetention(new ShardSettings.Retention(
-                    3 * SECOND_MICROS, shard.retention().creationMicros()));
+            cluster = cluster.withValue(ClusterSetting.REQUEST_ID_LIFETIME, 3 * SECOND_MICROS);
         }
         if (random.nextInt(5) == 0) {
             ShardSettings.Limits limits = shard.limits();
@@ -48,40 +46,42 @@ public final class SimulationSettings {
                     .withOverload(new ShardSettings.Overload(2000, 10_000, 1, 0));
         }
         if (random.nextInt(5) == 0) {
-            shard = shard.withTrunkTimeoutMicros(2 * SECOND_MICROS);
+            cluster = cluster.withValue(ClusterSetting.TRUNK_TIMEOUT, 2 * SECOND_MICROS);
         }
         FeedSettings feed = FeedSettings.createDefault();
-        feed = feed.withRetention(
-                random.nextInt(3) == 0 ? 2 * SECOND_MICROS : feed.retentionMicros(),
-                random.nextInt(4) == 0 ? 24 * KIB : feed.maxStoredBytes());
-        return combineSettings(controller, shard, feed, random.nextBoolean() ? KIB : feed.maxHoldbackBytes());
+        if (random.nextInt(3) == 0) {
+            cluster = cluster.withValue(ClusterSetting.EVENT_RETENTION, 2 * SECOND_MICROS);
+        }
+        if (random.nextInt(4) == 0) {
+            cluster = cluster.withValue(ClusterSetting.MAX_EVENT_STORAGE, 24 * KIB);
+        }
+        return combineSettings(cluster, shard, feed, random.nextBoolean() ? KIB : feed.maxHoldbackBytes());
     }
 
     /** Returns whether closed calls and their outcomes can expire during a run. */
-    public static boolean hasShortOutcomeRetention(NodeSettings settings) {
-        return !settings.shard()
-                .retention()
-                .equals(ShardSettings.createDefault().retention());
+    public boolean hasShortOutcomeRetention() {
+        return cluster.isExplicit(ClusterSetting.REQUEST_ID_LIFETIME);
     }
 
     /** Returns whether the size cap can expire a subscription's cursor during a run. */
-    public static boolean hasSmallFeedCap(NodeSettings settings) {
-        return settings.feed().maxStoredBytes() < FeedSettings.createDefault().maxStoredBytes();
+    public boolean hasSmallFeedCap() {
+        return cluster.isExplicit(ClusterSetting.MAX_EVENT_STORAGE);
     }
 
     /** Returns whether acknowledged events can expire by age during a run. */
-    public static boolean hasShortFeedRetention(NodeSettings settings) {
-        return settings.feed().retentionMicros() < FeedSettings.createDefault().retentionMicros();
+    public boolean hasShortFeedRetention() {
+        return cluster.isExplicit(ClusterSetting.EVENT_RETENTION);
     }
 
-    private static NodeSettings combineSettings(
-            ControllerSettings controller, ShardSettings shard, FeedSettings feed, long maxHoldbackBytes) {
-        return new NodeSettings(
+    private static SimulationSettings combineSettings(
+            ClusterSettings cluster, ShardSettings shard, FeedSettings feed, long maxHoldbackBytes) {
+        var node = new NodeSettings(
                 StorageSettings.createSmall(),
                 ReplicationSettings.createSmall(),
-                controller,
+                ControllerSettings.createDefault(),
                 shard,
                 feed.withSizes(8 * KIB, KIB, 8 * KIB, maxHoldbackBytes),
                 DeliverySettings.createSmall());
+        return new SimulationSettings(node, cluster);
     }
 }

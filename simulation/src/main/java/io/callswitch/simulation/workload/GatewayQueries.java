@@ -15,7 +15,6 @@ import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.client.ClientNetwork;
 import io.callswitch.simulation.cluster.FeedHistory;
 import io.callswitch.simulation.cluster.SimulatedCluster;
-import io.callswitch.simulation.cluster.SimulationSettings;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -52,8 +51,8 @@ final class GatewayQueries {
 
     void verifyJournal(String callId) {
         int minEventCount = getJournal(callId).size();
-        boolean mayExpire = SimulationSettings.hasSmallFeedCap(cluster.getSettings())
-                || SimulationSettings.hasShortFeedRetention(cluster.getSettings());
+        boolean mayExpire =
+                cluster.getSettings().hasSmallFeedCap() || cluster.getSettings().hasShortFeedRetention();
         this.<Journal>sendQuery(
                 (queries, onResult) -> queries.readJournal(callId, 0, Integer.MAX_VALUE, onResult), result -> {
                     boolean valid = switch (result) {

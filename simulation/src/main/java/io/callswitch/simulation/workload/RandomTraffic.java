@@ -192,7 +192,7 @@ public final class RandomTraffic {
         for (RelatedCall source : event.getSourcesList()) {
             closeCall(source.getCallId());
             Command success = lastSuccessesByCallId.remove(source.getCallId());
-            if (success != null && !SimulationSettings.hasShortOutcomeRetention(cluster.getSettings())) {
+            if (success != null && !cluster.getSettings().hasShortOutcomeRetention()) {
                 String successorId = cluster.pickRandom(event.getTargetsList()).getCallId();
                 lastSuccessesByCallId.put(successorId, success);
                 scheduleRepeat(successorId, success);

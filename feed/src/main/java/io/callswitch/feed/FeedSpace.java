@@ -1,0 +1,143 @@
+package io.callswitch.feed;
+
+import io.callswitch.feed.proto.FeedMessage;
+import io.callswitch.feed.proto.SpaceLimit;
+import io.callswitch.feed.proto.SpaceReport;
+import io.callswitch.feed.store.EventStore;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Quantity;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.Replication;
+import io.callswitch.runtime.DiskBudget;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one replica's events within its disk. Replicas report their disks to the leader, which derives the size cap and
+ * the admission of new events from a majority of the voters. Neither therefore depends on which voter leads, and one
+ * small or full disk costs only its own replica. A lack of free space never expires an event.
+ */
+final class FeedSpace {
+    private static final int TICKS_PER_REPORT = 10;
+
+    /** A voter that has not reported must not lower the cap. */
+    private static final SpaceReport UNKNOWN_DISK =
+            SpaceReport.newBuilder().setTotalBytes(Quantity.UNLIMITED).build();
+
+    private final Replication replication;
+    private final ClusterView cluster;
+    private final DiskBudget budget;
+    private final EventStore store;
+    private final BiConsumer<String, FeedMessage> sendMessage;
+    private final Map<String, SpaceReport> reportsByNodeId = new HashMap<>();
+    private @Nullable String leaderId;
+    private SpaceReport sentReport = UNKNOWN_DISK;
+    private int ticksSinceReport;
+    private long majorityDiskBytes = Quantity.UNLIMITED;
+    private boolean majorityLow;
+
+    FeedSpace(
+            Replication replication,
+            ClusterView cluster,
+            DiskBudget budget,
+            EventStore store,
+            BiConsumer<String, FeedMessage> sendMessage) {
+        this.replication = replication;
+        this.cluster = cluster;
+        this.budget = budget;
+        this.store = store;
+        this.sendMessage = sendMessage;
+    }
+
+    /** Returns whether a leader must leave new events in their shards' backlogs. */
+    boolean isRefusingEvents() {
+        return majorityLow || budget.isExhausted();
+    }
+
+    void onTick(ReplicatedLog log) {
+        sendReportIfDue();
+        majorityLow = false;
+        if (log.isLeader()) {
+            evaluateVoters(log);
+        }
+        store.setSpaceLimits(computeMaxStoredBytes(), budget.isLow());
+        if (budget.isExhausted()) {
+            // If a majority is exhausted, the leader cannot commit the floor that a lowered cap calls for.
+            store.removeThrough(store.getSizeFloorOffset());
+        }
+    }
+
+    /** Runs on the leader. {@code storedFloorOffset} is the committed retention floor, as an offset of the store. */
+    void handleReport(String senderId, SpaceReport report, long storedFloorOffset) {
+        reportsByNodeId.put(senderId, report);
+        var limit =
+                SpaceLimit.newBuilder().setMajorityDiskBytes(majorityDiskBytes).setFloorOffset(storedFloorOffset);
+        sendMessage.accept(
+                senderId, FeedMessage.newBuilder().setSpaceLimit(limit).build());
+    }
+
+    /** An exhausted replica appends no entry, so this message is how it learns what it may delete. */
+    void handleLimit(SpaceLimit limit, long storedEndOffset) {
+        majorityDiskBytes = limit.getMajorityDiskBytes();
+        if (budget.isExhausted()) {
+            store.removeThrough(Math.min(limit.getFloorOffset(), storedEndOffset));
+        }
+    }
+
+    private void sendReportIfDue() {
+        String currentLeaderId = replication.getLeaderId(Groups.FEED);
+        if (!Objects.equals(currentLeaderId, leaderId)) {
+            leaderId = currentLeaderId;
+            reportsByNodeId.clear();
+            sentReport = UNKNOWN_DISK;
+            majorityDiskBytes = Quantity.UNLIMITED;
+        }
+        SpaceReport report = SpaceReport.newBuilder()
+                .setTotalBytes(budget.getTotalBytes())
+                .setLow(budget.isLow())
+                .build();
+        if (currentLeaderId != null && (++ticksSinceReport >= TICKS_PER_REPORT || !report.equals(sentReport))) {
+            ticksSinceReport = 0;
+            sentReport = report;
+            sendMessage.accept(
+                    currentLeaderId,
+                    FeedMessage.newBuilder().setSpaceReport(report).build());
+        }
+    }
+
+    private void evaluateVoters(ReplicatedLog log) {
+        List<String> voterIds = log.getMembers().stream()
+                .filter(ReplicatedLog.MemberStatus::voter)
+                .map(ReplicatedLog.MemberStatus::nodeId)
+                .toList();
+        int minorityCount = (voterIds.size() - 1) / 2;
+        majorityDiskBytes = voterIds.stream()
+                .mapToLong(id -> getReport(id).getTotalBytes())
+                .sorted()
+                .toArray()[minorityCount];
+        long unusableCount = voterIds.stream()
+                .filter(id -> getReport(id).getLow() || !replication.isReachable(id))
+                .count();
+        majorityLow = unusableCount > minorityCount
+                && voterIds.stream().anyMatch(id -> getReport(id).getLow());
+    }
+
+    private SpaceReport getReport(String nodeId) {
+        return reportsByNodeId.getOrDefault(nodeId, UNKNOWN_DISK);
+    }
+
+    private long computeMaxStoredBytes() {
+        if (!cluster.hasCurrentSettings()) {
+            return Quantity.UNLIMITED;
+        }
+        return Math.min(
+                cluster.getSettings().getValue(ClusterSetting.MAX_EVENT_STORAGE),
+                majorityDiskBytes / 100 * cluster.getSettings().getValue(ClusterSetting.MAX_EVENT_DISK_PERCENT));
+    }
+}

@@ -1,0 +1,54 @@
+package io.callswitch.feed;
+
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.proto.ClusterNode;
+import java.util.List;
+
+/** Stands in for the controller of a cluster with no shards. */
+final class SettingsView implements ClusterView {
+    private ClusterSettings settings = ClusterSettings.DEFAULTS;
+    private boolean current = true;
+
+    void setValue(ClusterSetting setting, long value) {
+        settings = settings.withValue(setting, value);
+    }
+
+    void setCurrent(boolean newCurrent) {
+        current = newCurrent;
+    }
+
+    @Override
+    public ClusterSettings getSettings() {
+        return settings;
+    }
+
+    @Override
+    public boolean hasCurrentSettings() {
+        return current;
+    }
+
+    @Override
+    public int getShardCount() {
+        return 0;
+    }
+
+    @Override
+    public List<ClusterNode> getNodes() {
+        return List.of();
+    }
+
+    @Override
+    public boolean isOnline() {
+        return true;
+    }
+
+    @Override
+    public boolean isDraining() {
+        return false;
+    }
+
+    @Override
+    public void addChangeListener(Runnable listener) {}
+}
