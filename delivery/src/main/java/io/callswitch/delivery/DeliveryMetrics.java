@@ -11,6 +11,8 @@ final class DeliveryMetrics {
     final LongAdder liveStreams;
     final LongAdder blockedStreams;
     final LongAdder cachedBytes;
+    final LongAdder responseBytes;
+    final LongAdder queryRefusals;
     final LongAdder deliveredEvents;
     final LongAdder writes;
     final LongAdder rounds;
@@ -32,6 +34,10 @@ final class DeliveryMetrics {
         liveStreams = createGauge(metrics, "live_streams", "Streams that have no backlog.");
         blockedStreams = createGauge(metrics, "blocked_streams", "Streams that wait for their consumer.");
         cachedBytes = createGauge(metrics, "cached_bytes", "Encoded size of the cached catch-up pages.");
+        responseBytes = createGauge(
+                metrics, "response_bytes", "Size of the snapshots and pages that clients have yet to receive.");
+        queryRefusals =
+                createCounter(metrics, "query_refusals", "Snapshots and pages refused at an application's limits.");
         deliveredEvents = createCounter(metrics, "events", "Events sent to consumers.");
         writes = createCounter(metrics, "writes", "Batches of events sent to consumers.");
         rounds = createCounter(metrics, "rounds", "Rounds of live writes.");

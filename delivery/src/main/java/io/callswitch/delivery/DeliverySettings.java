@@ -20,7 +20,8 @@ import io.callswitch.feed.FeedSettings;
  * @param catchUpJsonBytesPerCycle the JSON that they send in one cycle, together
  * @param pauseAckedOffsets the count of acknowledged offsets above a cursor at which new delivery pauses. It is below
  *     the feed's limit, so that the events already delivered can still be acknowledged.
- * @param maxPendingQueries the limit on running snapshot requests, and on running journal requests
+ * @param maxPendingQueries the limit on one application's unanswered requests of each kind: snapshots, journals and subscription lists
+ * @param maxResponseBytes the size of the results of each kind that a gateway holds for clients, of which one application gets half
  */
 public record DeliverySettings(
         int maxStreams,
@@ -36,7 +37,8 @@ public record DeliverySettings(
         int catchUpEventsPerCycle,
         int catchUpJsonBytesPerCycle,
         int pauseAckedOffsets,
-        int maxPendingQueries) {
+        int maxPendingQueries,
+        int maxResponseBytes) {
     /** Returns the size from which a live page is worth encoding on a worker, once for all loops. */
     int getLargePageBytes() {
         return roundBytes / 12;
@@ -57,7 +59,8 @@ public record DeliverySettings(
                 /* catchUpEventsPerCycle= */ 4096,
                 /* catchUpJsonBytesPerCycle= */ 256 << 10,
                 /* pauseAckedOffsets= */ FeedSettings.createDefault().maxAckedOffsets() / 2,
-                /* maxPendingQueries= */ 256);
+                /* maxPendingQueries= */ 2048,
+                /* maxResponseBytes= */ 256 << 20);
     }
 
     /** Returns limits that a few events and streams reach, for the simulation. */
@@ -76,6 +79,7 @@ public record DeliverySettings(
                 /* catchUpEventsPerCycle= */ 16,
                 /* catchUpJsonBytesPerCycle= */ 2 << 10,
                 /* pauseAckedOffsets= */ 16,
-                /* maxPendingQueries= */ 4);
+                /* maxPendingQueries= */ 4,
+                /* maxResponseBytes= */ 64 << 10);
     }
 }

@@ -35,7 +35,7 @@ public final class Gateway {
                         scheduler, new FeedClient(feed, core, scheduler), settings, schedulers.size(), metrics))
                 .map(context -> new DeliveryLoop(context, registry, feed.getEndOffset()))
                 .toList();
-        queries = new CallQueries(core, feed, settings);
+        queries = new CallQueries(core, feed, settings, metrics);
         feed.addListener(registry);
         feed.addListener(new EventDispatcher(core, feed, loops, settings, metrics));
     }

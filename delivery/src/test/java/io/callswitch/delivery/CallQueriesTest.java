@@ -31,10 +31,12 @@ class CallQueriesTest {
         Filter filter =
                 Filter.newBuilder().addCallIds("c1").addTypes("leg.hangup").build();
 
-        Result<CallQueries.Snapshot> snapshot =
-                node.waitForResult(callback -> queries.readSnapshot(filter, CallSearch.ALL, callback));
+        Result<Lease<CallQueries.Snapshot>> snapshot =
+                node.waitForResult(callback -> queries.readSnapshot("crm", filter, CallSearch.ALL, 10, callback));
 
-        assertThat(snapshot).isEqualTo(Result.of(new CallQueries.Snapshot(1, List.of(successor))));
+        assertThat(snapshot.map(Lease::value))
+                .extracting("value.offset", "value.calls")
+                .containsExactly(1L, List.of(successor));
     }
 
     @Test
@@ -43,16 +45,66 @@ class CallQueriesTest {
         node.publishEvents("sales", 5);
         List<Result<Integer>> results = new ArrayList<>();
         Runnable query = () -> queries.readJournal(
+                "crm",
                 "sales",
                 2,
                 10,
-                result -> results.add(result.map(journal -> journal.events().size())));
+                result -> results.add(
+                        result.map(journal -> journal.value().events().size())));
         IntStream.rangeClosed(0, limit).forEach(_ -> query.run());
         node.runBriefly();
         node.runOnCore(query);
 
         assertThat(results.removeFirst()).extracting("problem.code").isEqualTo(ErrorCode.OVERLOADED);
         assertThat(results).isEqualTo(Collections.nCopies(limit + 1, Result.of(3)));
+    }
+
+    @Test
+    void sharesOneSnapshotBetweenEqualRequestsUntilTheNextEvent() {
+        node.feed.liveCalls.add(createLiveCall("c1"));
+        CallQueries.Snapshot first = leaseSnapshot();
+
+        assertThat(leaseSnapshot()).isSameAs(first);
+        assertThat(node.getMetric("response_bytes")).isEqualTo((double) first.byteCount());
+        node.feed.commitWithoutApplying(() -> node.feed.appendEvents(node.createEvents("sales", 1)));
+        assertThat(leaseSnapshot().offset()).isEqualTo(1);
+    }
+
+    @Test
+    void holdsUnreadResponsesWithinTheBudgetAndDelaysOnlyTheirApplication() {
+        node.publishEvents("sales", 100);
+        List<Result<Lease<CallQueries.Journal>>> results = new ArrayList<>();
+        for (int afterSequence = 0; afterSequence == results.size() && afterSequence < 90; afterSequence++) {
+            queries.readJournal("archive", "sales", afterSequence, 10, results::add);
+            node.runBriefly();
+        }
+        int leaseCount = results.size();
+        int maxBytes = DeliverySettings.createSmall().maxResponseBytes();
+
+        assertThat(node.getMetric("response_bytes")).isBetween(0.5 * maxBytes, 0.6 * maxBytes);
+        queries.readJournal("crm", "sales", 0, 10, results::add);
+        node.runBriefly();
+        assertThat(results).hasSize(leaseCount + 1).allMatch(Result.Success.class::isInstance);
+        node.simulation.runFor(QueryQueue.WAIT_TIMEOUT_MICROS);
+        assertThat(results.removeLast()).extracting("problem.code").isEqualTo(ErrorCode.OVERLOADED);
+
+        Result<Lease<CallQueries.Journal>> resumed = node.waitForResult(callback -> {
+            queries.readJournal("archive", "sales", 100, 10, callback);
+            node.runBriefly();
+            results.forEach(result -> getValue(result).release().run());
+        });
+        assertThat(resumed).isInstanceOf(Result.Success.class);
+        assertThat(node.getMetric("response_bytes")).isZero();
+    }
+
+    private CallQueries.Snapshot leaseSnapshot() {
+        Result<Lease<CallQueries.Snapshot>> result = node.waitForResult(
+                callback -> queries.readSnapshot("crm", TestGateway.ALL, new CallSearch("C"), 10, callback));
+        return getValue(result).value();
+    }
+
+    private static <T> T getValue(Result<T> result) {
+        return ((Result.Success<T>) result).value();
     }
 
     private static LiveCall createLiveCall(String callId) {

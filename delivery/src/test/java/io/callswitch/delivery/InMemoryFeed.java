@@ -6,6 +6,7 @@ import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.FeedListener.Cause;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.Subscription;
@@ -137,7 +138,10 @@ final class InMemoryFeed implements Feed, Subscriptions {
         completeLater(
                 callback,
                 () -> Result.of(new JournalPage(
-                        entries.stream().limit(maxEvents).toList(), entries.size() > maxEvents, List.of())));
+                        entries.stream().limit(maxEvents).toList(),
+                        entries.size() > maxEvents,
+                        /* truncated= */ false,
+                        List.of())));
     }
 
     @Override

@@ -67,7 +67,8 @@ class LoadTest {
                         SETTINGS.catchUpEventsPerCycle(),
                         SETTINGS.catchUpJsonBytesPerCycle(),
                         SETTINGS.pauseAckedOffsets(),
-                        SETTINGS.maxPendingQueries()));
+                        SETTINGS.maxPendingQueries(),
+                        SETTINGS.maxResponseBytes()));
         node.publishEvents("sales", 1000);
         RecordingSink sink = startStreams(1, ALL, Long.MAX_VALUE).getFirst();
         LiveFanOut fanOut = node.gateway.getLoops().getFirst().getFanOut();

@@ -7,9 +7,13 @@ import java.util.List;
  * Retained events of one call, in sequence order.
  *
  * @param hasMore whether a later event of the call is stored
+ * @param truncated whether the feed lacks an event between the requested sequence and the end of this page
  * @param successors the calls that replaced this one by a join or split; set on the last page only
  */
-public record JournalPage(List<Entry> entries, boolean hasMore, List<String> successors) {
+public record JournalPage(List<Entry> entries, boolean hasMore, boolean truncated, List<String> successors) {
+    /** A page ends with the event that reaches this encoded size. */
+    public static final int MAX_BYTES = 512 << 10;
+
     /** An encoded {@code Event} and its offset. */
     public record Entry(long offset, ByteString event) {}
 }

@@ -6,13 +6,11 @@ import io.callswitch.protocol.proto.Leg;
 import java.util.Locale;
 
 /** Finds a text, ignoring case, within a call's ids, numbers, queue, agents and attribute values. */
-public final class CallSearch {
+public record CallSearch(String lowerCaseText) {
     public static final CallSearch ALL = new CallSearch("");
 
-    private final String lowerCaseText;
-
-    public CallSearch(String text) {
-        lowerCaseText = text.toLowerCase(Locale.ROOT);
+    public CallSearch {
+        lowerCaseText = lowerCaseText.toLowerCase(Locale.ROOT);
     }
 
     public boolean matchesAll() {

@@ -40,7 +40,7 @@ public record OffsetMap(OffsetHistory history) {
         List<JournalPage.Entry> entries = page.entries().stream()
                 .map(entry -> new JournalPage.Entry(toPublic(entry.offset()), entry.event()))
                 .toList();
-        return new JournalPage(entries, page.hasMore(), page.successors());
+        return new JournalPage(entries, page.hasMore(), page.truncated(), page.successors());
     }
 
     public LiveCallsSnapshot toPublicSnapshot(LiveCallsSnapshot snapshot) {

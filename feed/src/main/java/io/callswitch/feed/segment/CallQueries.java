@@ -29,12 +29,15 @@ public final class CallQueries {
         List<JournalPage.Entry> entries = new ArrayList<>();
         List<String> successors = List.of();
         boolean found = false;
+        long byteCount = 0;
+        long lastSequence = afterSequence;
         for (BlockAddress address : findJournalBlocks(callId, afterSequence)) {
             EventBatch block = address.readBlock().sliceAfter(afterOffset);
             for (int index = 0; index < block.getEventCount(); index++) {
                 EventHeader header = EventHeader.parse(block.getEvent(index));
                 if (header.hasSource(callId)) {
                     found = true;
+                    lastSequence = Math.max(lastSequence, getSourceSequence(header, callId));
                     successors = header.targets().stream()
                             .map(RelatedCall::getCallId)
                             .toList();
@@ -44,9 +47,12 @@ public final class CallQueries {
                 }
                 found = true;
                 if (header.sequence() > afterSequence) {
-                    if (entries.size() == maxEvents) {
-                        return new JournalPage(List.copyOf(entries), true, List.of());
+                    if (entries.size() == maxEvents || byteCount >= JournalPage.MAX_BYTES) {
+                        return new JournalPage(
+                                List.copyOf(entries), true, lastSequence - afterSequence > entries.size(), List.of());
                     }
+                    lastSequence = header.sequence();
+                    byteCount += block.getEvent(index).size();
                     entries.add(new JournalPage.Entry(
                             block.getFirstOffset() + index, Messages.copyField(block.getEvent(index))));
                 }
@@ -55,7 +61,7 @@ public final class CallQueries {
         if (!found) {
             throw new ProblemException(ErrorCode.CALL_NOT_FOUND, "The feed retains no event of call '" + callId + "'");
         }
-        return new JournalPage(List.copyOf(entries), false, successors);
+        return new JournalPage(List.copyOf(entries), false, lastSequence - afterSequence > entries.size(), successors);
     }
 
     /** Returns, ascending, the offsets of each call's events through its sequence in {@code sequences}. */
@@ -92,6 +98,14 @@ public final class CallQueries {
             }
         });
         return offsets;
+    }
+
+    private static long getSourceSequence(EventHeader header, String callId) {
+        return header.sources().stream()
+                .filter(source -> source.getCallId().equals(callId))
+                .findFirst()
+                .orElseThrow()
+                .getLastSequence();
     }
 
     /** Returns the call's blocks, oldest first, from one that begins at or before the first requested sequence. */

@@ -13,6 +13,8 @@ import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SegmentLogTest {
@@ -60,6 +63,7 @@ class SegmentLogTest {
             JournalPage page = queries.readJournal(callId, afterSequence, 7);
             assertThat(page.entries()).hasSize(Math.clamp(200 - afterSequence, 0, 7));
             assertThat(page.hasMore()).isEqualTo(afterSequence < 193);
+            assertThat(page.truncated()).isFalse();
             assertThat(page.successors()).isEqualTo(page.hasMore() ? List.of() : List.of(successorId));
             long expectedSequence = afterSequence;
             for (JournalPage.Entry entry : page.entries()) {
@@ -70,6 +74,52 @@ class SegmentLogTest {
         assertThatThrownBy(() -> queries.readJournal("c0-zzzz", 0, 7))
                 .isInstanceOf(ProblemException.class)
                 .hasMessageContaining("c0-zzzz");
+    }
+
+    @Test
+    void marksAJournalWhoseRequestedEventsHaveExpired() {
+        String callId = script.createCall(0);
+        script.updateCall(callId);
+        script.updateCall(callId);
+        String joinedCallId = script.joinCalls(script.createCall(1), callId);
+        script.splitCall(joinedCallId);
+        SegmentLog log = appendScript(openLog());
+
+        assertThat(new CallQueries(log, 1).readJournal(callId, 0, 1).truncated())
+                .isTrue();
+        assertThat(new CallQueries(log, 1).readJournal(callId, 0, 10).truncated())
+                .isTrue();
+        assertThat(new CallQueries(log, 1).readJournal(callId, 1, 10).truncated())
+                .isFalse();
+        assertThat(new CallQueries(log, 3).readJournal(callId, 2, 10).truncated())
+                .as("only the join is retained")
+                .isTrue();
+        assertThat(new CallQueries(log, 3).readJournal(callId, 3, 10).truncated())
+                .isFalse();
+        assertThat(new CallQueries(log, 3).readJournal(joinedCallId, 0, 1).truncated())
+                .isFalse();
+        assertThat(new CallQueries(log, 3).readJournal(joinedCallId, 0, 10).truncated())
+                .isFalse();
+    }
+
+    @Test
+    void limitsAJournalPageByBytes() {
+        Event.Builder event = Event.newBuilder()
+                .setCallId("c0-1")
+                .setType(EventType.LEG_HELD)
+                .setQueue("q".repeat(JournalPage.MAX_BYTES / 4));
+        SegmentLog log = openLog();
+        log.appendEvents(List.of(new EventBatch(
+                1,
+                IntStream.rangeClosed(1, 6)
+                        .mapToObj(
+                                sequence -> event.setSequence(sequence).build().toByteString())
+                        .toList())));
+
+        JournalPage page = new CallQueries(log, 0).readJournal("c0-1", 0, 1000);
+
+        assertThat(page.entries()).hasSize(4);
+        assertThat(page.hasMore()).isTrue();
     }
 
     @Test

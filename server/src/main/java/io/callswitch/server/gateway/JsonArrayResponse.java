@@ -1,13 +1,16 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.delivery.Lease;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Json;
 import io.callswitch.server.http.StreamConnection;
 import io.callswitch.server.http.StreamListener;
 import java.io.ByteArrayOutputStream;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,68 +23,107 @@ import tools.jackson.core.JsonGenerator;
 final class JsonArrayResponse<T> implements StreamListener {
     private static final int PART_BYTES = 64 << 10;
 
-    private final Iterator<T> elements;
-    private final Function<T, byte[]> renderer;
-    private final ByteArrayOutputStream part = new ByteArrayOutputStream();
-    private @Nullable StreamConnection connection;
+    private final Exchange exchange;
+    private final ResponseWriter writer;
 
-    private JsonArrayResponse(Iterator<T> elements, Function<T, byte[]> renderer) {
-        this.elements = elements;
-        this.renderer = renderer;
+    /** Null after the last part, because the connection can outlive the lease. */
+    private @Nullable Content<T> content;
+
+    private @Nullable StreamConnection connection;
+    private int nextIndex;
+    private boolean turnRequested;
+
+    /** {@code propertyWriter} writes the properties that precede the array. */
+    record Body<T>(
+            Consumer<JsonGenerator> propertyWriter, String arrayName, List<T> elements, Function<T, byte[]> renderer) {
+        private ResponseWriter.Part renderPart(int startIndex) {
+            var json = new ByteArrayOutputStream();
+            if (startIndex == 0) {
+                byte[] emptyBody = Json.writeObject(
+                        propertyWriter.andThen(generator -> Json.writeStrings(generator, arrayName, List.of())));
+                json.write(emptyBody, 0, emptyBody.length - "]}".length());
+            }
+            int index = startIndex;
+            for (; index < elements.size() && json.size() < PART_BYTES; index++) {
+                if (index > 0) {
+                    json.write(',');
+                }
+                json.writeBytes(renderer.apply(elements.get(index)));
+            }
+            if (index == elements.size()) {
+                json.writeBytes(new byte[] {']', '}'});
+            }
+            return new ResponseWriter.Part(json.toByteArray(), index);
+        }
     }
 
-    /**
-     * Must be called on the exchange's scheduler.
-     *
-     * @param propertyWriter writes the properties that precede the array
-     */
-    static <T> void sendResponse(
-            Exchange exchange,
-            Consumer<JsonGenerator> propertyWriter,
-            String arrayName,
-            List<T> elements,
-            Function<T, byte[]> renderer) {
-        byte[] emptyResponse = Json.writeObject(
-                propertyWriter.andThen(generator -> Json.writeStrings(generator, arrayName, List.of())));
-        var response = new JsonArrayResponse<>(elements.iterator(), renderer);
-        response.part.write(emptyResponse, 0, emptyResponse.length - "]}".length());
-        byte[] firstPart = response.renderPart();
-        if (response.elements.hasNext()) {
-            response.connection = exchange.startJsonStream(response);
-            response.writePart(firstPart);
-            response.onWritable();
-        } else {
-            exchange.respondJson(200, firstPart);
+    /** Creates the responses of one route. Thread-safe. */
+    static final class Factory {
+        private final Map<Scheduler, ResponseWriter> writers = new ConcurrentHashMap<>();
+
+        /** Returns a callback for any thread. The result of {@code bodyFunction} must depend only on its argument. */
+        <V, T> Consumer<Result<Lease<V>>> createResponder(Exchange exchange, Function<V, Body<T>> bodyFunction) {
+            ResponseWriter writer = writers.computeIfAbsent(exchange.getScheduler(), ResponseWriter::new);
+            return Responders.createResponder(
+                    exchange,
+                    lease -> new JsonArrayResponse<>(exchange, writer, lease, bodyFunction.apply(lease.value()))
+                            .onWritable());
         }
+    }
+
+    private record Content<T>(Lease<?> lease, Body<T> body) {}
+
+    private JsonArrayResponse(Exchange exchange, ResponseWriter writer, Lease<?> lease, Body<T> body) {
+        this.exchange = exchange;
+        this.writer = writer;
+        content = new Content<>(lease, body);
+        writer.retainParts(lease.value());
     }
 
     @Override
     public void onWritable() {
-        while (elements.hasNext() && Objects.requireNonNull(connection).isWritable()) {
-            writePart(renderPart());
+        if (content != null && !turnRequested) {
+            turnRequested = true;
+            writer.requestTurn(exchange.getPrincipal().application(), this::writeNextPart);
         }
     }
 
-    private byte[] renderPart() {
-        while (elements.hasNext() && part.size() < PART_BYTES) {
-            part.writeBytes(renderer.apply(elements.next()));
-            if (elements.hasNext()) {
-                part.write(',');
+    @Override
+    public void onClosed() {
+        releaseContent();
+    }
+
+    private void writeNextPart() {
+        turnRequested = false;
+        if (content == null) {
+            return;
+        }
+        ResponseWriter.Part part = writer.obtainPart(content.lease().value(), nextIndex, content.body()::renderPart);
+        nextIndex = part.endIndex();
+        boolean last = nextIndex == content.body().elements().size();
+        if (last) {
+            releaseContent();
+        }
+        if (connection == null) {
+            if (last) {
+                exchange.respondJson(200, part.json());
+                return;
             }
+            connection = exchange.startJsonStream(this);
         }
-        if (!elements.hasNext()) {
-            part.writeBytes(new byte[] {']', '}'});
+        connection.write(connection.getAllocator().ioBuffer(part.json().length).writeBytes(part.json()));
+        if (last) {
+            connection.close();
+        } else if (connection.isWritable()) {
+            onWritable();
         }
-        byte[] bytes = part.toByteArray();
-        part.reset();
-        return bytes;
     }
 
-    private void writePart(byte[] bytes) {
-        StreamConnection output = Objects.requireNonNull(connection);
-        output.write(output.getAllocator().ioBuffer(bytes.length).writeBytes(bytes));
-        if (!elements.hasNext()) {
-            output.close();
+    private void releaseContent() {
+        if (content != null) {
+            writer.releaseParts(content.lease().value());
+            content.lease().release().run();
+            content = null;
         }
     }
 }

@@ -13,8 +13,12 @@ import java.util.List;
 import java.util.Objects;
 
 /** Serves snapshots of the live calls. */
-record SnapshotRoutes(CallQueries queries) {
+record SnapshotRoutes(CallQueries queries, JsonArrayResponse.Factory responses) {
     private static final int MAX_SEARCH_LENGTH = 256;
+
+    SnapshotRoutes(CallQueries queries) {
+        this(queries, new JsonArrayResponse.Factory());
+    }
 
     void register(Router router) {
         router.addRoute(HttpMethod.GET, "/v1/snapshot", Scope.EVENTS, this::getSnapshot);
@@ -25,9 +29,11 @@ record SnapshotRoutes(CallQueries queries) {
         long limit =
                 Inputs.parseQueryInteger(exchange, "limit", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
         queries.readSnapshot(
+                exchange.getPrincipal().application(),
                 filter,
                 parseSearch(exchange),
-                Responders.createResponder(exchange, snapshot -> sendSnapshot(exchange, snapshot, limit)));
+                limit,
+                responses.createResponder(exchange, SnapshotRoutes::createBody));
     }
 
     private static CallSearch parseSearch(Exchange exchange) {
@@ -38,16 +44,14 @@ record SnapshotRoutes(CallQueries queries) {
         return new CallSearch(text);
     }
 
-    private static void sendSnapshot(Exchange exchange, CallQueries.Snapshot snapshot, long limit) {
-        List<LiveCall> calls = snapshot.calls();
-        JsonArrayResponse.sendResponse(
-                exchange,
+    private static JsonArrayResponse.Body<LiveCall> createBody(CallQueries.Snapshot snapshot) {
+        return new JsonArrayResponse.Body<>(
                 generator -> {
                     generator.writeNumberProperty("offset", snapshot.offset());
-                    generator.writeNumberProperty("call_count", calls.size());
+                    generator.writeNumberProperty("call_count", snapshot.callCount());
                 },
                 "calls",
-                calls.subList(0, (int) Math.min(limit, calls.size())),
+                snapshot.calls(),
                 CallJson::renderCall);
     }
 }

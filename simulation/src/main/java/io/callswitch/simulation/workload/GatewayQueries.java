@@ -5,6 +5,7 @@ import io.callswitch.delivery.CallQueries;
 import io.callswitch.delivery.CallQueries.Journal;
 import io.callswitch.delivery.CallQueries.Snapshot;
 import io.callswitch.delivery.FeedEvent;
+import io.callswitch.delivery.Lease;
 import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
@@ -22,6 +23,8 @@ import java.util.function.Consumer;
 
 /** Compares a random gateway's snapshots and journals with the feed's history. */
 final class GatewayQueries {
+    private static final String APPLICATION = "queries";
+
     private final SimulatedCluster cluster;
     private final ClientNetwork network;
     private final FeedHistory history;
@@ -35,7 +38,8 @@ final class GatewayQueries {
     void verifySnapshot() {
         long minOffset = history.getEndOffset();
         this.<Snapshot>sendQuery(
-                (queries, onResult) -> queries.readSnapshot(Filter.getDefaultInstance(), CallSearch.ALL, onResult),
+                (queries, onResult) -> queries.readSnapshot(
+                        APPLICATION, Filter.getDefaultInstance(), CallSearch.ALL, Long.MAX_VALUE, onResult),
                 result -> {
                     if (!(result instanceof Result.Success<Snapshot>(Snapshot snapshot))) {
                         return;
@@ -54,7 +58,8 @@ final class GatewayQueries {
         boolean mayExpire =
                 cluster.getSettings().hasSmallFeedCap() || cluster.getSettings().hasShortFeedRetention();
         this.<Journal>sendQuery(
-                (queries, onResult) -> queries.readJournal(callId, 0, Integer.MAX_VALUE, onResult), result -> {
+                (queries, onResult) -> queries.readJournal(APPLICATION, callId, 0, Integer.MAX_VALUE, onResult),
+                result -> {
                     boolean valid = switch (result) {
                         case Result.Success<Journal>(Journal journal) -> {
                             List<Event> events = journal.events().stream()
@@ -65,7 +70,8 @@ final class GatewayQueries {
                                     : (int) events.getFirst().getSequence() - 1;
                             int endIndex = expiredCount + events.size();
                             yield (mayExpire || expiredCount == 0)
-                                    && endIndex >= minEventCount
+                                    && (journal.truncated() ? expiredCount > 0 || events.isEmpty() : expiredCount == 0)
+                                    && (journal.hasMore() || endIndex >= minEventCount)
                                     && events.equals(getJournal(callId).subList(expiredCount, endIndex));
                         }
                         case Result.Failure<Journal>(Problem problem) ->
@@ -84,11 +90,16 @@ final class GatewayQueries {
                 .toList();
     }
 
-    private <T> void sendQuery(BiConsumer<CallQueries, Consumer<Result<T>>> query, Consumer<Result<T>> callback) {
+    private <T> void sendQuery(
+            BiConsumer<CallQueries, Consumer<Result<Lease<T>>>> query, Consumer<Result<T>> callback) {
         network.sendAttempt(
                 cluster.pickRandom(cluster.getNodes(Role.GATEWAY)),
-                (node, onResult) ->
-                        query.accept(Objects.requireNonNull(node.getGateway()).getQueries(), onResult),
+                (node, onResult) -> query.accept(
+                        Objects.requireNonNull(node.getGateway()).getQueries(),
+                        result -> onResult.accept(result.map(lease -> {
+                            lease.release().run();
+                            return lease.value();
+                        }))),
                 callback);
     }
 }
