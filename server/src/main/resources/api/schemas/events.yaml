@@ -225,7 +225,7 @@ LegHangupData:
     - $ref: '#/components/schemas/EventData'
     - $ref: '#/components/schemas/LegDetails'
     - type: object
-      required: [reason, hung_up_by, cause, ended_at, duration_ms, talk_ms, hold_ms]
+      required: [reason, hung_up_by, cause, ended_at, duration_ms, talk_ms, hold_ms, estimated]
       properties:
         reason: {$ref: '#/components/schemas/HangupReason'}
         hung_up_by: {type: string, enum: [phone, application, switch]}
@@ -235,6 +235,9 @@ LegHangupData:
         duration_ms: {$ref: '#/components/schemas/Count'}
         talk_ms: {$ref: '#/components/schemas/Count'}
         hold_ms: {$ref: '#/components/schemas/Count'}
+        estimated:
+          type: boolean
+          description: True if `ended_at` is only the time at which the leg was last known to be live.
 LegHangupEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'

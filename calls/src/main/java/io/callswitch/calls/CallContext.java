@@ -5,6 +5,11 @@ public interface CallContext {
     /** Returns the time since the Unix epoch, for event times and deadlines. */
     long getNowMicros();
 
+    /** Returns the time through which the owner has every signal of {@code leg}. By default, none is ever delayed. */
+    default long getLastLiveMicros(WireLeg leg) {
+        return getNowMicros();
+    }
+
     long getEpoch();
 
     /** Returns the owner's node id. */

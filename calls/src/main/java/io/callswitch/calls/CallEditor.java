@@ -4,10 +4,12 @@ import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Appends one action's events to one call. The state changes only through {@link CallReducer}. */
 final class CallEditor {
@@ -18,6 +20,7 @@ final class CallEditor {
     private final WireWriter patch = new WireWriter(INITIAL_PATCH_BYTES);
     private final List<WireEvent> events = new ArrayList<>(1);
     private WireCall call;
+    private @Nullable EndTime releaseCause;
     /** Never shrinks, so an agent who leaves receives the rest of the action, including {@code call.ended}. */
     private List<String> agentIds;
 
@@ -34,6 +37,22 @@ final class CallEditor {
 
     long getNowMicros() {
         return transition.getNowMicros();
+    }
+
+    /** Returns the time of what causes the following releases: by default now, and never after the call's expiry. */
+    EndTime getReleaseCause() {
+        EndTime cause = releaseCause == null ? new EndTime(getNowMicros(), false) : releaseCause;
+        return new EndTime(Calls.selectEarlierDeadline(cause.micros(), call.getEndDeadlineMicros()), cause.estimated());
+    }
+
+    void setReleaseCause(EndTime cause) {
+        releaseCause = cause;
+    }
+
+    /** Returns when the bill of a released leg ends. A trunk's progress says nothing about entries that a recovery lost. */
+    EndTime resolveEnd(WireLeg leg, Reason reason) {
+        EndTime cause = getReleaseCause();
+        return (reason == Reason.DATA_LOSS ? cause : transition.confirmEnd(leg, cause)).clampToSetUp(leg);
     }
 
     /** Returns a unique id for what the next event starts. {@code prefix} names its kind. */

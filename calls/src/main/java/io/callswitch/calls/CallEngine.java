@@ -8,6 +8,7 @@ import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Turns commands, signals and timeouts into events. Every method is a pure function of its arguments. A rejected
@@ -77,47 +78,83 @@ public final class CallEngine {
         return Signals.applySignal(call, signal, context);
     }
 
-    /** Fires every timer whose deadline is not after the context's time. With none, the transition has no event. */
+    /**
+     * Fires every timer whose deadline is not after the context's time, and ends legs at their deadlines. With none, the
+     * transition has no event.
+     */
     public static Transition expireTimers(WireCall call, CallContext context) {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
-        long nowMicros = transition.getNowMicros();
-        for (WireLeg leg : call.getLegs()) {
-            if (isDue(leg.getGatherDeadlineMicros(), nowMicros)) {
-                Digits.expireGather(editor, leg);
-            }
-        }
-        Hangups.releaseLegs(
-                editor,
-                leg -> isDue(leg.getRingDeadlineMicros(), nowMicros),
-                HangupCause.NO_ANSWER,
-                Reason.RING_TIMEOUT);
-        if (isDue(call.getEndDeadlineMicros(), nowMicros)) {
+        expireGathers(editor);
+        long ringLimitMicros = Calls.selectEarlierDeadline(context.getNowMicros(), call.getEndDeadlineMicros());
+        call.getLegs().stream()
+                .mapToLong(WireLeg::getRingDeadlineMicros)
+                .filter(deadlineMicros -> isDue(deadlineMicros, ringLimitMicros))
+                .sorted()
+                .distinct()
+                .forEach(deadlineMicros -> {
+                    editor.setReleaseCause(new EndTime(deadlineMicros, false));
+                    Hangups.releaseLegs(
+                            editor,
+                            leg -> leg.getRingDeadlineMicros() == deadlineMicros,
+                            HangupCause.NO_ANSWER,
+                            Reason.RING_TIMEOUT);
+                });
+        if (isDue(call.getEndDeadlineMicros(), context.getNowMicros())) {
+            editor.setReleaseCause(new EndTime(call.getEndDeadlineMicros(), false));
             Hangups.releaseLegs(editor, _ -> true, HangupCause.RECOVERY_ON_TIMER_EXPIRY, Reason.MAX_DURATION);
         }
         return transition.build();
+    }
+
+    /** Fires only the due timers that release no leg. */
+    public static Transition expireGathers(WireCall call, CallContext context) {
+        var transition = new TransitionBuilder(context);
+        expireGathers(transition.editCall(call));
+        return transition.build();
+    }
+
+    private static void expireGathers(CallEditor editor) {
+        for (WireLeg leg : editor.getCall().getLegs()) {
+            if (isDue(leg.getGatherDeadlineMicros(), editor.getNowMicros())) {
+                Digits.expireGather(editor, leg);
+            }
+        }
     }
 
     /**
      * Ends the legs whose phone is lost, because their trunk timed out or does not know them. If no leg matches {@code
      * isLost}, the transition has no event.
      */
-    public static Transition endLostLegs(WireCall call, Predicate<WireLeg> isLost, CallContext context) {
+    public static Transition endLostLegs(
+            WireCall call, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros, CallContext context) {
         var transition = new TransitionBuilder(context);
-        Hangups.releaseLegs(transition.editCall(call), isLost, HangupCause.NETWORK_OUT_OF_ORDER, Reason.TRUNK_LOST);
+        releaseLostLegs(transition.editCall(call), isLost, getLastLiveMicros, Reason.TRUNK_LOST);
         return transition.build();
     }
 
     /** Ends a call that cannot continue, because a recovery has lost some of its entries. */
-    public static Transition endAfterDataLoss(WireCall call, CallContext context) {
+    public static Transition endAfterDataLoss(
+            WireCall call, ToLongFunction<WireLeg> getLastLiveMicros, CallContext context) {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
         if (call.getLegs().isEmpty()) {
             Hangups.completeHangup(editor, /* targetFailed= */ false, Reason.DATA_LOSS);
         } else {
-            Hangups.releaseLegs(editor, _ -> true, HangupCause.NETWORK_OUT_OF_ORDER, Reason.DATA_LOSS);
+            releaseLostLegs(editor, _ -> true, getLastLiveMicros, Reason.DATA_LOSS);
         }
         return transition.build();
+    }
+
+    private static void releaseLostLegs(
+            CallEditor editor, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros, Reason reason) {
+        editor.getCall().getLegs().stream()
+                .filter(isLost)
+                .mapToLong(leg -> Math.max(getLastLiveMicros.applyAsLong(leg), leg.getLastActivityMicros()))
+                .max()
+                .ifPresent(
+                        micros -> editor.setReleaseCause(new EndTime(Math.min(micros, editor.getNowMicros()), true)));
+        Hangups.releaseLegs(editor, isLost, HangupCause.NETWORK_OUT_OF_ORDER, reason);
     }
 
     /**
@@ -138,7 +175,7 @@ public final class CallEngine {
         return (live ? event.setCall(call) : event).build();
     }
 
-    private static boolean isDue(long deadlineMicros, long nowMicros) {
+    static boolean isDue(long deadlineMicros, long nowMicros) {
         return deadlineMicros != 0 && deadlineMicros <= nowMicros;
     }
 }

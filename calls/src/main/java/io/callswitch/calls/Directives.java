@@ -123,6 +123,9 @@ public final class Directives {
         output.copyField(Directive.ROLE_FIELD_NUMBER, leg, Leg.ROLE_FIELD_NUMBER);
         output.copyField(Directive.SENT_DIGIT_COUNT_FIELD_NUMBER, leg, Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);
         output.copyField(Directive.SENT_DIGITS_FIELD_NUMBER, leg, Leg.SENT_DIGITS_FIELD_NUMBER);
+        if (leg.getLastSignalSequence() == 0) {
+            output.copyField(Directive.CREATED_AT_MICROS_FIELD_NUMBER, leg, Leg.CREATED_AT_MICROS_FIELD_NUMBER);
+        }
         directives.add(new LegDirective(
                 trunk,
                 legId,
@@ -141,7 +144,7 @@ public final class Directives {
     }
 
     private static void collectRelease(WireCall call, WireEvent event, List<LegDirective> directives) {
-        WireMessage bill = event.getMessage(Event.BILL_FIELD_NUMBER, Bill.HUNG_UP_BY_FIELD_NUMBER);
+        WireMessage bill = event.getMessage(Event.BILL_FIELD_NUMBER, Bill.ESTIMATED_FIELD_NUMBER);
         WireMessage leg = bill.getMessage(Bill.LEG_FIELD_NUMBER, WireLeg.LAST_FIELD);
         String trunk = leg.getString(Leg.TRUNK_FIELD_NUMBER);
         if (trunk.equals(Trunks.MANUAL)) {

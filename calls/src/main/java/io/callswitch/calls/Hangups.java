@@ -84,7 +84,7 @@ final class Hangups {
 
     /** Hangs up one leg, with no effect on the others. */
     static void releaseLeg(CallEditor editor, WireLeg leg, HangupCause cause, Reason reason) {
-        var ending = new Ending(Initiator.SWITCH, cause.getCode(), editor.getNowMicros());
+        var ending = new Ending(Initiator.SWITCH, cause.getCode(), editor.resolveEnd(leg, reason));
         editor.emitEvent(prepareHangup(editor, leg, ending, reason));
     }
 
@@ -93,7 +93,10 @@ final class Hangups {
         HangupCause defaultCause = rejected ? HangupCause.CALL_REJECTED : HangupCause.NORMAL_CLEARING;
         int cause = command.getCause() == 0 ? defaultCause.getCode() : command.getCause();
         return prepareHangup(
-                editor, leg, new Ending(Initiator.APPLICATION, cause, editor.getNowMicros()), Reason.HANGUP);
+                editor,
+                leg,
+                new Ending(Initiator.APPLICATION, cause, editor.resolveEnd(leg, Reason.HANGUP)),
+                Reason.HANGUP);
     }
 
     /** Closes the call's playbacks, recording and queue stay, and returns its last event for the caller to emit. */
@@ -101,10 +104,14 @@ final class Hangups {
         Playbacks.finishPlaybacks(editor, "", Reason.HANGUP);
         WireCall call = editor.getCall();
         if (call.hasRecording()) {
-            editor.emitEvent(Recordings.createStoppedEvent(call.getRecording(), Reason.HANGUP));
+            editor.emitEvent(Recordings.createStoppedEvent(
+                    call.getRecording().toBuilder()
+                            .setEndedAtMicros(editor.getReleaseCause().micros())
+                            .build(),
+                    Reason.HANGUP));
         }
         if (call.hasQueueStay()) {
-            editor.emitEvent(RoutingCommands.createDequeuedEvent(call.getQueueStay(), Reason.HANGUP));
+            QueueStays.closeAtHangup(editor);
         }
         return createEvent(EventType.CALL_ENDED).setReason(reason);
     }
@@ -116,12 +123,13 @@ final class Hangups {
         bill.copyFields(leg, Leg.STATE_FIELD_NUMBER, Leg.HOLD_MICROS_FIELD_NUMBER);
         bill.copyField(leg, Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);
         bill.endContent(start);
-        bill.writeFixed64(Bill.ENDED_AT_MICROS_FIELD_NUMBER, ending.timeMicros());
+        bill.writeFixed64(Bill.ENDED_AT_MICROS_FIELD_NUMBER, ending.time().micros());
         bill.writeVarint(Bill.CAUSE_FIELD_NUMBER, ending.cause());
         bill.writeVarint(Bill.HUNG_UP_BY_FIELD_NUMBER, ending.initiator().getNumber());
+        bill.writeBoolean(Bill.ESTIMATED_FIELD_NUMBER, ending.time().estimated());
         return bill.toByteString();
     }
 
     /** Who hung up a leg, with which Q.850 cause, and when. */
-    record Ending(Initiator initiator, int cause, long timeMicros) {}
+    record Ending(Initiator initiator, int cause, EndTime time) {}
 }

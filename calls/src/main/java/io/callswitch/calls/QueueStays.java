@@ -30,8 +30,15 @@ final class QueueStays {
     static void closeIfAbandoned(CallEditor editor) {
         WireCall call = editor.getCall();
         if (isWaiting(call) && call.findLeg(getLegId(call)) == null) {
-            editor.emitEvent(RoutingCommands.createDequeuedEvent(call.getQueueStay(), Reason.HANGUP));
+            closeAtHangup(editor);
         }
+    }
+
+    static void closeAtHangup(CallEditor editor) {
+        QueueStay stay = editor.getCall().getQueueStay().toBuilder()
+                .setEndedAtMicros(editor.getReleaseCause().micros())
+                .build();
+        editor.emitEvent(RoutingCommands.createDequeuedEvent(stay, Reason.HANGUP));
     }
 
     /** Returns whether a join continues the stay of {@code other}, and not that of {@code addressed}. */

@@ -13,8 +13,7 @@ record SignalTime(long billedMicros, long clockCorrectionMicros) {
     private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
 
     static SignalTime resolveTime(WireLeg leg, long occurredAtMicros, long receivedAtMicros) {
-        long earliestMicros = Math.max(
-                leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER), leg.getLong(Leg.SIGNALED_AT_MICROS_FIELD_NUMBER));
+        long earliestMicros = leg.getLastActivityMicros();
         long correctionMicros = leg.getLong(Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER);
         long reportedMicros = occurredAtMicros + correctionMicros;
         long minMicros = earliestMicros - MAX_CLOCK_SKEW_MICROS;

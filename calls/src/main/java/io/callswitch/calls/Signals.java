@@ -31,6 +31,10 @@ final class Signals {
         if (occurredAtMicros <= 0 || occurredAtMicros > CallLimits.MAX_TIME_MICROS) {
             occurredAtMicros = transition.getNowMicros();
         }
+        if (signal.getType() == Signal.Type.HANGUP
+                && isAfterDeadline(call, leg, occurredAtMicros, context.getNowMicros())) {
+            return new SignalResult.Applied(CallEngine.expireTimers(call, context));
+        }
         EventDraft event = prepareEvent(editor, leg, signal, occurredAtMicros);
         if (event == null) {
             editor.skipSignal(leg, expectedSequence);
@@ -44,6 +48,15 @@ final class Signals {
             Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit());
         }
         return new SignalResult.Applied(transition.build());
+    }
+
+    /** Returns whether only an outage has kept a timer from releasing {@code leg} before its signal occurred. */
+    private static boolean isAfterDeadline(WireCall call, WireLeg leg, long occurredAtMicros, long nowMicros) {
+        long deadlineMicros = Calls.selectEarlierDeadline(call.getEndDeadlineMicros(), leg.getRingDeadlineMicros());
+        return CallEngine.isDue(deadlineMicros, nowMicros)
+                && deadlineMicros
+                        < SignalTime.resolveTime(leg, occurredAtMicros, nowMicros)
+                                .billedMicros();
     }
 
     private static SignalResult locateLeg(WireCall call, Signal signal) {
@@ -86,8 +99,10 @@ final class Signals {
                 int cause = hasCause ? signal.getCause() : HangupCause.NORMAL_CLEARING.getCode();
                 long endedAtMicros = SignalTime.resolveTime(leg, occurredAtMicros, editor.getNowMicros())
                         .billedMicros();
+                var time = new EndTime(endedAtMicros, false);
+                editor.setReleaseCause(time);
                 yield Hangups.prepareHangup(
-                        editor, leg, new Hangups.Ending(Bill.Initiator.PHONE, cause, endedAtMicros), Reason.HANGUP);
+                        editor, leg, new Hangups.Ending(Bill.Initiator.PHONE, cause, time), Reason.HANGUP);
             }
             case TYPE_UNSPECIFIED, UNRECOGNIZED -> null;
         };

@@ -13,6 +13,7 @@ import java.util.List;
  * @param changes every affected call, equal to what {@link CallReducer} derives. The sources of a join or split precede
  *     its targets, and a join also lists a source of another shard
  * @param directives what the trunks must be told once the entry is committed
+ * @param unconfirmedLegs the released legs whose bills are estimates, because their trunks may hold earlier signals
  * @param result a command's response, or the default instance for any other action
  */
 public record Transition(
@@ -20,18 +21,20 @@ public record Transition(
         int eventCount,
         List<ChangedCall> changes,
         List<LegDirective> directives,
+        List<WireLeg> unconfirmedLegs,
         CommandResult result) {
     public static final Transition EMPTY =
-            new Transition(ByteString.EMPTY, 0, List.of(), List.of(), CommandResult.getDefaultInstance());
+            new Transition(ByteString.EMPTY, 0, List.of(), List.of(), List.of(), CommandResult.getDefaultInstance());
 
     /** Returns a transition that only publishes {@code event}. */
     public static Transition ofEvent(Event event) {
         var block = new WireWriter(event.getSerializedSize());
         block.appendDelimited(event.toByteString());
-        return new Transition(block.toByteString(), 1, List.of(), List.of(), CommandResult.getDefaultInstance());
+        return new Transition(
+                block.toByteString(), 1, List.of(), List.of(), List.of(), CommandResult.getDefaultInstance());
     }
 
     public Transition withChanges(List<ChangedCall> newChanges) {
-        return new Transition(eventBlock, eventCount, newChanges, directives, result);
+        return new Transition(eventBlock, eventCount, newChanges, directives, unconfirmedLegs, result);
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class TransitionBuilder {
     private final CallContext context;
     private final List<CallEditor> editors = new ArrayList<>(1);
+    private final List<WireLeg> unconfirmedLegs = new ArrayList<>(0);
     private @Nullable WireWriter eventBlock;
     private int eventCount;
     private CommandResult.@Nullable Builder result;
@@ -28,6 +29,15 @@ final class TransitionBuilder {
             result = CommandResult.newBuilder();
         }
         return result;
+    }
+
+    /** Returns {@code cause}, or an estimate if {@code leg} is not known to have been live until then. */
+    EndTime confirmEnd(WireLeg leg, EndTime cause) {
+        if (cause.isConfirmed(leg, context)) {
+            return cause;
+        }
+        unconfirmedLegs.add(leg);
+        return EndTime.estimateEnd(leg, context);
     }
 
     String allocateCallId() {
@@ -81,6 +91,7 @@ final class TransitionBuilder {
                 eventCount,
                 changes,
                 directives,
+                unconfirmedLegs,
                 result == null ? CommandResult.getDefaultInstance() : result.build());
     }
 }

@@ -33,7 +33,12 @@ public final class WireLeg extends WireMessage {
         return Leg.State.forNumber((int) getLong(Leg.STATE_FIELD_NUMBER));
     }
 
-    boolean isAnswered() {
+    /** Returns the billed time of the last signal that changed the state, or else the creation. */
+    public long getLastActivityMicros() {
+        return Math.max(getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER), getLong(Leg.SIGNALED_AT_MICROS_FIELD_NUMBER));
+    }
+
+    public boolean isAnswered() {
         return Calls.isAnswered(getState());
     }
 

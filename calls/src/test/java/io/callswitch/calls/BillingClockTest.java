@@ -94,6 +94,17 @@ class BillingClockTest {
     }
 
     @Test
+    void endsQueueStayAndRecordingAtDelayedHangup() {
+        node.sendCommand(callId, "{'type':'enqueue','queue':'sales'}");
+        node.sendCommand(callId, "{'type':'start_recording'}");
+        node.advanceTime(40_000);
+        sendSignalAfter(5_000, "hangup");
+
+        assertThat(node.findValues("call.dequeued", "/data/wait_ms")).containsExactly("5000");
+        assertThat(node.findValues("recording.stopped", "/data/duration_ms")).containsExactly("5000");
+    }
+
+    @Test
     void keepsTimesOrderedAndWithinLifetimeForRandomJumps() {
         var random = new Random(1);
         for (int run = 0; run < 200; run++) {

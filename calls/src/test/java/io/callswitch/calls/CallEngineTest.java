@@ -38,7 +38,7 @@ class CallEngineTest {
                 'hung_up_by':'phone','direction':'inbound','trunk':'simulator','from':'+15550100','to':'800',
                 'created_at':'2027-01-08T09:00:00.000000Z','ringing_at':'2027-01-08T09:00:01.000000Z',
                 'answered_at':'2027-01-08T09:00:02.500000Z','ended_at':'2027-01-08T09:00:10.000000Z','duration_ms':10000,
-                'talk_ms':7500,'hold_ms':3000,'occurred_at':'2027-01-08T09:00:10.000000Z','user_data':'line\\n2'}}
+                'talk_ms':7500,'hold_ms':3000,'estimated':false,'occurred_at':'2027-01-08T09:00:10.000000Z','user_data':'line\\n2'}}
                 """;
         assertThat(node.findEvents("leg.hangup").getFirst())
                 .hasToString(parseJson(expected).toString());
@@ -136,10 +136,11 @@ class CallEngineTest {
         node.sendCommand(call, "{'type':'dial','to':'1','trunk':'carrier'}");
         for (int attempt = 0; attempt < 2; attempt++) {
             node.commitTransition(CallEngine.endLostLegs(
-                    node.getCall(call), leg -> leg.getTrunk().equals("carrier"), node));
+                    node.getCall(call), leg -> leg.getTrunk().equals("carrier"), _ -> 0, node));
         }
 
         assertThat(node.findValues("leg.hangup", "/data/reason")).containsExactly("trunk_lost");
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("true");
         assertThat(Calls.getLegIds(node.calls.get(call))).containsExactly(callerLeg);
     }
 

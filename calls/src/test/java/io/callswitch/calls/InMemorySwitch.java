@@ -34,7 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 final class InMemorySwitch implements CallContext {
     /** 2027-01-08T09:00:00Z. */
-    private static final long START_MICROS = 1_799_398_800_000_000L;
+    static final long START_MICROS = 1_799_398_800_000_000L;
 
     final List<JsonNode> events = new ArrayList<>();
     final Map<String, CallState> calls = new HashMap<>();
@@ -198,7 +198,11 @@ final class InMemorySwitch implements CallContext {
     }
 
     private static Directive clearCounters(Directive directive) {
-        return directive.toBuilder().clearVersion().clearLastSignalSequence().build();
+        return directive.toBuilder()
+                .clearVersion()
+                .clearCreatedAtMicros()
+                .clearLastSignalSequence()
+                .build();
     }
 
     private static Directive parseDirective(LegDirective encoded) {

@@ -22,6 +22,9 @@ final class ReferenceLeg {
     long digitDeadlineMillis;
     long gatherDeadlineMillis;
     long ringDeadlineMillis;
+    long setUpMillis;
+    long signalMillis;
+    long endMillis;
 
     boolean isAnswered() {
         return state.matches("answered|held");

@@ -8,7 +8,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The documented behavior of calls as mutable objects, sharing no code with the engine. It predicts each command's error
- * code, each event's call, type and leg, and each call's state.
+ * code, each event's call, type and leg, each call's state and each bill's end.
  */
 final class ReferenceModel {
     private static final long NEVER = Long.MAX_VALUE;
@@ -18,7 +18,10 @@ final class ReferenceModel {
 
     final Map<String, ReferenceCall> calls = new LinkedHashMap<>();
     final Map<String, ReferenceLeg> legs = new LinkedHashMap<>();
-    private long nowMillis;
+    long nowMillis;
+
+    /** The time of the cause of the current action's hangups. */
+    private long causeMillis;
 
     static final class Rejection extends RuntimeException {
         Rejection(String code) {
@@ -115,13 +118,13 @@ final class ReferenceModel {
         }
     }
 
-    void applySignal(ReferenceLeg leg, JsonNode signal) {
+    void applySignal(ReferenceLeg leg, JsonNode signal, long occurredMillis) {
         if (leg.call == null || signal.get("signal_sequence").asInt() != leg.signalCount + 1) {
             return;
         }
         leg.signalCount++;
         switch (signal.get("type").asString()) {
-            case "hangup" -> endLegs(leg.call, List.of(leg));
+            case "hangup" -> endLegsAt(occurredMillis, leg.call, List.of(leg));
             case "speech" -> emitEvent(leg.call, leg.masked ? "speech.transcribed X" : "speech.transcribed", leg.id);
             case "dtmf" -> {
                 boolean terminator = signal.get("digit").asString().equals("#");
@@ -137,22 +140,35 @@ final class ReferenceModel {
                     emitEvent(leg.call, "playback.finished", leg.id);
                 }
             }
-            default -> changeLegState(leg, signal.get("type").asString());
+            default -> {
+                if (changeLegState(leg, signal.get("type").asString())) {
+                    leg.signalMillis = nowMillis;
+                }
+            }
         }
     }
 
     void advanceTime(long millis) {
         nowMillis += millis;
+        causeMillis = nowMillis;
         for (ReferenceCall call : calls.values()) {
             call.legs.stream()
                     .filter(leg -> Math.min(leg.gatherDeadlineMillis, leg.digitDeadlineMillis) <= nowMillis)
                     .forEach(this::finishGather);
-            endLegs(
-                    call,
-                    call.legs.stream()
-                            .filter(leg -> leg.ringDeadlineMillis <= nowMillis)
-                            .toList());
-            endLegs(call, call.deadlineMillis <= nowMillis ? call.legs : List.of());
+            for (long deadlineMillis : call.legs.stream()
+                    .map(leg -> leg.ringDeadlineMillis)
+                    .sorted()
+                    .toList()) {
+                if (deadlineMillis <= Math.min(nowMillis, call.deadlineMillis)) {
+                    endLegsAt(
+                            deadlineMillis,
+                            call,
+                            call.legs.stream()
+                                    .filter(leg -> leg.ringDeadlineMillis == deadlineMillis)
+                                    .toList());
+                }
+            }
+            endLegsAt(call.deadlineMillis, call, call.deadlineMillis <= nowMillis ? call.legs : List.of());
         }
     }
 
@@ -167,6 +183,7 @@ final class ReferenceModel {
         if (eventName.isEmpty()) {
             return false;
         }
+        leg.setUpMillis = action.endsWith("hold") ? leg.setUpMillis : nowMillis;
         leg.state = eventName.equals("unheld") ? "answered" : eventName;
         if (action.equals("answer")) {
             leg.ringDeadlineMillis = NEVER;
@@ -265,6 +282,12 @@ final class ReferenceModel {
         }
     }
 
+    private void endLegsAt(long timeMillis, ReferenceCall call, List<ReferenceLeg> endingLegs) {
+        causeMillis = timeMillis;
+        endLegs(call, endingLegs);
+        causeMillis = nowMillis;
+    }
+
     private void endLegs(ReferenceCall call, List<ReferenceLeg> endingLegs) {
         if (endingLegs.isEmpty()) {
             return;
@@ -289,6 +312,7 @@ final class ReferenceModel {
         finishGather(leg);
         finishPlaybacks(leg.call, leg.id);
         emitEvent(leg.call, "leg.hangup", leg.id);
+        leg.endMillis = Math.max(causeMillis, Math.min(leg.setUpMillis, leg.signalMillis));
         leg.call.legs.remove(leg);
         leg.call = null;
     }
@@ -347,6 +371,8 @@ final class ReferenceModel {
         var leg = new ReferenceLeg();
         leg.id = call.id + "-" + ++call.createdLegCount;
         leg.firstCallId = call.id;
+        leg.setUpMillis = nowMillis;
+        leg.signalMillis = nowMillis;
         leg.origin = command.get("type").asString();
         leg.inbound = leg.origin.equals("incoming");
         leg.agent = command.has("agent_id");

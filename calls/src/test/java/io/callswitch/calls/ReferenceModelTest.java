@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.json.EnumNames;
 import io.callswitch.protocol.ProblemException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -59,6 +60,11 @@ class ReferenceModelTest {
                         .map(call -> call.decodeState().getCallId()))
                 .isEqualTo(getActiveCalls().stream().map(call -> call.id).toList());
         model.calls.values().forEach(this::compareCall);
+        for (JsonNode hangup : actual.findEvents("leg.hangup")) {
+            assertThat(Instant.parse(hangup.at("/data/ended_at").asString()))
+                    .as(hangup.toString())
+                    .isEqualTo(toInstant(model.legs.get(hangup.get("leg_id").asString()).endMillis));
+        }
     }
 
     private void runRandomAction() {
@@ -146,7 +152,9 @@ class ReferenceModelTest {
         ReferenceCall call = pickCall();
         ReferenceLeg leg = pickLeg(call);
         String type = pickOne(EnumNames.SIGNAL_TYPES.getNames());
+        long occurredMillis = random.nextLong(leg.signalMillis, model.nowMillis + 1);
         String arguments = switch (type) {
+            case "hangup" -> ",'occurred_at':'" + toInstant(occurredMillis) + "'";
             case "dtmf" -> ",'digit':'" + pickOne(List.of("1", "2", "#")) + "'";
             case "speech" -> ",'text':'yes'";
             case "playback_finished" -> createPlaybackField(call);
@@ -156,7 +164,7 @@ class ReferenceModelTest {
         String body = "{'type':'" + type + "','leg_id':'" + leg.id + "','signal_sequence':" + signalSequence + arguments
                 + "}";
         assertThat(actual.sendSignal(leg.firstCallId, body)).isNotInstanceOf(SignalResult.UnknownLeg.class);
-        model.applySignal(leg, InMemorySwitch.parseJson(body));
+        model.applySignal(leg, InMemorySwitch.parseJson(body), occurredMillis);
     }
 
     private void compareCall(ReferenceCall expected) {
@@ -211,6 +219,10 @@ class ReferenceModelTest {
 
     private ReferenceLeg pickLeg(ReferenceCall call) {
         return pickOne(call.legs.isEmpty() || random.nextInt(20) == 0 ? model.legs.values() : call.legs);
+    }
+
+    private static Instant toInstant(long modelMillis) {
+        return Instant.ofEpochMilli(InMemorySwitch.START_MICROS / 1_000 + modelMillis);
     }
 
     private String pickQueue() {

@@ -4,7 +4,7 @@ import java.util.Set;
 
 /** The documented times of one leg's bill, computed from its public events only. */
 final class BillingClock {
-    private static final long TOLERANCE_MICROS = 1_000_000;
+    static final long TOLERANCE_MICROS = 1_000_000;
     private static final Set<String> BILLED_TYPES =
             Set.of("leg.ringing", "leg.answered", "leg.held", "leg.unheld", "leg.hangup");
 
@@ -13,6 +13,11 @@ final class BillingClock {
 
     BillingClock(long createdAtMicros) {
         earliestMicros = createdAtMicros;
+    }
+
+    /** Returns the billed time of the leg's last signal, or else its creation. */
+    long getLastActivityMicros() {
+        return earliestMicros;
     }
 
     /** Returns the time at which the bill counts {@code event}, or 0 if it does not count it. */

@@ -14,6 +14,9 @@ final class CallContentRules {
     }
 
     void applyEvent(CallModel call, Event event) {
+        if (event.sequence() == 1) {
+            call.releaseCauses.applyFirstEvent(event);
+        }
         switch (event.type()) {
             case "call.created", "call.joined", "leg.created" -> addLegs(call, event);
             case "playback.started", "gather.started", "recording.started", "call.enqueued" ->
@@ -35,10 +38,13 @@ final class CallContentRules {
                     Rule.LEG_NOT_IN_CALL, event + " names leg " + legId + ", which has hung up or is elsewhere");
             return;
         }
-        if (event.type().equals("leg.hangup")) {
+        ReleaseCauses.Cause hangupCause =
+                event.type().equals("leg.hangup") ? call.releaseCauses.applyHangup(event) : null;
+        if (hangupCause != null) {
             call.legIds.remove(legId);
         }
-        legUpdates.add(new LegUpdate(legId, (legs, commandNumber) -> legs.applyEvent(event, commandNumber)));
+        legUpdates.add(
+                new LegUpdate(legId, (legs, commandNumber) -> legs.applyEvent(event, commandNumber, hangupCause)));
     }
 
     private void addLegs(CallModel call, Event event) {

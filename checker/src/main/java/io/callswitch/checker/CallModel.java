@@ -15,6 +15,8 @@ final class CallModel {
     /** False if the call or an ancestor is older than the history, so that it may have unknown legs and activities. */
     final boolean complete;
 
+    final ReleaseCauses releaseCauses = new ReleaseCauses();
+
     long sequence;
     long epoch;
     String owner = "";

@@ -71,6 +71,8 @@ record Event(
             @Nullable Instant answeredAt,
             @Nullable Instant endedAt,
             long talkMs,
+            boolean estimated,
+            @Nullable Instant expiresAt,
             List<RelatedCall> sources,
             List<RelatedCall> targets,
             List<Data> legs,

@@ -3,6 +3,7 @@ package io.callswitch.checker;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Brings together each leg's events, signals and phone record, which arrive in any order. */
 final class LegLedger {
@@ -60,15 +61,16 @@ final class LegLedger {
         getLeg(legId).permitUnknownPlaybacks();
     }
 
-    /** {@code commandNumber} is that of the command whose result {@code event} is, or 0. */
-    void applyEvent(Event event, long commandNumber) {
+    /** {@code commandNumber} is that of the command whose result {@code event} is, or 0. Only a hangup has a {@code hangupCause}. */
+    void applyEvent(Event event, long commandNumber, ReleaseCauses.@Nullable Cause hangupCause) {
         if (hasEnded(event.legId())) {
             findings.report(Rule.LEG_NOT_IN_CALL, event + " names leg " + event.legId() + ", which has hung up");
             return;
         }
         LegModel leg = getLeg(event.legId());
         leg.applyEvent(event);
-        if (event.type().equals("leg.hangup")) {
+        if (hangupCause != null) {
+            leg.checkBill(event, hangupCause);
             leg.getSignals().checkConfirmedBefore(commandNumber);
             endLeg(event.legId(), leg);
         }

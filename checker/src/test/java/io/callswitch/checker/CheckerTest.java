@@ -20,8 +20,8 @@ class CheckerTest {
         for (int afterOffset = 0; afterOffset <= history.events.size(); afterOffset++) {
             var checker = new Checker(CheckerSettings.createDefault());
             history.deliverAfter(checker.addConsumer("late", EventFilter.ALL, afterOffset), afterOffset);
-            checker.recordPhone(
-                    new PhoneRecord("a", ValidHistory.ANSWER_MICROS, ValidHistory.END_MICROS, List.of("p")));
+            checker.recordPhone(new PhoneRecord(
+                    "a", ValidHistory.ANSWER_MICROS, ValidHistory.END_MICROS, ValidHistory.END_MICROS, List.of("p")));
             Verdict verdict = checker.finish();
             assertThat(verdict.examples()).as("afterOffset %d", afterOffset).isEmpty();
             assertThat(verdict.eventCount()).isEqualTo(history.events.size() - afterOffset);

@@ -103,6 +103,10 @@ final class CheckedPhones implements TrunkClient.Listener {
     @Override
     public void onLegFinished(PhoneRecord phone) {
         checker.recordPhone(new io.callswitch.checker.PhoneRecord(
-                phone.legId(), phone.answeredAtMicros(), phone.hungUpAtMicros(), phone.playbackIds()));
+                phone.legId(),
+                phone.answeredAtMicros(),
+                phone.hungUpAtMicros(),
+                /* releasedAtMicros= */ 0,
+                phone.playbackIds()));
     }
 }

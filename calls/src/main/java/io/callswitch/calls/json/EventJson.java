@@ -166,6 +166,7 @@ public final class EventJson {
         // Commands can hold a leg after the time of a delayed hangup signal.
         output.writeDuration(
                 "hold_ms", Math.min(talkMicros, leg.getLong(Leg.HOLD_MICROS_FIELD_NUMBER) + openHoldMicros));
+        output.writeBoolean("estimated", bill.hasField(Bill.ESTIMATED_FIELD_NUMBER));
     }
 
     private static void writeQueueStay(JsonOutput output, WireMessage event) {
@@ -175,7 +176,7 @@ public final class EventJson {
             boolean answered = stay.hasField(QueueStay.ANSWERED_AT_MICROS_FIELD_NUMBER);
             long waitEndMicros = answered
                     ? stay.getLong(QueueStay.ANSWERED_AT_MICROS_FIELD_NUMBER)
-                    : event.getLong(Event.TIME_MICROS_FIELD_NUMBER);
+                    : getEndMicros(event, stay, QueueStay.ENDED_AT_MICROS_FIELD_NUMBER);
             output.writeDuration("wait_ms", waitEndMicros - stay.getLong(QueueStay.ENQUEUED_AT_MICROS_FIELD_NUMBER));
             output.writeBoolean(
                     "abandoned",
@@ -185,13 +186,17 @@ public final class EventJson {
         }
     }
 
+    private static long getEndMicros(WireMessage event, WireMessage activity, int endField) {
+        return activity.hasField(endField) ? activity.getLong(endField) : event.getLong(Event.TIME_MICROS_FIELD_NUMBER);
+    }
+
     private static void writeRecording(JsonOutput output, WireMessage event) {
         WireMessage recording = event.getMessage(Event.RECORDING_FIELD_NUMBER, MAX_FIELD_NUMBER);
         CallJson.writeRecording(output, recording);
         if (WireEvent.readType(event) == EventType.RECORDING_STOPPED) {
             output.writeDuration(
                     "duration_ms",
-                    event.getLong(Event.TIME_MICROS_FIELD_NUMBER)
+                    getEndMicros(event, recording, Recording.ENDED_AT_MICROS_FIELD_NUMBER)
                             - recording.getLong(Recording.STARTED_AT_MICROS_FIELD_NUMBER));
         }
     }

@@ -34,7 +34,7 @@ public final class Event {
             List<String> agentIds,
             @Nullable String queue) {}
 
-    /** The billing record of a {@code leg.hangup}. */
+    /** The billing record of a {@code leg.hangup}. If {@code estimated}, the leg was last known to be live at {@code endedAt}. */
     public record Bill(
             String reason,
             String hungUpBy,
@@ -50,7 +50,8 @@ public final class Event {
             Instant endedAt,
             long durationMs,
             long talkMs,
-            long holdMs) {}
+            long holdMs,
+            boolean estimated) {}
 
     /** Returns whether a stream's message is an event, as opposed to a control message. */
     public static boolean isEvent(byte[] json) {

@@ -175,7 +175,7 @@ final class ShardReconciler {
         removeLock(call);
         proposer.proposeControl(
                 Control.newBuilder().setAdoptedCallNumber(call.getNumber()),
-                CallEngine.endAfterDataLoss(call, proposer));
+                CallEngine.endAfterDataLoss(call, proposer::getLastLiveMicros, proposer));
     }
 
     /** Closes a call with no hangup, because lost events may have ended or moved its legs. */

@@ -83,7 +83,7 @@ public final class TrunkLegs {
         } else if (isTrunkAhead(sent.directive(), ack)) {
             proposeEnd(
                     sent.directive().callNumber(),
-                    call -> CallEngine.endAfterDataLoss(call, proposer),
+                    call -> CallEngine.endAfterDataLoss(call, proposer::getLastLiveMicros, proposer),
                     Name.CALLS_LOST);
             return;
         } else if (ack.getLegUnknown()) {
@@ -168,7 +168,10 @@ public final class TrunkLegs {
     }
 
     private void endLegs(long callNumber, Predicate<WireLeg> isLost) {
-        proposeEnd(callNumber, call -> CallEngine.endLostLegs(call, isLost, proposer), Name.LOST_LEG_ENTRIES);
+        proposeEnd(
+                callNumber,
+                call -> CallEngine.endLostLegs(call, isLost, proposer::getLastLiveMicros, proposer),
+                Name.LOST_LEG_ENTRIES);
     }
 
     private void proposeEnd(long callNumber, Function<WireCall, Transition> createTransition, Name counter) {

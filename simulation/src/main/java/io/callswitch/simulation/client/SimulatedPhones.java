@@ -111,7 +111,11 @@ public final class SimulatedPhones {
         public void onLegFinished(PhoneRecord phone) {
             if (!interruptedLegIds.contains(phone.legId())) {
                 checker.recordPhone(new io.callswitch.checker.PhoneRecord(
-                        phone.legId(), phone.answeredAtMicros(), phone.hungUpAtMicros(), phone.playbackIds()));
+                        phone.legId(),
+                        phone.answeredAtMicros(),
+                        phone.hungUpAtMicros(),
+                        /* releasedAtMicros= */ 0,
+                        phone.playbackIds()));
             }
         }
     }

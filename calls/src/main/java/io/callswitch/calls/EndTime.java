@@ -1,0 +1,41 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.proto.Leg;
+import java.util.List;
+
+/**
+ * When a leg ends, or when the cause of its release occurred.
+ *
+ * @param estimated whether {@code micros} is only the last time at which a leg was known to be live
+ */
+public record EndTime(long micros, boolean estimated) {
+    /** Exceeds the age of a healthy trunk's progress, and leaves 300 ms of a bill's 1 s tolerance to the clocks. */
+    private static final long MAX_UNCONFIRMED_MICROS = 700_000;
+
+    /** Returns the legs whose bills would be estimates if a command released them now. */
+    public static List<WireLeg> listUnconfirmedLegs(WireCall call, CallContext context) {
+        var now = new EndTime(context.getNowMicros(), false);
+        return call.getLegs().stream()
+                .filter(leg -> !now.isConfirmed(leg, context))
+                .toList();
+    }
+
+    static EndTime estimateEnd(WireLeg leg, CallContext context) {
+        return new EndTime(Math.max(context.getLastLiveMicros(leg), leg.getLastActivityMicros()), true);
+    }
+
+    /** Returns false if the phone of {@code leg} may have hung up before this time. */
+    boolean isConfirmed(WireLeg leg, CallContext context) {
+        return estimateEnd(leg, context).micros() >= micros - MAX_UNCONFIRMED_MICROS;
+    }
+
+    /** A delayed cause can precede the creation of {@code leg}, or the time at which its phone rang or answered. */
+    EndTime clampToSetUp(WireLeg leg) {
+        long setUpMicros = Math.max(
+                leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER),
+                Math.max(
+                        leg.getLong(Leg.RINGING_AT_MICROS_FIELD_NUMBER),
+                        leg.getLong(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER)));
+        return new EndTime(Math.max(micros, Math.min(setUpMicros, leg.getLastActivityMicros())), estimated);
+    }
+}

@@ -1,0 +1,46 @@
+package io.callswitch.checker;
+
+/** Derives the time of the cause of each release in one call. */
+final class ReleaseCauses {
+    private long expiresAtMicros = Long.MAX_VALUE;
+    private long previousHangupMicros;
+    private Cause peerCause = new Cause(0, 0, false);
+
+    /**
+     * The interval that holds a cause. Events do not show a ring deadline, or when a lost leg was last known to be live.
+     *
+     * @param estimated whether the cause is the loss of a leg
+     */
+    record Cause(long earliestMicros, long latestMicros, boolean estimated) {}
+
+    void applyFirstEvent(Event event) {
+        if (event.data().expiresAt() != null) {
+            expiresAtMicros = Event.toMicros(event.data().expiresAt());
+        }
+    }
+
+    /** Returns the cause of {@code hangup}, which matters only if that is not a signal's event. */
+    Cause applyHangup(Event hangup) {
+        long timeMicros = hangup.getTimeMicros();
+        long latestMicros = Math.min(timeMicros, expiresAtMicros);
+        String reason = hangup.data().reason();
+        if (reason.equals("peer_hangup") && timeMicros == previousHangupMicros) {
+            return peerCause;
+        }
+        long endedAtMicros = Math.min(Event.toMicros(hangup.data().endedAt()), expiresAtMicros);
+        Cause cause = switch (reason) {
+            case "trunk_lost", "data_loss" -> new Cause(0, latestMicros, true);
+            case "ring_timeout" -> new Cause(0, latestMicros, false);
+            default -> new Cause(latestMicros, latestMicros, false);
+        };
+        previousHangupMicros = timeMicros;
+        if (hangup.signalSequence() != 0) {
+            peerCause = new Cause(endedAtMicros, endedAtMicros, false);
+        } else if (hangup.data().estimated() && !cause.estimated()) {
+            peerCause = cause;
+        } else {
+            peerCause = new Cause(cause.earliestMicros(), Math.min(endedAtMicros, latestMicros), cause.estimated());
+        }
+        return cause;
+    }
+}
