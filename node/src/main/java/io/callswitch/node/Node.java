@@ -60,6 +60,7 @@ public final class Node {
                         replication,
                         controller,
                         callRequests,
+                        diskBudget,
                         settings.shard().withRetention(getInitialLifetimes(settingSeeds)))
                 : null;
         feed = roles.contains(Role.SEQUENCER) || roles.contains(Role.GATEWAY)

@@ -20,6 +20,7 @@ import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.LocalShards;
 import io.callswitch.shard.routing.RequestChannel;
 import io.callswitch.shard.routing.RequestRouter;
+import io.callswitch.shard.state.RequestIds;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -52,7 +53,7 @@ public final class CallRequests {
         }
         ByteBuffer digest = hashRequestId(application, command);
         int shard = Math.floorMod(digest.getLong(Long.BYTES), Math.max(1, cluster.getShardCount()));
-        submitRequest(createCommandRequest(command, digest).setShard(shard), Reply::getResult, callback);
+        submitRequest(createCommandRequest(application, command, digest).setShard(shard), Reply::getResult, callback);
     }
 
     /** Runs a command on the call or conference {@code targetId}. */
@@ -63,7 +64,7 @@ public final class CallRequests {
                     ErrorCode.INVALID_REQUEST, "The types originate and incoming do not apply to an existing call."));
             return;
         }
-        Request.Builder request = createCommandRequest(command, hashRequestId(application, command));
+        Request.Builder request = createCommandRequest(application, command, hashRequestId(application, command));
         submitRequest(RequestRouter.addressRequest(request, targetId), Reply::getResult, callback);
     }
 
@@ -107,10 +108,11 @@ public final class CallRequests {
                                 : Result.of(toValue.apply(reply))));
     }
 
-    private static Request.Builder createCommandRequest(Command command, ByteBuffer digest) {
+    private static Request.Builder createCommandRequest(String application, Command command, ByteBuffer digest) {
         return Request.newBuilder()
                 .setCommand(command)
                 .setKey(digest.getLong(0))
+                .setApplicationKey(RequestIds.computeApplicationKey(application))
                 .setFingerprint(Commands.computeFingerprint(command));
     }
 

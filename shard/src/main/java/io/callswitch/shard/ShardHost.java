@@ -7,10 +7,12 @@ import io.callswitch.protocol.proto.ShardOwnership;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.JoinChannel;
+import io.callswitch.shard.owner.NodeBudget;
 import io.callswitch.shard.owner.NodeContext;
 import io.callswitch.shard.owner.OwnerCounters;
 import io.callswitch.shard.owner.ShardOwner;
@@ -41,6 +43,7 @@ public final class ShardHost implements StateMachine.Factory {
             Replication replication,
             ClusterView cluster,
             CallRequests requests,
+            DiskBudget diskBudget,
             ShardSettings settings) {
         Scheduler scheduler = environment.scheduler();
         node = new NodeContext(
@@ -62,7 +65,8 @@ public final class ShardHost implements StateMachine.Factory {
                         environment,
                         replication,
                         progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress)),
-                        request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))));
+                        request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))),
+                new NodeBudget(environment, settings.limits(), diskBudget));
         requests.setLocalShards(new RequestDispatcher());
         cluster.addChangeListener(this::updateServing);
         replication.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));
@@ -158,6 +162,7 @@ public final class ShardHost implements StateMachine.Factory {
 
     private void checkTimeouts() {
         updateServing();
+        node.budget().updateStatus(replicas.values(), node.joins());
         long nowMicros = node.scheduler().getMonotonicMicros();
         owners.values().forEach(owner -> owner.checkTimeouts(nowMicros));
         node.trunks().checkTimeouts();

@@ -25,7 +25,11 @@ public record ShardSettings(
         Limits limits,
         Overload overload) {
 
+    /** The rest of the heap holds requests, log entries, the node's other roles and the collector's headroom. */
+    private static final int MEMORY_BUDGET_HEAP_PERCENT = 40;
+
     public static ShardSettings createDefault() {
+        long memoryBytes = Runtime.getRuntime().maxMemory() / 100 * MEMORY_BUDGET_HEAP_PERCENT;
         return new ShardSettings(
                 100_000,
                 500_000,
@@ -36,7 +40,7 @@ public record ShardSettings(
                 5_000_000,
                 1_500_000,
                 new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
-                new Limits(64 << 20, 8192, 64 << 20, 4_000_000, 1 << 20, 64 << 20, 128 << 20),
+                new Limits(64 << 20, 8192, 32 << 20, 4_000_000, memoryBytes, 64 << 20, 128 << 20),
                 new Overload(300_000, 1_500_000, 8, 20_000));
     }
 
@@ -111,9 +115,9 @@ public record ShardSettings(
     public record Overload(long maxDelayMicros, long intervalMicros, int minQueuedCount, int warmUpRequestCount) {}
 
     /**
-     * The lifetimes of request ids. They determine replicated state, so they must be equal on all nodes.
+     * The lifetimes of request ids. They seed the cluster settings, and apply to a shard until its log has lifetimes.
      *
-     * @param outcomeMicros how long a closed call, and an inherited outcome, is stored
+     * @param outcomeMicros how long a closed call is stored
      * @param creationMicros how long the request id of a creation is stored
      */
     public record Retention(long outcomeMicros, long creationMicros) {}
@@ -123,9 +127,9 @@ public record ShardSettings(
      *
      * @param pendingRequestBytes the memory of one node's unanswered requests
      * @param queuedTaskCount the length of each queue of one shard's owner
-     * @param outcomeBytes the size of one shard's stored outcomes
+     * @param outcomeBytes the size of the stored outcomes of one call or conference
      * @param creationCount the number of one shard's stored creation ids
-     * @param inheritedBytes the size of the outcomes that one join copies from another shard
+     * @param memoryBytes the estimated heap of all of one node's replicas and their snapshots
      * @param softBacklogBytes the size of one shard's unpublished events at which new calls are refused
      * @param hardBacklogBytes the size of those events at which only what ends a leg is accepted
      */
@@ -134,7 +138,7 @@ public record ShardSettings(
             int queuedTaskCount,
             long outcomeBytes,
             int creationCount,
-            int inheritedBytes,
+            long memoryBytes,
             long softBacklogBytes,
             long hardBacklogBytes) {}
 }

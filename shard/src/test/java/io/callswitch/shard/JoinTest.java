@@ -178,6 +178,27 @@ class JoinTest {
         assertThat(findMessages(BodyCase.COMMITTED)).isEmpty();
     }
 
+    /** A deposed owner has no trace of its successor's transactions, which may have committed. */
+    @Test
+    void presumesAbortOnlyThroughOwnEpoch() {
+        long epoch =
+                cluster.getNode(cluster.getOwnerId(0)).replication.getLog(0).getTerm();
+        for (long transactionEpoch : List.of(epoch + 1, epoch)) {
+            var inquiry = JoinMessage.newBuilder()
+                    .setSenderShard(3)
+                    .setTransaction(TransactionId.newBuilder()
+                            .setEpoch(transactionEpoch)
+                            .setNumber(1))
+                    .setInquiry(true);
+            var batch = JoinBatch.newBuilder().addMessages(inquiry).build();
+            cluster.network.injectMessage(
+                    new Envelope(cluster.getOwnerId(3), cluster.getOwnerId(0), Channel.Id.JOINS, batch), 0);
+            cluster.runFor(SECOND);
+
+            assertThat(findMessages(BodyCase.ABORT)).hasSize(transactionEpoch == epoch ? 1 : 0);
+        }
+    }
+
     static Stream<Arguments> listCrashPoints() {
         return Stream.of(BodyCase.PREPARE, BodyCase.PREPARED, BodyCase.ABORT, BodyCase.COMMIT, BodyCase.COMMITTED)
                 .flatMap(type -> Stream.of(

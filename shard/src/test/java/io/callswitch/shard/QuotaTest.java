@@ -5,13 +5,17 @@ import static io.callswitch.shard.TestCluster.SECOND;
 import static io.callswitch.shard.TestCluster.createSignal;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.proto.JoinBatch;
+import io.callswitch.shard.state.RequestIds;
 import io.callswitch.testkit.MessageInterceptor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -20,12 +24,17 @@ import org.junit.jupiter.api.Test;
 class QuotaTest {
     private static final int MAX_QUEUED_TASK_COUNT = 10;
     private static final int MAX_OUTCOME_BYTES = 8000;
-    private static final int MAX_INHERITED_BYTES = 2000;
+    private static final int MEMORY_BYTES = 3_000_000;
+
+    private static final Attribute LARGE_ATTRIBUTE = Attribute.newBuilder()
+            .setKey("crm")
+            .setValueJson('"' + "x".repeat(30_000) + '"')
+            .build();
 
     private final TestCluster cluster = new TestCluster(
             1,
             TestCluster.SHORT_RETENTION.withLimits(new ShardSettings.Limits(
-                    100_000, MAX_QUEUED_TASK_COUNT, MAX_OUTCOME_BYTES, 40, MAX_INHERITED_BYTES, 200_000, 400_000)));
+                    100_000, MAX_QUEUED_TASK_COUNT, MAX_OUTCOME_BYTES, 40, MEMORY_BYTES, 200_000, 400_000)));
     private final CommandResult call = cluster.createCallIn(0);
 
     @AfterEach
@@ -66,9 +75,7 @@ class QuotaTest {
 
     @Test
     void acceptsOnlyHangupAtOutcomeCap() {
-        while (cluster.getOwnerState(0).getCalls().getOutcomeBytes() < MAX_OUTCOME_BYTES) {
-            sendUpdates(1, 0);
-        }
+        fillOutcomes();
         assertThat(cluster.sendCommand(call.getCallId(), cluster.createUpdate()).awaitError())
                 .isEqualTo(ErrorCode.OVERLOADED);
         assertThat(cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP))
@@ -78,7 +85,6 @@ class QuotaTest {
                         .awaitError())
                 .isEqualTo(ErrorCode.OVERLOADED);
 
-        cluster.runFor(26 * SECOND);
         assertThat(cluster.sendCommand(cluster.createCallIn(0).getCallId(), cluster.createUpdate())
                         .awaitError())
                 .isNull();
@@ -96,14 +102,103 @@ class QuotaTest {
     }
 
     @Test
-    void refusesJoinUntilInheritedOutcomesFit() {
-        String addressedId = cluster.createCallIn(3).getCallId();
-        sendUpdates(MAX_INHERITED_BYTES / 20, 0);
-        var bridge = cluster.createJoin(Command.Type.BRIDGE, call);
-        assertThat(cluster.sendCommand(addressedId, bridge).awaitError()).isEqualTo(ErrorCode.OVERLOADED);
+    void joinsCallAtOutcomeCap() {
+        fillOutcomes();
+        CommandResult joined = cluster.sendCommand(
+                        call.getCallId(), cluster.createJoin(Command.Type.BRIDGE, cluster.createCallIn(3)))
+                .awaitValue();
 
-        cluster.runFor(22 * SECOND);
-        assertThat(cluster.sendCommand(addressedId, bridge).awaitError()).isNull();
+        assertThat(cluster.sendCommand(joined.getCallId(), cluster.createUpdate())
+                        .awaitError())
+                .isNull();
+    }
+
+    @Test
+    void refusesOnlyTheApplicationThatFillsMemory() {
+        var largeCalls = new ArrayList<CommandResult>();
+        for (int index = 0; index < 120; index++) {
+            var response =
+                    cluster.sendCommandAs("crm", "", cluster.createOriginate().addAttributes(LARGE_ATTRIBUTE));
+            if (response.awaitError() != ErrorCode.OVERLOADED) {
+                largeCalls.add(response.awaitValue());
+            }
+            cluster.runFor(SECOND / 10);
+        }
+
+        assertThat(TestCluster.SWITCH_IDS)
+                .allSatisfy(id -> assertThat(getGauge(id, "shard_memory_bytes")).isLessThan(0.8 * MEMORY_BYTES));
+        assertThat(largeCalls).hasSizeBetween(30, 60);
+        cluster.sendCommand(cluster.createCallIn(0).getCallId(), cluster.createUpdate())
+                .awaitValue();
+        largeCalls.forEach(
+                large -> cluster.sendCommandAs("crm", large.getCallId(), cluster.createCommand(Command.Type.HANGUP))
+                        .awaitValue());
+        cluster.runFor(3 * SECOND);
+        assertThat(cluster.sendCommandAs("crm", "", cluster.createOriginate()).awaitError())
+                .isNull();
+    }
+
+    /** Of the replicas of shard 3, only its follower switch-0 also has shard 0. */
+    @Test
+    void chargesGrowthToItsWriterAndHonorsBudgetOfFollower() {
+        String remoteCallId = cluster.createCallIn(3).getCallId();
+        String callId = call.getCallId();
+        for (int index = 0; index < 60; index++) {
+            cluster.sendCommand(callId, cluster.createCommand(Command.Type.DIAL).setTo("200"))
+                    .awaitValue();
+        }
+        cluster.sendCommandAs(
+                        "crm",
+                        callId,
+                        cluster.createCommand(Command.Type.SET_ATTRIBUTES).addAttributes(LARGE_ATTRIBUTE))
+                .awaitValue();
+        assertThat(cluster.getOwnerState(0)
+                        .getCalls()
+                        .getMemoryUsage()
+                        .getBytesByApplication()
+                        .get(RequestIds.computeApplicationKey("crm")))
+                .isGreaterThan(60_000);
+        // Each split copies the attribute into another call of shard 0.
+        for (int legNumber = 2; legNumber < 60; legNumber++) {
+            var split = cluster.sendCommandAs(
+                    "crm",
+                    callId,
+                    cluster.createCommand(Command.Type.BLIND_TRANSFER)
+                            .setLegId(CallIds.formatLegId(call.getCallId(), legNumber))
+                            .setQueue("sales"));
+            callId = split.awaitError() == ErrorCode.OVERLOADED
+                    ? callId
+                    : split.awaitValue().getSuccessors(1);
+            cluster.runFor(SECOND / 10);
+        }
+
+        assertThat(getGauge("switch-3", "shard_memory_bytes")).isLessThan(0.1 * MEMORY_BYTES);
+        assertThat(cluster.sendCommandAs("crm", remoteCallId, cluster.createUpdate())
+                        .awaitError())
+                .isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(cluster.sendCommand(remoteCallId, cluster.createUpdate()).awaitError())
+                .isNull();
+    }
+
+    @Test
+    void limitsBacklogOfAllShardsByDiskSize() {
+        int diskBytes = 600_000;
+        var calls = List.of(call, cluster.createCallIn(3), cluster.createCallIn(4));
+        cluster.getMachine("switch-0").getDisk().setTotalBytes(diskBytes);
+        cluster.feed.available = false;
+        cluster.runFor(SECOND);
+        var errors = new ArrayList<ErrorCode>();
+        for (int index = 0; index < 90; index++) {
+            errors.add(cluster.sendCommand(
+                            calls.get(index % 3).getCallId(),
+                            cluster.createUpdate().setUserData("x".repeat(10_000)))
+                    .awaitError());
+            cluster.runFor(SECOND);
+        }
+
+        assertThat(errors.subList(0, 20)).containsOnlyNulls();
+        assertThat(errors.subList(30, 90)).containsOnly(ErrorCode.OVERLOADED);
+        cluster.feed.available = true;
     }
 
     @Test
@@ -133,6 +228,18 @@ class QuotaTest {
 
         assertThat(responses.getLast().isDone()).isTrue();
         assertThat(responses).extracting(Response::awaitError).containsExactly(null, null, ErrorCode.OVERLOADED);
+    }
+
+    private void fillOutcomes() {
+        while (cluster.getOwnerState(0).getCalls().getScopeOutcomeBytes(call.getCallId()) < MAX_OUTCOME_BYTES) {
+            var unhold = cluster.createCommand(Command.Type.UNHOLD).setLegId(call.getLegId());
+            assertThat(cluster.sendCommand(call.getCallId(), unhold).awaitError())
+                    .isEqualTo(ErrorCode.INVALID_STATE);
+        }
+    }
+
+    private double getGauge(String nodeId, String name) {
+        return cluster.getMachine(nodeId).getProcess().getMetrics().getValue(name);
     }
 
     private void sendUpdates(int count, int dataBytes) {

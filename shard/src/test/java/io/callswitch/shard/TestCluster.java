@@ -24,6 +24,7 @@ import io.callswitch.testkit.Simulation;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -119,6 +120,12 @@ final class TestCluster {
         return Command.newBuilder().setRequestId("request-" + ++requestCount).setType(type);
     }
 
+    /** Returns a new UUIDv7 whose time is {@code offsetMicros} after the gateway's clock. */
+    String createUuidV7(long offsetMicros) {
+        long timeMillis = (getMachine(GATEWAY).getWallMicros() + offsetMicros) / 1000;
+        return new UUID((timeMillis << 16) | 0x7000, Long.MIN_VALUE + ++requestCount).toString();
+    }
+
     Command.Builder createOriginate() {
         return createCommand(Command.Type.ORIGINATE)
                 .setTo("100")
@@ -166,6 +173,17 @@ final class TestCluster {
     Response<CommandResult> sendCommand(String nodeId, String targetId, Command.Builder command) {
         var response = new Response<CommandResult>(simulation);
         getNode(nodeId).requests.sendCommand(APPLICATION, targetId, command.build(), response);
+        return response;
+    }
+
+    /** An empty {@code targetId} creates a call. */
+    Response<CommandResult> sendCommandAs(String application, String targetId, Command.Builder command) {
+        var response = new Response<CommandResult>(simulation);
+        if (targetId.isEmpty()) {
+            getNode(GATEWAY).requests.createCall(application, command.build(), response);
+        } else {
+            getNode(GATEWAY).requests.sendCommand(application, targetId, command.build(), response);
+        }
         return response;
     }
 

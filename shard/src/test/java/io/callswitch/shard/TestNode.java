@@ -1,5 +1,7 @@
 package io.callswitch.shard;
 
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ClusterNode;
@@ -7,6 +9,7 @@ import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.RaftReplication;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.shard.owner.ShardReplica;
 import io.callswitch.storage.StorageSettings;
@@ -23,15 +26,23 @@ final class TestNode implements ClusterView {
     final ShardHost host;
     final Map<Integer, ShardReplica> replicas = new TreeMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
+    private ClusterSettings clusterSettings;
     private boolean draining;
 
     TestNode(Environment environment, ShardSettings settings) {
+        clusterSettings = ClusterSettings.DEFAULTS
+                .withValue(
+                        ClusterSetting.REQUEST_ID_LIFETIME, settings.retention().outcomeMicros())
+                .withValue(
+                        ClusterSetting.CREATION_ID_LIFETIME,
+                        settings.retention().creationMicros())
+                .withValue(ClusterSetting.TRUNK_TIMEOUT, settings.trunkTimeoutMicros());
         replication = new RaftReplication(
                 environment,
                 WalStorage.open(environment, StorageSettings.createSmall()),
                 ReplicationSettings.createSmall());
         requests = new CallRequests(environment, replication, this, settings);
-        host = new ShardHost(environment, replication, this, requests, settings);
+        host = new ShardHost(environment, replication, this, requests, new DiskBudget(environment), settings);
         replication.setClusterNodes(TestCluster.NODE_IDS);
         replication.start(log -> {
             if (!Groups.isShard(log.getGroupId())) {
@@ -46,6 +57,20 @@ final class TestNode implements ClusterView {
         draining = newDraining;
         replication.setAvoidLeadership(draining);
         listeners.forEach(Runnable::run);
+    }
+
+    void setCreationLifetime(long micros) {
+        clusterSettings = clusterSettings.withValue(ClusterSetting.CREATION_ID_LIFETIME, micros);
+    }
+
+    @Override
+    public ClusterSettings getSettings() {
+        return clusterSettings;
+    }
+
+    @Override
+    public boolean hasCurrentSettings() {
+        return true;
     }
 
     @Override

@@ -39,7 +39,7 @@ final class CommandHandler {
         if (outcomes.handleKnownCreation(task)) {
             return;
         }
-        Failure refusal = quotas.checkCreation();
+        Failure refusal = quotas.checkCreation(task.getRequest().getApplicationKey());
         if (refusal != null) {
             task.onRefused(refusal);
             return;
@@ -65,8 +65,12 @@ final class CommandHandler {
             return;
         }
         Command command = task.getRequest().getCommand();
-        Failure refusal = quotas.checkCommand();
-        if (refusal != null && command.getType() != Command.Type.HANGUP) {
+        boolean closesCall = Commands.isJoin(command)
+                || command.getType() == Command.Type.BLIND_TRANSFER
+                || command.getType() == Command.Type.LEAVE_CONFERENCE;
+        Failure refusal =
+                command.getType() == Command.Type.HANGUP ? null : quotas.checkCommand(task.getRequest(), closesCall);
+        if (refusal != null) {
             task.onRefused(refusal);
             return;
         }
@@ -78,11 +82,7 @@ final class CommandHandler {
                         task, call, Control.getDefaultInstance(), CallEngine.executeCommand(call, command, proposer));
             }
         } catch (ProblemException exception) {
-            if (refusal != null) {
-                task.onRefused(refusal);
-            } else {
-                outcomes.proposeRejection(task, call, Failures.toFailure(exception.getProblem()));
-            }
+            outcomes.proposeRejection(task, call, Failures.toFailure(exception.getProblem()));
         }
     }
 

@@ -19,7 +19,6 @@ import io.callswitch.shard.proto.Prepared;
 import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.routing.Failures;
-import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.ShardState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -254,17 +253,13 @@ final class JoinCoordinator {
                 rejectJoin(addressed, Failures.toFailure(exception.getProblem()));
                 return;
             }
-            CallRecord applied = state.getCalls().findCall(addressed.getNumber());
+
             Control.Builder control = Control.newBuilder()
                     .setDecision(Decision.newBuilder()
                             .setTransaction(transaction)
                             .setSourceId(source.getCallId())
                             .setSuccessorId(transition.result().getCallId()))
-                    .setInheritedOutcomes(
-                            applied == null
-                                    ? prepared.getOutcomes()
-                                    : state.getInheritedOutcomes()
-                                            .removeKnownOutcomes(applied, prepared.getOutcomes()));
+                    .setInheritance(prepared.getInheritance());
             var localChanges = new ArrayList<>(transition.changes());
             localChanges.removeIf(change -> !state.isLocal(change.call().getCallId()));
             proposedTransactions.add(transaction);

@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.CallReducer;
 import io.callswitch.calls.ChangedCall;
@@ -18,7 +19,6 @@ import io.callswitch.shard.proto.Prepared;
 import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.proto.Unlock;
 import io.callswitch.shard.routing.Failures;
-import io.callswitch.shard.state.OutcomeLog;
 import io.callswitch.shard.state.ShardState;
 import java.util.HashSet;
 import java.util.List;
@@ -174,7 +174,7 @@ final class JoinParticipant {
         }
 
         private boolean acquireLock(WireCall source) {
-            Failure refusal = quotas.checkCommand();
+            Failure refusal = quotas.checkBacklog();
             if (refusal != null) {
                 sendFailure(refusal);
                 return false;
@@ -190,18 +190,10 @@ final class JoinParticipant {
         }
 
         private void sendPrepared(WireCall source) {
-            OutcomeLog outcomes = source.isActive()
+            ByteString inheritance = source.isActive()
                     ? state.getInheritedOutcomes()
-                            .exportOutcomes(state.getCalls().getCall(source.getNumber()))
-                    : OutcomeLog.EMPTY;
-            if (outcomes.getSizeBytes() > node.settings().limits().inheritedBytes()) {
-                node.incrementCounter(Name.QUOTA_REFUSALS);
-                sendFailure(Failures.createFailure(
-                        ErrorCode.OVERLOADED,
-                        "Call " + source.getCallId() + " has " + outcomes.getSizeBytes()
-                                + " bytes of recent outcomes, more than a join can pass on."));
-                return;
-            }
+                            .exportInheritance(state.getCalls().getCall(source.getNumber()))
+                    : ByteString.EMPTY;
             node.joins()
                     .sendToNode(
                             senderId,
@@ -212,7 +204,7 @@ final class JoinParticipant {
                                             .setSource(UnsafeByteOperations.unsafeWrap(source.toByteArray()))
                                             .setLastEventIndex(
                                                     state.getBacklog().getLastEventIndex())
-                                            .setOutcomes(outcomes.encodeLog())));
+                                            .setInheritance(inheritance)));
         }
 
         private void sendFailure(Failure failure) {

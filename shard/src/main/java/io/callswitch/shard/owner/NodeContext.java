@@ -19,7 +19,8 @@ public record NodeContext(
         EntryEncoder encoder,
         JoinChannel joins,
         TrunkEndpoint trunks,
-        FeedChannel feed) {
+        FeedChannel feed,
+        NodeBudget budget) {
 
     /** Returns whether this node may propose call entries and answer reads. */
     public boolean isServing() {

@@ -21,6 +21,7 @@ import io.callswitch.shard.state.RequestIds;
 import io.callswitch.shard.state.ShardState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Instant;
 
 /** Checks request ids against the stored and proposed outcomes, and proposes each new outcome with its events. */
 final class Outcomes {
@@ -29,15 +30,17 @@ final class Outcomes {
     private final NodeContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
+    private final Quotas quotas;
     private final ShardState state;
 
     /** A hash of (scope, key) for each outcome in flight. A collision only makes a command wait for a commit. */
     private final LongSet proposedKeys = new LongOpenHashSet();
 
-    Outcomes(NodeContext node, Proposer proposer, TaskQueue tasks) {
+    Outcomes(NodeContext node, Proposer proposer, TaskQueue tasks, Quotas quotas) {
         this.node = node;
         this.proposer = proposer;
         this.tasks = tasks;
+        this.quotas = quotas;
         this.state = proposer.getAppliedState();
     }
 
@@ -54,7 +57,15 @@ final class Outcomes {
             sendStoredReply(task, creation.fingerprint(), createCreationReply(creation.callNumber()));
             return true;
         }
-        if (state.getCreations().isExpired(idTimeMicros, proposer.getClockMicros())) {
+        if (idTimeMicros > state.getClock().getMaxIdTimeMicros(proposer.getNowMicros())) {
+            reportFailure(
+                    task,
+                    ErrorCode.INVALID_REQUEST,
+                    "request_id is a UUIDv7 whose time, " + Instant.ofEpochMilli(idTimeMicros / 1000)
+                            + ", is further in the future than the lifetime of a creation's id.");
+            return true;
+        }
+        if (idTimeMicros != RequestIds.NO_TIME && idTimeMicros <= proposer.getCreationCutoffMicros()) {
             reportExpiry(task, "request_id is a UUIDv7 whose time is too long ago for its outcome to be stored.");
             return true;
         }
@@ -90,12 +101,19 @@ final class Outcomes {
         Outcome outcome = (conference == null ? applied.getOutcomes() : conference.outcomes()).findOutcome(key);
         if (outcome == null) {
             outcome = state.getInheritedOutcomes()
-                    .findSuccess(applied, key, request.getFingerprint(), addressesConference);
+                    .findOutcome(applied, key, request.getFingerprint(), addressesConference);
             if (outcome == null && state.mayLackOutcomes(callNumber)) {
                 reportExpiry(
                         task,
                         call.getCallId()
                                 + " was ended by a recovery, which may have lost the outcome of this request_id.");
+                return true;
+            }
+            if (outcome == null && applied.mayHaveDropped(request, addressesConference)) {
+                reportExpiry(
+                        task,
+                        "request_id may have run in a source of " + call.getCallId()
+                                + ", which no longer has that outcome. Retry with the id that the command first addressed.");
                 return true;
             }
             if (outcome == null) {
@@ -121,7 +139,13 @@ final class Outcomes {
         proposer.sendAfterProposals(task.getAttempt(), Reply.newBuilder().setResult(transition.result()));
     }
 
+    /** Refuses {@code task} instead if a limit leaves no capacity to store the rejection. */
     void proposeRejection(RequestTask task, WireCall call, Failure rejection) {
+        Failure refusal = quotas.checkCommand(task.getRequest(), /* closesCall= */ false);
+        if (refusal != null) {
+            task.onRefused(refusal);
+            return;
+        }
         NewOutcome outcome =
                 createOutcome(NewOutcome.Kind.REJECTION, task.getRequest(), call.getNumber(), rejection.toByteString());
         proposeOutcome(outcome, Transition.EMPTY, Control.getDefaultInstance());
@@ -149,9 +173,12 @@ final class Outcomes {
     }
 
     private void reportExpiry(RequestTask task, String detail) {
+        reportFailure(task, ErrorCode.REQUEST_EXPIRED, detail);
+    }
+
+    private void reportFailure(RequestTask task, ErrorCode code, String detail) {
         proposer.sendLinearizableReply(
-                task.getAttempt(),
-                Reply.newBuilder().setFailure(Failures.createFailure(ErrorCode.REQUEST_EXPIRED, detail)));
+                task.getAttempt(), Reply.newBuilder().setFailure(Failures.createFailure(code, detail)));
     }
 
     private void deferTask(RequestTask task) {
@@ -177,10 +204,9 @@ final class Outcomes {
                 request.getFingerprint(),
                 callNumber,
                 CallIds.isConferenceId(targetId) ? CallIds.parseCallNumber(targetId) : 0,
-                kind == NewOutcome.Kind.CREATION
-                        ? RequestIds.parseTimeMicros(request.getCommand().getRequestId())
-                        : 0,
-                body);
+                RequestIds.parseTimeMicros(request.getCommand().getRequestId()),
+                body,
+                request.getApplicationKey());
     }
 
     private static long hashScopedKey(NewOutcome outcome) {

@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * validated against it, but nothing that depends on it leaves the node until those entries are applied.
  */
 final class Proposer implements CallContext {
-    /** The replicated clock may run faster than the monotonic clock by one part in this many. */
-    private static final int CLOCK_DRIFT_DIVISOR = 1000;
 
     private final NodeContext node;
     private final ReplicatedLog log;
@@ -40,11 +38,8 @@ final class Proposer implements CallContext {
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
     private final ProposedCalls proposedCalls;
     private final LongArrayList releasedLegKeys = new LongArrayList();
-    private final long startMonotonicMicros;
-    private final long startClockMicros;
+    private final OwnerClock clock;
     private long lastCallNumber;
-    private long wallMicros;
-    private long clockMicros;
     private long proposedPublishedIndex;
     private Cleanup.@Nullable Builder cleanup;
 
@@ -55,23 +50,17 @@ final class Proposer implements CallContext {
         this.epoch = epoch;
         this.proposedCalls = new ProposedCalls(state.getCalls());
         this.lastCallNumber = state.getCalls().getLastCallNumber();
-        this.clockMicros = state.getClockMicros();
-        this.startMonotonicMicros = node.getMonotonicMicros();
-        this.wallMicros = node.getWallMicros();
-        this.startClockMicros = Math.max(clockMicros, wallMicros);
+        this.clock = new OwnerClock(node, state);
     }
 
-    /** Fixes the time of the next action. The replicated clock ignores forward jumps, which would expire request ids. */
+    /** Fixes the time of the next action. */
     void readClock() {
-        wallMicros = node.getWallMicros();
-        long elapsedMicros = node.getMonotonicMicros() - startMonotonicMicros;
-        long maxClockMicros = startClockMicros + elapsedMicros + elapsedMicros / CLOCK_DRIFT_DIVISOR;
-        clockMicros = Math.max(clockMicros, Math.min(wallMicros, maxClockMicros));
+        clock.readClock();
     }
 
     @Override
     public long getNowMicros() {
-        return wallMicros;
+        return clock.getWallMicros();
     }
 
     @Override
@@ -90,7 +79,11 @@ final class Proposer implements CallContext {
     }
 
     long getClockMicros() {
-        return clockMicros;
+        return clock.getClockMicros();
+    }
+
+    long getCreationCutoffMicros() {
+        return clock.getCreationCutoffMicros();
     }
 
     ShardState getAppliedState() {
@@ -178,7 +171,8 @@ final class Proposer implements CallContext {
         return cleanup != null
                 || !releasedLegKeys.isEmpty()
                 || proposedPublishedIndex < state.getBacklog().getPublishedIndex()
-                || state.hasExpiredRecords(clockMicros);
+                || (state.getClockMicros() != 0 && clock.hasPendingChanges())
+                || state.hasExpiredRecords(getClockMicros());
     }
 
     /** Lets the next entry forget the release of a leg. */
@@ -206,13 +200,13 @@ final class Proposer implements CallContext {
     void proposeEntry(Transition transition, @Nullable NewOutcome outcome, Control control) {
         EntryEncoder encoder = node.encoder();
         long publishedIndex = state.getBacklog().getPublishedIndex();
-        encoder.beginEntry(clockMicros, publishedIndex > proposedPublishedIndex ? publishedIndex : 0);
+        encoder.beginEntry(getClockMicros(), publishedIndex > proposedPublishedIndex ? publishedIndex : 0);
         proposedPublishedIndex = publishedIndex;
         if (outcome != null) {
             encoder.addOutcome(outcome);
         }
         encoder.addChanges(transition.changes(), control.hasAdoptedCallNumber());
-        encoder.addReleases(transition.directives(), clockMicros);
+        encoder.addReleases(transition.directives(), getClockMicros());
         while (!releasedLegKeys.isEmpty()) {
             encoder.addReleasedLeg(releasedLegKeys.popLong());
         }
@@ -220,7 +214,7 @@ final class Proposer implements CallContext {
             encoder.addCleanup(cleanup.build());
             cleanup = null;
         }
-        WireEntry entry = encoder.finishEntry(control, transition);
+        WireEntry entry = encoder.finishEntry(clock.addPendingChanges(control), transition);
         proposedCalls.addChanges(transition.changes());
         proposals.add(new Proposal(log.propose(entry.toByteString()), entry, transition, outcome));
         node.incrementCounter(Name.ENTRIES);
@@ -262,6 +256,7 @@ final class Proposer implements CallContext {
             throw new IllegalStateException("The owner of shard " + state.getShard() + " in epoch " + epoch
                     + " did not propose entry " + index);
         }
+        clock.onControlApplied(proposal.entry.getControl());
         proposedCalls.removeChanges(proposal.transition.changes());
         return proposal;
     }

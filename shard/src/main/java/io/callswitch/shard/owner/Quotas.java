@@ -2,17 +2,31 @@ package io.callswitch.shard.owner;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.shard.ShardSettings;
-import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.proto.BudgetStatus;
+import io.callswitch.shard.proto.BudgetStatus.Level;
 import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.state.ShardState;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Checks a shard's backlog and stored request ids against their limits. Each check returns its refusal, or null. */
+/**
+ * Checks a request against the limits of its call and its shard, and against the budgets of every node with a replica of
+ * that shard. Each check returns its refusal, or null.
+ */
 final class Quotas {
+    /** A node repeats its status every tick for as long as it refuses anything. */
+    private static final int STATUS_LIFETIME_TICKS = 10;
+
+    /** The application key of an action that stores no outcome, to which only the backlog limits apply. */
+    private static final int NO_APPLICATION = 0;
+
     private final NodeContext node;
     private final ShardState state;
     private final ShardSettings.Limits limits;
+    private final Map<String, ReceivedStatus> statusesByNode = new TreeMap<>();
 
     Quotas(NodeContext node, ShardState state) {
         this.node = node;
@@ -20,39 +34,84 @@ final class Quotas {
         this.limits = node.settings().limits();
     }
 
-    /** New calls are refused first, which leaves room for the live ones. */
+    void handleStatus(BudgetStatus status) {
+        long lifetimeMicros = STATUS_LIFETIME_TICKS * node.settings().tickMicros();
+        statusesByNode.put(status.getNodeId(), new ReceivedStatus(status, node.getMonotonicMicros() + lifetimeMicros));
+    }
+
+    void checkTimeouts(long nowMicros) {
+        statusesByNode.values().removeIf(received -> received.expiryMicros() <= nowMicros);
+    }
+
+    /** New calls are refused first, which leaves capacity for the live ones. */
     @Nullable
-    Failure checkCreation() {
+    Failure checkCreation(int applicationKey) {
         if (state.getCreations().getEntryCount() >= limits.creationCount()) {
-            return createRefusal(state.getCreations().getEntryCount() + " stored creation ids");
+            return createShardRefusal(state.getCreations().getEntryCount() + " stored creation ids");
         }
-        return checkLimits(limits.softBacklogBytes(), limits.outcomeBytes() - limits.outcomeBytes() / 4);
+        return checkBudgets(applicationKey, Level.REFUSES_CREATIONS);
     }
 
+    /** A command that {@code closesCall}, such as a join, is never refused for the outcomes that its call has stored. */
     @Nullable
-    Failure checkCommand() {
-        return checkLimits(limits.hardBacklogBytes(), limits.outcomeBytes());
+    Failure checkCommand(Request request, boolean closesCall) {
+        if (!closesCall && state.getCalls().getOutcomeBytes() >= limits.outcomeBytes()) {
+            int outcomeBytes = state.getCalls().getScopeOutcomeBytes(request.getTargetId());
+            if (outcomeBytes >= limits.outcomeBytes()) {
+                return createRefusal(request.getTargetId() + " is at its limit, with " + outcomeBytes
+                        + " bytes of stored outcomes.");
+            }
+        }
+        return checkBudgets(request.getApplicationKey(), Level.REFUSES_COMMANDS);
     }
 
-    /** A signal stores no outcome. */
+    /** Checks a signal, or the lock of a join's other source. */
     @Nullable
-    Failure checkSignal() {
-        return checkLimits(limits.hardBacklogBytes(), Long.MAX_VALUE);
+    Failure checkBacklog() {
+        return checkBudgets(NO_APPLICATION, Level.REFUSES_COMMANDS);
     }
 
-    private @Nullable Failure checkLimits(long maxBacklogBytes, long maxOutcomeBytes) {
-        if (state.getBacklog().getSizeBytes() >= maxBacklogBytes) {
-            return createRefusal(state.getBacklog().getSizeBytes() + " bytes of events that the feed has not taken");
+    private @Nullable Failure checkBudgets(int applicationKey, Level refusingLevel) {
+        long backlogBytes = state.getBacklog().getSizeBytes();
+        if (reachesLevel(
+                NodeBudget.selectLevel(backlogBytes, limits.softBacklogBytes(), limits.hardBacklogBytes()),
+                refusingLevel)) {
+            return createShardRefusal(backlogBytes + " bytes of events that the feed has not taken");
         }
-        if (state.getCalls().getOutcomeBytes() >= maxOutcomeBytes) {
-            return createRefusal(state.getCalls().getOutcomeBytes() + " bytes of stored outcomes");
+        Failure refusal = checkStatus(node.budget().getStatus(), applicationKey, refusingLevel);
+        for (ReceivedStatus received : statusesByNode.values()) {
+            refusal = refusal != null ? refusal : checkStatus(received.status(), applicationKey, refusingLevel);
         }
-        return null;
+        return refusal;
     }
 
-    private Failure createRefusal(String usage) {
-        node.incrementCounter(Name.QUOTA_REFUSALS);
-        return Failures.createFailure(
-                ErrorCode.OVERLOADED, "Shard " + state.getShard() + " is at its limit, with " + usage + ".");
+    private @Nullable Failure checkStatus(BudgetStatus status, int applicationKey, Level refusingLevel) {
+        if (status.getNodeId().isEmpty()) {
+            return null;
+        }
+        if (reachesLevel(status.getBacklog(), refusingLevel)) {
+            return createRefusal(
+                    "Node " + status.getNodeId() + " is at its disk budget for events that the feed has not taken.");
+        }
+        Level memoryLevel = status.getMemoryByApplicationOrDefault(applicationKey, status.getMemory());
+        return applicationKey != NO_APPLICATION && reachesLevel(memoryLevel, refusingLevel)
+                ? createRefusal("This application's calls and request ids are at their share of the memory budget of"
+                        + " node " + status.getNodeId() + ".")
+                : null;
     }
+
+    private static boolean reachesLevel(Level level, Level refusingLevel) {
+        return level.getNumber() >= refusingLevel.getNumber();
+    }
+
+    private Failure createShardRefusal(String usage) {
+        return createRefusal("Shard " + state.getShard() + " is at its limit, with " + usage + ".");
+    }
+
+    private Failure createRefusal(String detail) {
+        node.incrementCounter(OwnerCounters.Name.QUOTA_REFUSALS);
+        return Failures.createFailure(ErrorCode.OVERLOADED, detail);
+    }
+
+    private record ReceivedStatus(BudgetStatus status, long expiryMicros) {}
 }

@@ -31,6 +31,7 @@ public final class ShardOwner {
     private final TaskQueue tasks;
     private final CallLocks locks;
     private final Outcomes outcomes;
+    private final Quotas quotas;
     private final JoinCoordinator coordinator;
     private final JoinParticipant participant;
     private final CommandHandler commands;
@@ -47,11 +48,11 @@ public final class ShardOwner {
     ShardOwner(NodeContext node, ReplicatedLog log, ShardState state, long epoch) {
         this.node = node;
         this.state = state;
-        var quotas = new Quotas(node, state);
+        quotas = new Quotas(node, state);
         proposer = new Proposer(node, log, state, epoch);
         tasks = new TaskQueue(node, proposer);
         locks = new CallLocks(node, tasks, state.getLocks());
-        outcomes = new Outcomes(node, proposer, tasks);
+        outcomes = new Outcomes(node, proposer, tasks, quotas);
         coordinator = new JoinCoordinator(node, proposer, tasks, locks, outcomes);
         participant = new JoinParticipant(node, proposer, tasks, locks, quotas);
         commands = new CommandHandler(node, proposer, outcomes, locks, quotas, coordinator);
@@ -113,6 +114,7 @@ public final class ShardOwner {
             case COMMITTED -> coordinator.handleCommitted(message.getTransaction());
             case LEG_PROBE -> legProbes.handleProbe(senderId, message);
             case EXPIRED_LEGS -> legProbes.handleExpiredLegs(message.getExpiredLegs());
+            case BUDGET_STATUS -> quotas.handleStatus(message.getBudgetStatus());
             case BODY_NOT_SET -> {}
         }
     }
@@ -142,6 +144,7 @@ public final class ShardOwner {
     public void checkTimeouts(long nowMicros) {
         tasks.requestRun();
         locks.checkTimeouts(nowMicros);
+        quotas.checkTimeouts(nowMicros);
         signals.checkTimeouts(nowMicros);
         coordinator.checkTimeouts(nowMicros);
         participant.sendInquiries(node.settings().tickMicros());
@@ -238,6 +241,6 @@ public final class ShardOwner {
     }
 
     private long getLegProbeIntervalMicros() {
-        return node.settings().retention().outcomeMicros() / LEG_PROBES_PER_RETENTION;
+        return state.getClock().getLifetimes().getOutcomeMicros() / LEG_PROBES_PER_RETENTION;
     }
 }

@@ -136,7 +136,7 @@ final class SignalHandler {
     private void proposeSignal(RequestTask task, Transition transition) {
         Signal signal = task.getRequest().getSignal();
         // A hangup passes the quota, and so do the signals that must precede it.
-        Failure refusal = isHangup(task) ? null : quotas.checkSignal();
+        Failure refusal = isHangup(task) ? null : quotas.checkBacklog();
         if (refusal != null && !hasHeldHangup(signal.getLegId())) {
             holdSignal(task, refusal);
             return;

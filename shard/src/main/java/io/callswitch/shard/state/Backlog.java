@@ -13,6 +13,7 @@ public final class Backlog {
     private long publishedIndex;
 
     private long sizeBytes;
+    private long logBytes;
 
     /** Starts after a snapshot, all of whose events are published. */
     Backlog(long lastEventIndex) {
@@ -34,11 +35,18 @@ public final class Backlog {
         return sizeBytes;
     }
 
+    /** Returns the size of all entries that the unpublished ones keep in the log, overestimated by at most one block. */
+    public long getLogBytes() {
+        return logBytes;
+    }
+
     public void advancePublishedIndex(long index) {
         publishedIndex = Math.max(publishedIndex, index);
 
         while (!blocks.isEmpty() && blocks.getFirst().lastIndex <= publishedIndex) {
-            sizeBytes -= blocks.removeFirst().sizeBytes;
+            Block block = blocks.removeFirst();
+            sizeBytes -= block.sizeBytes;
+            logBytes -= block.logBytes;
         }
     }
 
@@ -58,6 +66,10 @@ public final class Backlog {
             block.sizeBytes += eventBytes;
             sizeBytes += eventBytes;
         }
+        if (!blocks.isEmpty()) {
+            blocks.getLast().logBytes += entry.getSizeBytes();
+            logBytes += entry.getSizeBytes();
+        }
         if (entryPublishedIndex > 0) {
             advancePublishedIndex(entryPublishedIndex);
         }
@@ -66,5 +78,6 @@ public final class Backlog {
     private static final class Block {
         long lastIndex;
         long sizeBytes;
+        long logBytes;
     }
 }

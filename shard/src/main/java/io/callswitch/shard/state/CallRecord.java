@@ -6,6 +6,7 @@ import io.callswitch.protocol.wire.ResizableBytes;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.shard.proto.CallChange;
+import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.proto.StoredCall;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 
@@ -14,10 +15,13 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
  * object.
  */
 public final class CallRecord extends ResizableBytes {
-    static final int LAST_STORED_FIELD = StoredCall.DEADLINE_MICROS_FIELD_NUMBER;
+    static final int LAST_STORED_FIELD = StoredCall.ATTRIBUTION_FIELD_NUMBER;
     static final int LAST_CHANGE_FIELD = CallChange.HAS_DIRECTIVES_FIELD_NUMBER;
 
-    private static final int MAX_STORED_HEADER_BYTES = 64;
+    private static final int MAX_STORED_HEADER_BYTES = 96;
+
+    /** The objects of an active call, with their copies in a snapshot and the owner's timer and directives. */
+    private static final int ACTIVE_OVERHEAD_BYTES = 512;
 
     private final long number;
     private final long firstParent;
@@ -27,31 +31,37 @@ public final class CallRecord extends ResizableBytes {
     private long directiveClockMicros;
     private OutcomeLog outcomes = OutcomeLog.EMPTY;
     private OutcomeLog importedOutcomes;
+    private Inheritance inheritance;
+    private long attribution;
 
     /** Creates an active call whose state is empty until its first change. */
-    CallRecord(long number, long firstParent, long secondParent, OutcomeLog importedOutcomes) {
-        this(ByteArrays.EMPTY_ARRAY, number, firstParent, secondParent, importedOutcomes);
+    CallRecord(long number, CallOrigin origin) {
+        this(ByteArrays.EMPTY_ARRAY, number, origin);
     }
 
-    private CallRecord(byte[] state, long number, long firstParent, long secondParent, OutcomeLog importedOutcomes) {
+    private CallRecord(byte[] state, long number, CallOrigin origin) {
         super(state, state.length);
         this.number = number;
-        this.firstParent = firstParent;
-        this.secondParent = secondParent;
-        this.importedOutcomes = importedOutcomes;
+        firstParent = origin.firstParent();
+        secondParent = origin.secondParent();
+        importedOutcomes = origin.importedOutcomes();
+        inheritance = origin.inheritance();
     }
 
     /** Reads a {@link StoredCall}. That omits the time of the last directive, which {@code clockMicros} bounds. */
     static CallRecord restoreRecord(WireMessage stored, long clockMicros) {
         var call = new CallRecord(
                 stored.getLong(StoredCall.NUMBER_FIELD_NUMBER),
-                stored.getLong(StoredCall.FIRST_PARENT_FIELD_NUMBER),
-                stored.getLong(StoredCall.SECOND_PARENT_FIELD_NUMBER),
-                OutcomeLog.decodeLog(stored.getContent(StoredCall.IMPORTED_OUTCOMES_FIELD_NUMBER)));
+                new CallOrigin(
+                        stored.getLong(StoredCall.FIRST_PARENT_FIELD_NUMBER),
+                        stored.getLong(StoredCall.SECOND_PARENT_FIELD_NUMBER),
+                        OutcomeLog.decodeLog(stored.getContent(StoredCall.IMPORTED_OUTCOMES_FIELD_NUMBER)),
+                        Inheritance.decodeInheritance(stored.getContent(StoredCall.INHERITANCE_FIELD_NUMBER))));
         call.copyContent(stored, StoredCall.STATE_FIELD_NUMBER);
         call.closedAtMicros = stored.getLong(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER);
         call.outcomes = OutcomeLog.decodeLog(stored.getContent(StoredCall.OUTCOMES_FIELD_NUMBER));
         call.directiveClockMicros = clockMicros;
+        call.attribution = stored.getLong(StoredCall.ATTRIBUTION_FIELD_NUMBER);
         if (stored.hasField(StoredCall.DEADLINE_MICROS_FIELD_NUMBER)) {
             call.deadlineMicros = stored.getLong(StoredCall.DEADLINE_MICROS_FIELD_NUMBER);
         }
@@ -82,7 +92,7 @@ public final class CallRecord extends ResizableBytes {
         return outcomes;
     }
 
-    /** Returns the successes of a source in another shard, and of commands that addressed this call's conference. */
+    /** Returns the outcomes of a source in another shard, and of commands that addressed this call's conference. */
     OutcomeLog getImportedOutcomes() {
         return importedOutcomes;
     }
@@ -95,6 +105,46 @@ public final class CallRecord extends ResizableBytes {
     /** Returns the number of a join's second source in this shard, or 0. */
     long getSecondParent() {
         return secondParent;
+    }
+
+    Inheritance getInheritance() {
+        return inheritance;
+    }
+
+    /** Returns whether the outcome of {@code request}, which is not stored, may have been dropped by this call's lineage. */
+    public boolean mayHaveDropped(Request request, boolean addressesConference) {
+        if (firstParent == 0) {
+            return false;
+        }
+        long idTimeMicros = inheritance.droppedIds().isEmpty()
+                ? RequestIds.NO_TIME
+                : RequestIds.parseTimeMicros(request.getCommand().getRequestId());
+        return inheritance.containsHash(request.getKey(), request.getFingerprint())
+                || (idTimeMicros != RequestIds.NO_TIME
+                        && inheritance
+                                .droppedIds()
+                                .coversId(request.getApplicationKey(), addressesConference, idTimeMicros / 1000));
+    }
+
+    long getClosedAtMicros() {
+        return closedAtMicros;
+    }
+
+    /** Returns the key of the application that is charged for this call's memory. */
+    int getApplicationKey() {
+        return MemoryUsage.getApplicationKey(attribution);
+    }
+
+    void attributeBytes(int applicationKey, int addedBytes) {
+        attribution = MemoryUsage.updateAttribution(attribution, applicationKey, addedBytes);
+    }
+
+    /** An active call's state counts twice, because a captured snapshot copies it. */
+    long estimateMemoryBytes() {
+        return (isActive() ? ACTIVE_OVERHEAD_BYTES + 2L * getSizeBytes() : MAX_STORED_HEADER_BYTES + getSizeBytes())
+                + outcomes.estimateMemoryBytes()
+                + importedOutcomes.estimateMemoryBytes()
+                + inheritance.getSizeBytes();
     }
 
     boolean isActive() {
@@ -135,6 +185,7 @@ public final class CallRecord extends ResizableBytes {
 
     void closeCall(long clockMicros) {
         closedAtMicros = clockMicros;
+        inheritance = inheritance.reduceToHashes();
     }
 
     /** Returns an active call with the same outcomes, whose state the next change replaces. */
@@ -145,7 +196,11 @@ public final class CallRecord extends ResizableBytes {
     }
 
     CallRecord copyRecord() {
-        var copy = new CallRecord(toByteArray(), number, firstParent, secondParent, importedOutcomes.copyLog());
+        var copy = new CallRecord(
+                toByteArray(),
+                number,
+                new CallOrigin(firstParent, secondParent, importedOutcomes.copyLog(), inheritance));
+        copy.attribution = attribution;
         copy.outcomes = outcomes.copyLog();
         copy.closedAtMicros = closedAtMicros;
         copy.deadlineMicros = deadlineMicros;
@@ -167,6 +222,10 @@ public final class CallRecord extends ResizableBytes {
         if (deadlineMicros != WireCall.NO_DEADLINE) {
             stored.writeFixed64(StoredCall.DEADLINE_MICROS_FIELD_NUMBER, deadlineMicros);
         }
+        if (inheritance.getSizeBytes() > 0) {
+            stored.writeContent(StoredCall.INHERITANCE_FIELD_NUMBER, inheritance.encodeInheritance());
+        }
+        stored.writeFixed64(StoredCall.ATTRIBUTION_FIELD_NUMBER, attribution);
         return stored.toByteString();
     }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's calls and conferences with their outcomes. A closed call stays until its retention ends. */
@@ -18,6 +19,7 @@ public final class CallTable {
     private final Long2ObjectLinkedOpenHashMap<CallRecord> activeCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final ClosedCalls closedCalls = new ClosedCalls();
     private final Long2ObjectLinkedOpenHashMap<Conference> conferences = new Long2ObjectLinkedOpenHashMap<>();
+    private final MemoryUsage memoryUsage = new MemoryUsage();
     private long lastCallNumber;
     private long outcomeBytes;
 
@@ -57,6 +59,21 @@ public final class CallTable {
         return outcomeBytes;
     }
 
+    /** Returns the size of the outcomes of the commands that addressed the call or conference {@code targetId}. */
+    public int getScopeOutcomeBytes(String targetId) {
+        long number = CallIds.parseCallNumber(targetId);
+        if (CallIds.isConferenceId(targetId)) {
+            Conference conference = conferences.get(number);
+            return conference == null ? 0 : conference.outcomes().getSizeBytes();
+        }
+        CallRecord call = findCall(number);
+        return call == null ? 0 : call.getOutcomes().getSizeBytes();
+    }
+
+    public MemoryUsage getMemoryUsage() {
+        return memoryUsage;
+    }
+
     public CallRecord getCall(long number) {
         CallRecord call = findCall(number);
         if (call == null) {
@@ -66,8 +83,17 @@ public final class CallTable {
         return call;
     }
 
-    ClosedCalls getClosedCalls() {
-        return closedCalls;
+    /** Applies an encoded {@code CallChange} to an active call. {@code applicationKey} is 0 unless a command caused it. */
+    void changeCall(CallRecord call, WireMessage change, long clockMicros, int applicationKey) {
+        int previousBytes = call.getSizeBytes();
+        int previousKey = call.getApplicationKey();
+        long previousMemoryBytes = call.estimateMemoryBytes();
+        call.applyChange(change, clockMicros);
+        if (call.getSizeBytes() != previousBytes) {
+            call.attributeBytes(applicationKey, call.getSizeBytes() - previousBytes);
+            memoryUsage.addBytes(call.getApplicationKey(), call.estimateMemoryBytes());
+            memoryUsage.addBytes(previousKey, -previousMemoryBytes);
+        }
     }
 
     void addCall(CallRecord call) {
@@ -76,7 +102,7 @@ public final class CallTable {
         }
         lastCallNumber = call.getNumber();
         activeCalls.put(call.getNumber(), call);
-        outcomeBytes += call.getOutcomeBytes();
+        countCall(call, 1);
     }
 
     /** Makes the call {@code callNumber} the newest of its conference. */
@@ -84,14 +110,18 @@ public final class CallTable {
         Conference previous = conferences.get(conferenceNumber);
         conferences.put(
                 conferenceNumber,
-                new Conference(
-                        conferenceNumber, callNumber, previous == null ? OutcomeLog.EMPTY : previous.outcomes()));
+                previous == null
+                        ? new Conference(conferenceNumber, callNumber, OutcomeLog.EMPTY, 0)
+                        : new Conference(conferenceNumber, callNumber, previous.outcomes(), previous.attribution()));
     }
 
     /** Makes a call active until the next change replaces its state, whether it is active, closed or not stored. */
     void adoptCall(long number) {
         CallRecord stored = findCall(number);
-        putActiveCall(stored == null ? new CallRecord(number, 0, 0, OutcomeLog.EMPTY) : stored.reopenCall());
+        if (stored != null) {
+            countCall(stored, -1);
+        }
+        putActiveCall(stored == null ? new CallRecord(number, CallOrigin.NONE) : stored.reopenCall());
     }
 
     void skipCallNumbers(long lastSkippedNumber) {
@@ -99,13 +129,15 @@ public final class CallTable {
     }
 
     void closeCall(CallRecord call, long clockMicros) {
+        countCall(call, -1);
         call.closeCall(clockMicros);
+        countCall(call, 1);
         activeCalls.remove(call.getNumber());
         closedCalls.addCall(call);
     }
 
     /** Stores an outcome, unless its call expired between the command's validation and this entry. */
-    void addOutcome(long callNumber, long conferenceNumber, Outcome outcome) {
+    void addOutcome(long callNumber, long conferenceNumber, int applicationKey, Outcome outcome) {
         CallRecord call = findCall(callNumber);
         if (call == null) {
             return;
@@ -115,36 +147,44 @@ public final class CallTable {
             call = call.copyRecord();
         }
         int previousBytes = call.getOutcomeBytes();
+        countCall(call, -1);
         if (conferenceNumber == 0) {
             call.addOutcome(outcome);
         } else {
-            Conference conference = conferences.get(conferenceNumber);
-            outcomeBytes -= conference.outcomes().getSizeBytes();
-            OutcomeLog outcomes = conference.outcomes().appendOutcome(outcome);
-            outcomeBytes += outcomes.getSizeBytes();
-            conferences.put(conferenceNumber, new Conference(conferenceNumber, conference.callNumber(), outcomes));
-            if (!outcome.rejected()) {
+            addConferenceOutcome(conferences.get(conferenceNumber), applicationKey, outcome);
+            // An entry of release 0.1.0, which has no application key, passes on no rejection.
+            if (applicationKey == 0 ? !outcome.rejected() : outcome.isInheritable()) {
                 call.addImportedOutcome(outcome);
             }
         }
-        outcomeBytes += call.getOutcomeBytes() - previousBytes;
+        call.attributeBytes(applicationKey, call.getOutcomeBytes() - previousBytes);
+        countCall(call, 1);
         if (!call.isActive()) {
             closedCalls.replaceCall(call);
         }
     }
 
+    private void addConferenceOutcome(Conference previous, int applicationKey, Outcome outcome) {
+        countConference(previous, -1);
+        int previousBytes = previous.outcomes().getSizeBytes();
+        OutcomeLog outcomes = previous.outcomes().appendOutcome(outcome);
+        long attribution = MemoryUsage.updateAttribution(
+                previous.attribution(), applicationKey, outcomes.getSizeBytes() - previousBytes);
+        putConference(new Conference(previous.number(), previous.callNumber(), outcomes, attribution));
+    }
+
     /** The same as {@link ClosedCalls#expireCalls}. It also removes the conferences that ended with those calls. */
-    long expireCalls(long cutoffMicros, Consumer<WireCall> consumer) {
-        return closedCalls.expireCalls(cutoffMicros, call -> consumer.accept(releaseCall(call)));
+    long expireCalls(long cutoffMicros, LongUnaryOperator toRetentionStart, Consumer<WireCall> consumer) {
+        return closedCalls.expireCalls(cutoffMicros, toRetentionStart, call -> consumer.accept(releaseCall(call)));
     }
 
     private WireCall releaseCall(CallRecord call) {
         WireCall state = call.wrapState();
-        outcomeBytes -= call.getOutcomeBytes();
+        countCall(call, -1);
         Conference conference = conferences.get(CallIds.parseCallNumber(state.getConferenceId()));
         if (conference != null && conference.callNumber() == call.getNumber()) {
             conferences.remove(conference.number());
-            outcomeBytes -= conference.outcomes().getSizeBytes();
+            countConference(conference, -1);
         }
         return state;
     }
@@ -159,6 +199,7 @@ public final class CallTable {
                         .setNumber(conference.number())
                         .setCallNumber(conference.callNumber())
                         .setOutcomes(conference.outcomes().encodeLog())
+                        .setAttribution(conference.attribution())
                         .build())
                 .toList();
         long capturedCallNumber = lastCallNumber;
@@ -176,31 +217,50 @@ public final class CallTable {
             CallRecord call = CallRecord.restoreRecord(
                     WireMessage.wrapContent(stored, CallRecord.LAST_STORED_FIELD), snapshot.getClockMicros());
             if (call.isActive()) {
-                outcomeBytes += call.getOutcomeBytes();
                 putActiveCall(call);
             } else {
                 closedCalls.replaceCall(call);
             }
         }
-        closedCalls.forEachCall(call -> outcomeBytes += call.getOutcomeBytes());
+        closedCalls.forEachCall(call -> countCall(call, 1));
         for (StoredConference stored : snapshot.getConferencesList()) {
-            outcomeBytes += stored.getOutcomes().size();
-            conferences.put(
+            putConference(new Conference(
                     stored.getNumber(),
-                    new Conference(
-                            stored.getNumber(), stored.getCallNumber(), OutcomeLog.decodeLog(stored.getOutcomes())));
+                    stored.getCallNumber(),
+                    OutcomeLog.decodeLog(stored.getOutcomes()),
+                    stored.getAttribution()));
         }
     }
 
     private void putActiveCall(CallRecord call) {
         closedCalls.removeCall(call.getNumber());
         activeCalls.put(call.getNumber(), call);
+        countCall(call, 1);
+    }
+
+    private void putConference(Conference conference) {
+        conferences.put(conference.number(), conference);
+        countConference(conference, 1);
+    }
+
+    /** Adds the sizes of {@code call} to the totals if {@code sign} is 1, and subtracts them if it is -1. */
+    private void countCall(CallRecord call, long sign) {
+        outcomeBytes += sign * call.getOutcomeBytes();
+        memoryUsage.addBytes(call.getApplicationKey(), sign * call.estimateMemoryBytes());
+    }
+
+    private void countConference(Conference conference, long sign) {
+        outcomeBytes += sign * conference.outcomes().getSizeBytes();
+        memoryUsage.addBytes(
+                MemoryUsage.getApplicationKey(conference.attribution()),
+                sign * conference.outcomes().estimateMemoryBytes());
     }
 
     /**
      * A conference id, which is its own request-id scope.
      *
      * @param callNumber the newest call that has the id
+     * @param attribution as in {@link MemoryUsage}
      */
-    public record Conference(long number, long callNumber, OutcomeLog outcomes) {}
+    public record Conference(long number, long callNumber, OutcomeLog outcomes, long attribution) {}
 }

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,13 +71,14 @@ final class ClosedCalls {
 
     /**
      * Removes the calls that closed by {@code cutoffMicros} and passes them to {@code consumer}. Returns when the oldest
-     * remaining record closed, or {@link Long#MAX_VALUE}.
+     * remaining record closed, or {@link Long#MAX_VALUE}. {@code toRetentionStart} corrects each closing time.
      */
-    long expireCalls(long cutoffMicros, Consumer<CallRecord> consumer) {
+    long expireCalls(long cutoffMicros, LongUnaryOperator toRetentionStart, Consumer<CallRecord> consumer) {
         while (!chunks.isEmpty()) {
             long position = toPosition(0, firstOffset);
             WireMessage oldest = readRecord(position);
-            long closedAtMicros = oldest.getLong(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER);
+            long closedAtMicros =
+                    toRetentionStart.applyAsLong(oldest.getLong(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER));
             if (closedAtMicros > cutoffMicros) {
                 return closedAtMicros;
             }

@@ -3,50 +3,47 @@ package io.callswitch.shard.state;
 import io.callswitch.shard.proto.GenerationStart;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredCreations;
+import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The request ids that created a shard's calls, in buckets by the time from which each is retained. A bucket whose
- * period has passed is packed and immutable, and expires as a whole.
+ * period has passed is packed, and expires as a whole.
  */
 public final class CreationTable {
-    private static final int BUCKETS_PER_RETENTION = 24;
+    private static final int BUCKETS_PER_LIFETIME = 24;
 
-    private final long retentionMicros;
-    private final long bucketMicros;
-    private final TreeMap<Long, Long2LongOpenHashMap> openBuckets = new TreeMap<>();
-    private final TreeMap<Long, PackedMap> packedBuckets = new TreeMap<>();
-    private long currentBucket;
+    /** 16 bytes once packed, and about twice that in the one open bucket. */
+    private static final long ENTRY_MEMORY_BYTES = 18;
+
+    private final ShardClock clock;
+    private final MemoryUsage memoryUsage;
+    private final TreeMap<Long, Bucket> bucketsByEndMicros = new TreeMap<>();
+    private long currentEndMicros;
     private int entryCount;
 
-    CreationTable(long retentionMicros) {
-        this.retentionMicros = retentionMicros;
-        this.bucketMicros = Math.ceilDiv(retentionMicros, BUCKETS_PER_RETENTION);
+    CreationTable(ShardClock clock, MemoryUsage memoryUsage) {
+        this.clock = clock;
+        this.memoryUsage = memoryUsage;
     }
 
     public int getEntryCount() {
         return entryCount;
     }
 
-    /** Returns whether an id that is not stored may have been stored once, and so must not run. */
-    public boolean isExpired(long idTimeMicros, long clockMicros) {
-        return idTimeMicros != RequestIds.NO_TIME && idTimeMicros + retentionMicros <= clockMicros;
-    }
-
-    /** Finds a creation. An id is never in a bucket before its own time, so a new UUIDv7 costs one lookup. */
+    /** Finds a creation. An id is never in a bucket that ends before its own time, so a new UUIDv7 costs one lookup. */
     @Nullable
     Creation findCreation(long key, long idTimeMicros, long lastCallNumber, List<GenerationStart> generationStarts) {
-        long firstBucket = Math.floorDiv(idTimeMicros, bucketMicros);
-        Long2LongOpenHashMap openBucket = openBuckets.get(Math.max(firstBucket, currentBucket));
-        long value = openBucket == null ? 0 : openBucket.get(key);
-        Iterator<PackedMap> candidates =
-                packedBuckets.tailMap(firstBucket).values().iterator();
+        long value = 0;
+        Iterator<Bucket> candidates =
+                bucketsByEndMicros.tailMap(idTimeMicros, false).values().iterator();
         while (value == 0 && candidates.hasNext()) {
             value = candidates.next().getValue(key);
         }
@@ -62,59 +59,104 @@ public final class CreationTable {
         return new Creation((int) (value >>> Integer.SIZE), callNumber);
     }
 
-    void addCreation(long key, long idTimeMicros, Creation creation) {
+    void addCreation(long key, long idTimeMicros, int applicationKey, Creation creation) {
         // The fingerprint, one bit that makes the value non-zero, and the low 31 bits of the call number.
         long value = ((long) creation.fingerprint() << Integer.SIZE)
                 | (1L << 31)
                 | (creation.callNumber() & Integer.MAX_VALUE);
-        long bucket = Math.max(Math.floorDiv(idTimeMicros, bucketMicros), currentBucket);
-        openBuckets.computeIfAbsent(bucket, _ -> new Long2LongOpenHashMap(1)).put(key, value);
-        entryCount++;
+        Bucket bucket = bucketsByEndMicros.computeIfAbsent(
+                computeEndMicros(Math.max(idTimeMicros, clock.getCreationStartMicros())), _ -> new Bucket());
+        bucket.openEntries.put(key, value);
+        bucket.countsByApplication.addTo(applicationKey, 1);
+        countEntries(applicationKey, 1);
     }
 
-    void advanceClock(long clockMicros) {
-        if (clockMicros < (currentBucket + 1) * bucketMicros) {
-            return;
+    /** Packs and expires buckets after the clock has changed. */
+    void updateBuckets() {
+        long nowMicros = clock.getClockMicros();
+        long endMicros = computeEndMicros(nowMicros);
+        if (endMicros != currentEndMicros) {
+            currentEndMicros = endMicros;
+            bucketsByEndMicros.headMap(nowMicros, true).values().forEach(Bucket::packEntries);
         }
-        currentBucket = clockMicros / bucketMicros;
-        Map<Long, Long2LongOpenHashMap> passed = openBuckets.headMap(currentBucket);
-        passed.forEach((bucket, entries) -> packedBuckets.put(bucket, PackedMap.packMap(entries)));
-        passed.clear();
-        Map<Long, PackedMap> expired = packedBuckets.headMap(currentBucket - BUCKETS_PER_RETENTION);
-        expired.values().forEach(entries -> entryCount -= entries.getSize());
-        expired.clear();
+        while (hasExpiredBucket(nowMicros)) {
+            bucketsByEndMicros
+                    .pollFirstEntry()
+                    .getValue()
+                    .countsByApplication
+                    .forEach((applicationKey, count) -> countEntries(applicationKey, -count));
+        }
     }
 
-    /** Returns the clock value at which a bucket next expires. */
-    long getNextExpiryMicros() {
-        TreeMap<Long, ?> buckets = packedBuckets.isEmpty() ? openBuckets : packedBuckets;
-        return buckets.isEmpty() ? Long.MAX_VALUE : (buckets.firstKey() + BUCKETS_PER_RETENTION + 1) * bucketMicros;
+    boolean hasExpiredBucket(long nowMicros) {
+        return !bucketsByEndMicros.isEmpty()
+                && bucketsByEndMicros.firstKey() <= clock.getCreationCutoffMicros(nowMicros)
+                && !clock.isCreationExpirySuspended(nowMicros);
     }
 
     Consumer<ShardSnapshot.Builder> captureSnapshot() {
-        var packed = new TreeMap<>(packedBuckets);
-        var open = new TreeMap<>(openBuckets);
-        open.replaceAll((_, entries) -> entries.clone());
-        return snapshot -> {
-            open.forEach((bucket, entries) -> packed.put(bucket, PackedMap.packMap(entries)));
-            packed.forEach((bucket, entries) -> snapshot.addCreations(
-                    StoredCreations.newBuilder().setBucket(bucket).setEntries(entries.encodeMap())));
-        };
+        var captured = new ArrayList<Supplier<StoredCreations>>();
+        bucketsByEndMicros.forEach((endMicros, bucket) -> captured.add(bucket.captureBucket(endMicros)));
+        return snapshot -> captured.forEach(bucket -> snapshot.addCreations(bucket.get()));
     }
 
     void restoreSnapshot(ShardSnapshot snapshot) {
-        currentBucket = snapshot.getClockMicros() / bucketMicros;
         for (StoredCreations stored : snapshot.getCreationsList()) {
-            PackedMap entries = PackedMap.decodeMap(stored.getEntries());
-            entryCount += entries.getSize();
-            if (stored.getBucket() < currentBucket) {
-                packedBuckets.put(stored.getBucket(), entries);
-            } else {
-                openBuckets.put(stored.getBucket(), entries.unpackMap());
+            var bucket = new Bucket();
+            bucket.packedEntries = PackedMap.decodeMap(stored.getEntries());
+            bucket.countsByApplication.putAll(stored.getCountsByApplicationMap());
+            if (bucket.countsByApplication.isEmpty()) {
+                bucket.countsByApplication.put(0, bucket.packedEntries.getSize());
             }
+            bucket.countsByApplication.forEach((applicationKey, count) -> countEntries(applicationKey, count));
+            bucketsByEndMicros.put(
+                    stored.getEndMicros() != 0 ? stored.getEndMicros() : (stored.getBucket() + 1) * getBucketMicros(),
+                    bucket);
         }
+    }
+
+    private void countEntries(int applicationKey, int count) {
+        entryCount += count;
+        memoryUsage.addBytes(applicationKey, count * ENTRY_MEMORY_BYTES);
+    }
+
+    private long computeEndMicros(long timeMicros) {
+        long bucketMicros = getBucketMicros();
+        return (timeMicros / bucketMicros + 1) * bucketMicros;
+    }
+
+    private long getBucketMicros() {
+        return Math.ceilDiv(clock.getLifetimes().getCreationMicros(), BUCKETS_PER_LIFETIME);
     }
 
     /** The call that a request id created, and the fingerprint of that command. */
     public record Creation(int fingerprint, long callNumber) {}
+
+    private static final class Bucket {
+        final Int2IntAVLTreeMap countsByApplication = new Int2IntAVLTreeMap();
+        Long2LongOpenHashMap openEntries = new Long2LongOpenHashMap(1);
+        PackedMap packedEntries = PackedMap.EMPTY;
+
+        long getValue(long key) {
+            long value = openEntries.get(key);
+            return value != 0 ? value : packedEntries.getValue(key);
+        }
+
+        void packEntries() {
+            packedEntries = packedEntries.mergeMap(openEntries);
+            openEntries = new Long2LongOpenHashMap(1);
+        }
+
+        Supplier<StoredCreations> captureBucket(long endMicros) {
+            PackedMap packed = packedEntries;
+            Long2LongOpenHashMap open = openEntries.clone();
+            StoredCreations header = StoredCreations.newBuilder()
+                    .setEndMicros(endMicros)
+                    .putAllCountsByApplication(countsByApplication)
+                    .build();
+            return () -> header.toBuilder()
+                    .setEntries(packed.mergeMap(open).encodeMap())
+                    .build();
+        }
+    }
 }

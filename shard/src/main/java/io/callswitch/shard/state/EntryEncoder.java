@@ -36,10 +36,13 @@ public final class EntryEncoder {
         output.writeVarint(SavedOutcome.CONFERENCE_NUMBER_FIELD_NUMBER, outcome.conferenceNumber());
         switch (outcome.kind()) {
             case CREATION ->
-                output.writeExplicitVarint(
-                        SavedOutcome.CREATION_ID_TIME_MICROS_FIELD_NUMBER, outcome.creationIdTimeMicros());
+                output.writeExplicitVarint(SavedOutcome.CREATION_ID_TIME_MICROS_FIELD_NUMBER, outcome.idTimeMicros());
             case SUCCESS -> output.writeContent(SavedOutcome.RESULT_FIELD_NUMBER, outcome.body());
             case REJECTION -> output.writeContent(SavedOutcome.REJECTION_FIELD_NUMBER, outcome.body());
+        }
+        output.writeVarint(SavedOutcome.APPLICATION_KEY_FIELD_NUMBER, Integer.toUnsignedLong(outcome.applicationKey()));
+        if (outcome.kind() != NewOutcome.Kind.CREATION && outcome.idTimeMicros() != RequestIds.NO_TIME) {
+            output.writeVarint(SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER, outcome.idTimeMicros() / 1000);
         }
         output.endContent(start);
     }

@@ -2,156 +2,155 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the recent successes of a call's ancestors. Inside a shard a call only points to its sources, so a join or split
- * copies nothing. An ancestor is retained for as long as any of its outcomes is inherited.
+ * Passes the latest outcomes of a lineage to each successor. No operation reads more than a constant number of outcomes
+ * or calls, whatever the lineage's length.
  */
 public final class InheritedOutcomes {
-    private static final int MAX_UNFILTERED_LINEAGE_SIZE = 8;
+    /** What each source passes on. The contract is 128; the rest allows for the order within one second. */
+    static final int MAX_OUTCOME_COUNT = 160;
+
+    /** A call inherits from two sources, and each outcome closed at most two ancestors. */
+    private static final int MAX_ANCESTOR_COUNT = 4 * MAX_OUTCOME_COUNT;
 
     private final int shard;
     private final CallTable calls;
-    private final long retentionMicros;
 
-    /**
-     * A hash of every recent success of the shard's closed calls, so that a new command need not visit any ancestor.
-     * Only an owner that meets a long lineage builds it.
-     */
-    private @Nullable IntSet filter;
-
-    private long filterCreatedAtMicros;
-    private long clockMicros;
-
-    InheritedOutcomes(int shard, CallTable calls, long retentionMicros) {
+    InheritedOutcomes(int shard, CallTable calls) {
         this.shard = shard;
         this.calls = calls;
-        this.retentionMicros = retentionMicros;
     }
 
     /**
-     * Returns the recent success of the same command in an ancestor of {@code call}, or under its conference id.
+     * Returns the outcome of the same command in an ancestor of {@code call}, or under its conference id.
      *
      * @param addressesConference whether the command addresses the call's conference, so that the call's own outcomes
      *     count as inherited too
      */
-    public @Nullable Outcome findSuccess(CallRecord call, long key, int fingerprint, boolean addressesConference) {
+    public @Nullable Outcome findOutcome(CallRecord call, long key, int fingerprint, boolean addressesConference) {
         Outcome outcome = addressesConference
                 ? findInCall(call, key, fingerprint)
-                : call.getImportedOutcomes().findSuccess(key, fingerprint, getMinTimeSeconds());
-        if (outcome != null
-                || call.getFirstParent() == 0
-                || (filter != null && !filter.contains(hashCommand(key, fingerprint)))) {
-            return outcome;
+                : call.getImportedOutcomes().findInheritableOutcome(key, fingerprint);
+        Inheritance inheritance = call.getInheritance();
+        if (inheritance.hasOutcomes()) {
+            return Outcome.preferSuccess(outcome, inheritance.outcomes().findInheritableOutcome(key, fingerprint));
         }
-        List<CallRecord> lineage = collectLineage(call);
-        if (filter == null && lineage.size() > MAX_UNFILTERED_LINEAGE_SIZE) {
-            filter = new IntOpenHashSet();
-            filterCreatedAtMicros = clockMicros;
-            calls.getClosedCalls().forEachCall(this::addAncestor);
-        }
-        for (int index = 1; outcome == null && index < lineage.size(); index++) {
-            outcome = findInCall(lineage.get(index), key, fingerprint);
+        if (call.getFirstParent() != 0
+                && (inheritance.hashes().isEmpty() || inheritance.containsHash(key, fingerprint))) {
+            for (CallRecord ancestor : listAncestors(call)) {
+                outcome = Outcome.preferSuccess(outcome, findInCall(ancestor, key, fingerprint));
+            }
         }
         return outcome;
     }
 
-    /** Returns the recent successes of {@code source} and its ancestors, for a successor in another shard. */
-    public OutcomeLog exportOutcomes(CallRecord source) {
-        var collector = new DistinctOutcomes();
-        forEachSuccess(source, collector::addOutcome);
-        return collector.log;
+    /** Returns the encoded inheritance that {@code source} passes to a successor in another shard. */
+    public ByteString exportInheritance(CallRecord source) {
+        var droppedIds = new DroppedIds();
+        return new Inheritance(collectLatest(source, droppedIds), droppedIds).encodeInheritance();
     }
 
     /**
-     * Removes from a large import what {@code addressed} inherits already. Without this, parties that move back and
-     * forth between two conferences would store each outcome once for each move.
+     * Computes what the successors of a join or split receive, while its sources are still active.
+     *
+     * @param secondParent the number of the second source in this shard, or 0
+     * @param exported the result of {@link #exportInheritance} for a source in another shard, or empty
      */
-    public ByteString removeKnownOutcomes(CallRecord addressed, ByteString imported) {
-        if (imported.size() <= OutcomeLog.MAX_SCANNED_BYTES) {
-            return imported;
-        }
-        var collector = new DistinctOutcomes();
-        forEachSuccess(addressed, collector.seen::add);
-        OutcomeLog.decodeLog(imported).forEachSuccess(0, collector::addOutcome);
-        return collector.log.encodeLog();
+    CallOrigin createOrigin(long firstParent, long secondParent, ByteString exported, long clockMicros) {
+        var droppedIds = new DroppedIds();
+        List<Outcome> first = collectLatest(calls.getCall(firstParent), droppedIds);
+        Inheritance remote = Inheritance.decodeInheritance(exported);
+        droppedIds.addAll(remote.droppedIds());
+        List<Outcome> second = secondParent == 0
+                ? remote.outcomes().listOutcomes()
+                : collectLatest(calls.getCall(secondParent), droppedIds);
+        LongSet identities = new LongOpenHashSet(first.size());
+        first.forEach(outcome -> identities.add(outcome.computeIdentity()));
+        second.removeIf(outcome -> identities.contains(outcome.computeIdentity()));
+        return new CallOrigin(
+                firstParent,
+                secondParent,
+                secondParent == 0 ? OutcomeLog.packOutcomes(second) : OutcomeLog.EMPTY,
+                new Inheritance(mergeByTime(first, second, Outcome.toSeconds(clockMicros)), droppedIds));
     }
 
-    void advanceClock(long newClockMicros) {
-        clockMicros = newClockMicros;
-        if (clockMicros - filterCreatedAtMicros > retentionMicros) {
-            filter = null;
+    /** Returns the latest outcomes of {@code source} and its ancestors, and adds the others to {@code droppedIds}. */
+    private List<Outcome> collectLatest(CallRecord source, DroppedIds droppedIds) {
+        Inheritance inheritance = source.getInheritance();
+        droppedIds.addAll(inheritance.droppedIds());
+        List<Outcome> outcomes = inheritance.outcomes().listOutcomes();
+        if (!inheritance.hasOutcomes() && source.getFirstParent() != 0) {
+            listAncestors(source).reversed().forEach(ancestor -> outcomes.addAll(collectOwn(ancestor, droppedIds)));
         }
+        outcomes.addAll(collectOwn(source, droppedIds));
+        LongSet identities = new LongOpenHashSet(outcomes.size());
+        outcomes.removeIf(outcome -> !identities.add(outcome.computeIdentity()));
+        List<Outcome> excess = outcomes.subList(0, Math.max(0, outcomes.size() - MAX_OUTCOME_COUNT));
+        excess.forEach(droppedIds::addOutcome);
+        excess.clear();
+        return outcomes;
     }
 
-    /** Registers a call that was superseded. */
-    void addAncestor(CallRecord call) {
-        IntSet hashes = filter;
-        if (hashes != null) {
-            for (OutcomeLog log : List.of(call.getOutcomes(), call.getImportedOutcomes())) {
-                log.forEachSuccess(
-                        getMinTimeSeconds(), outcome -> hashes.add(hashCommand(outcome.key(), outcome.fingerprint())));
-            }
+    private List<Outcome> collectOwn(CallRecord call, DroppedIds droppedIds) {
+        String callId = CallIds.formatCallId(shard, call.getNumber());
+        List<Outcome> addressed = call.getOutcomes().listLatestOutcomes(droppedIds);
+        addressed.removeIf(outcome -> !outcome.isInheritable());
+        addressed.replaceAll(outcome -> outcome.withCallId(callId));
+        return mergeByTime(addressed, call.getImportedOutcomes().listLatestOutcomes(droppedIds), Long.MAX_VALUE);
+    }
+
+    /**
+     * Merges two lists from their ends, keeping the order of each and alternating within one second. A time above {@code
+     * maxSeconds}, which a wrong clock wrote, counts as that value.
+     */
+    private static List<Outcome> mergeByTime(List<Outcome> first, List<Outcome> second, long maxSeconds) {
+        var merged = new Outcome[first.size() + second.size()];
+        int firstCount = first.size();
+        int secondCount = second.size();
+        for (int index = merged.length - 1; index >= 0; index--) {
+            long firstSeconds =
+                    firstCount == 0 ? -1 : Math.min(first.get(firstCount - 1).timeSeconds(), maxSeconds);
+            long secondSeconds =
+                    secondCount == 0 ? -1 : Math.min(second.get(secondCount - 1).timeSeconds(), maxSeconds);
+            boolean takesFirst = firstSeconds == secondSeconds ? index % 2 == 0 : firstSeconds > secondSeconds;
+            merged[index] = takesFirst ? first.get(--firstCount) : second.get(--secondCount);
         }
+        return List.of(merged);
     }
 
     private @Nullable Outcome findInCall(CallRecord call, long key, int fingerprint) {
-        Outcome outcome = call.getOutcomes().findSuccess(key, fingerprint, getMinTimeSeconds());
-        return outcome != null
-                ? outcome.withCallId(CallIds.formatCallId(shard, call.getNumber()))
-                : call.getImportedOutcomes().findSuccess(key, fingerprint, getMinTimeSeconds());
+        Outcome addressed = call.getOutcomes().findInheritableOutcome(key, fingerprint);
+        return Outcome.preferSuccess(
+                addressed == null ? null : addressed.withCallId(CallIds.formatCallId(shard, call.getNumber())),
+                call.getImportedOutcomes().findInheritableOutcome(key, fingerprint));
     }
 
-    private void forEachSuccess(CallRecord call, Consumer<Outcome> consumer) {
-        for (CallRecord member : collectLineage(call)) {
-            String callId = CallIds.formatCallId(shard, member.getNumber());
-            member.getOutcomes()
-                    .forEachSuccess(getMinTimeSeconds(), outcome -> consumer.accept(outcome.withCallId(callId)));
-            member.getImportedOutcomes().forEachSuccess(getMinTimeSeconds(), consumer);
-        }
-    }
-
-    /** Returns {@code call} and its retained ancestors. A parent expires before its children. */
-    private List<CallRecord> collectLineage(CallRecord call) {
-        var lineage = new ArrayList<>(List.of(call));
-        var visited = new LongOpenHashSet(4);
-        for (int index = 0; index < lineage.size(); index++) {
-            CallRecord member = lineage.get(index);
-            for (long number : new long[] {member.getFirstParent(), member.getSecondParent()}) {
-                CallRecord parent = number != 0 && visited.add(number) ? calls.findCall(number) : null;
+    /** Returns the stored ancestors of {@code call} that closed last, newest first. */
+    private List<CallRecord> listAncestors(CallRecord call) {
+        var ancestors = new ArrayList<CallRecord>();
+        var candidates = new PriorityQueue<>(
+                Comparator.comparingLong(CallRecord::getClosedAtMicros).reversed());
+        LongSet visitedNumbers = new LongOpenHashSet();
+        for (CallRecord child = call; ancestors.size() < MAX_ANCESTOR_COUNT; child = ancestors.getLast()) {
+            for (long number : new long[] {child.getFirstParent(), child.getSecondParent()}) {
+                CallRecord parent = number != 0 && visitedNumbers.add(number) ? calls.findCall(number) : null;
                 if (parent != null) {
-                    lineage.add(parent);
+                    candidates.add(parent);
                 }
             }
-        }
-        return lineage;
-    }
-
-    private long getMinTimeSeconds() {
-        return Outcome.toSeconds(clockMicros - retentionMicros);
-    }
-
-    private static int hashCommand(long key, int fingerprint) {
-        return (int) key ^ fingerprint;
-    }
-
-    private static final class DistinctOutcomes {
-        final Set<Outcome> seen = new HashSet<>();
-        OutcomeLog log = OutcomeLog.EMPTY;
-
-        void addOutcome(Outcome outcome) {
-            if (seen.add(outcome)) {
-                log = log.appendOutcome(outcome);
+            if (candidates.isEmpty()) {
+                break;
             }
+            ancestors.add(candidates.remove());
         }
+        return ancestors;
     }
 }

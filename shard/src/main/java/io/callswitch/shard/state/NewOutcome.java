@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 /**
  * The fields of a {@link SavedOutcome}.
  *
+ * @param idTimeMicros the result of {@link RequestIds#parseTimeMicros}
  * @param body the result or rejection, or empty for a creation
  */
 public record NewOutcome(
@@ -13,8 +14,9 @@ public record NewOutcome(
         int fingerprint,
         long callNumber,
         long conferenceNumber,
-        long creationIdTimeMicros,
-        ByteString body) {
+        long idTimeMicros,
+        ByteString body,
+        int applicationKey) {
     /** What a command came to. */
     public enum Kind {
         CREATION,

@@ -2,18 +2,31 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Reply;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored result or rejection of one command.
  *
  * @param timeSeconds the replicated clock when it was saved, rounded up
  * @param body an encoded {@link Failure} if {@code rejected}, otherwise an encoded {@link CommandResult}
+ * @param idGroup the result of {@link DroppedIds#computeGroup}, or 0 unless the request id is a UUIDv7
+ * @param idTimeMillis the time in that UUIDv7
  */
-public record Outcome(long key, int fingerprint, long timeSeconds, boolean rejected, ByteString body) {
+public record Outcome(
+        long key,
+        int fingerprint,
+        long timeSeconds,
+        boolean rejected,
+        ByteString body,
+        int idGroup,
+        long idTimeMillis) {
     /** Encodes {@code result} without the call id, which is its first field, if that equals {@code scopeId}. */
     public static ByteString encodeResult(CommandResult result, String scopeId) {
         ByteString encoded = result.toByteString();
@@ -26,23 +39,37 @@ public record Outcome(long key, int fingerprint, long timeSeconds, boolean rejec
         return Math.ceilDiv(micros, 1_000_000);
     }
 
+    /** Selects between two outcomes of one command, which one source of a join may have rejected and the other run. */
+    static @Nullable Outcome preferSuccess(@Nullable Outcome first, @Nullable Outcome second) {
+        return first == null || (first.rejected && second != null && !second.rejected) ? second : first;
+    }
+
     /** Returns the original reply. {@code scopeId} is the id that the command addressed. */
     public Reply.Builder toReply(String scopeId) {
         return rejected
                 ? Reply.newBuilder().setFailure(Messages.parseMessage(Failure.parser(), body))
-                : Reply.newBuilder().setResult(decodeResult(scopeId));
+                : Reply.newBuilder().setResult(Messages.parseMessage(CommandResult.parser(), withCallId(scopeId).body));
     }
 
-    /** Returns this success with its call id written out, so that it is valid in any scope. */
+    /** Returns false for {@code call_superseded}, after which a client sends the same command to the successor. */
+    boolean isInheritable() {
+        return !rejected
+                || !Messages.parseMessage(Failure.parser(), body).getCode().equals(ErrorCode.CALL_SUPERSEDED.name());
+    }
+
+    /** Returns a hash that is equal for the copies of this outcome. */
+    long computeIdentity() {
+        return key + 2L * fingerprint + (rejected ? 1 : 0);
+    }
+
+    /** Returns this outcome with a success's call id written out, so that it is valid in any scope. */
     Outcome withCallId(String scopeId) {
-        return new Outcome(
-                key, fingerprint, timeSeconds, false, decodeResult(scopeId).toByteString());
-    }
-
-    private CommandResult decodeResult(String scopeId) {
-        CommandResult result = Messages.parseMessage(CommandResult.parser(), body);
-        return result.getCallId().isEmpty()
-                ? result.toBuilder().setCallId(scopeId).build()
-                : result;
+        if (rejected
+                || (!body.isEmpty()
+                        && WireFormat.getTagFieldNumber(body.byteAt(0)) == CommandResult.CALL_ID_FIELD_NUMBER)) {
+            return this;
+        }
+        ByteString callId = WireWriter.wrapField(CommandResult.CALL_ID_FIELD_NUMBER, ByteString.copyFromUtf8(scopeId));
+        return new Outcome(key, fingerprint, timeSeconds, false, callId.concat(body), idGroup, idTimeMillis);
     }
 }

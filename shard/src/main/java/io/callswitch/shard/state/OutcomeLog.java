@@ -7,28 +7,36 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcomes of one request-id scope, packed in one array at about 20 bytes each. The array is only appended to,
+ * The outcomes of one request-id scope, packed in one array at 20 to 30 bytes each. The array is only appended to,
  * so a snapshot shares it with no copy.
  */
 public final class OutcomeLog {
-    public static final OutcomeLog EMPTY = new OutcomeLog(new byte[0], 0, null);
+    public static final OutcomeLog EMPTY = new OutcomeLog(new byte[0], 0);
 
     /** The size above which a search uses an index. */
     static final int MAX_SCANNED_BYTES = 4096;
 
+    /** The size above which a log may have an index that matters, and may be most of its shard's snapshot. */
+    private static final int LARGE_LOG_BYTES = 64 << 10;
+
     private static final int INITIAL_CAPACITY_BYTES = 116;
 
-    // A record is the key, the fingerprint, the time, the body's length with the rejection flag, and the body.
+    // A record is the key, the fingerprint, the time, the body's length with two flags, the body, and for a UUIDv7 its
+    // group and its 48-bit time.
     private static final int FINGERPRINT_OFFSET = 8;
     private static final int TIME_OFFSET = 12;
     private static final int LENGTH_OFFSET = 16;
     private static final int HEADER_BYTES = 18;
     private static final int REJECTED_FLAG = 0x8000;
+    private static final int UUID_FLAG = 0x4000;
+    private static final int MAX_BODY_BYTES = UUID_FLAG - 1;
+    private static final int UUID_BYTES = 10;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -40,14 +48,26 @@ public final class OutcomeLog {
     /** The first offset of each key. Only a search of a long log builds it, so followers have none. */
     private @Nullable Long2IntOpenHashMap offsetsByKey;
 
-    private OutcomeLog(byte[] bytes, int size, @Nullable Long2IntOpenHashMap offsetsByKey) {
+    /** Where the latest outcomes start. It may lag behind the appends by {@link #MAX_SCANNED_BYTES}. */
+    private @Nullable Tail tail;
+
+    private OutcomeLog(byte[] bytes, int size) {
         this.bytes = bytes;
         this.size = size;
-        this.offsetsByKey = offsetsByKey;
+    }
+
+    static OutcomeLog packOutcomes(List<Outcome> outcomes) {
+        if (outcomes.isEmpty()) {
+            return EMPTY;
+        }
+        var log = new OutcomeLog(
+                new byte[outcomes.stream().mapToInt(OutcomeLog::getRecordBytes).sum()], 0);
+        outcomes.forEach(log::writeOutcome);
+        return log;
     }
 
     public static OutcomeLog decodeLog(ByteString encoded) {
-        return encoded.isEmpty() ? EMPTY : new OutcomeLog(encoded.toByteArray(), encoded.size(), null);
+        return encoded.isEmpty() ? EMPTY : new OutcomeLog(encoded.toByteArray(), encoded.size());
     }
 
     public ByteString encodeLog() {
@@ -64,56 +84,105 @@ public final class OutcomeLog {
         return size;
     }
 
+    /** Counts the spare capacity, and for a large log its index and the copies in an encoded snapshot. */
+    long estimateMemoryBytes() {
+        return size > LARGE_LOG_BYTES ? 4L * size : size + size / 2;
+    }
+
     public @Nullable Outcome findOutcome(long key) {
         int offset = findKey(key, getSearchStart(key));
         return offset < size ? readOutcome(offset) : null;
     }
 
-    /** Finds the success of exactly this command, in a log that may have several outcomes for {@code key}. */
+    /** Finds the outcome of exactly this command, in a log that may have several outcomes for {@code key}. */
     @Nullable
-    Outcome findSuccess(long key, int fingerprint, long minTimeSeconds) {
-        for (int offset = findKey(key, getSearchStart(key));
-                offset < size;
-                offset = findKey(key, getNextOffset(offset))) {
+    Outcome findInheritableOutcome(long key, int fingerprint) {
+        // A large log is searched only at its indexed offset, so that no search is linear.
+        int offset = size > LARGE_LOG_BYTES ? getSearchStart(key) : findKey(key, 0);
+        Outcome found = null;
+        while (offset < size) {
             Outcome outcome = readOutcome(offset);
-            if (!outcome.rejected()
-                    && outcome.fingerprint() == fingerprint
-                    && outcome.timeSeconds() >= minTimeSeconds) {
-                return outcome;
+            if (outcome.fingerprint() == fingerprint && outcome.isInheritable()) {
+                found = Outcome.preferSuccess(found, outcome);
             }
+            offset = size > LARGE_LOG_BYTES ? size : findKey(key, getNextOffset(offset));
         }
-        return null;
+        return found;
     }
 
-    void forEachSuccess(long minTimeSeconds, Consumer<Outcome> consumer) {
-        for (int offset = 0; offset < size; offset = getNextOffset(offset)) {
-            if (getTimeSeconds(offset) >= minTimeSeconds && !isRejected(offset)) {
-                consumer.accept(readOutcome(offset));
+    /** Returns a new mutable list. */
+    List<Outcome> listOutcomes() {
+        return listOutcomesFrom(0);
+    }
+
+    /** Returns the outcomes that a successor may inherit as a new mutable list, and adds all earlier ones to {@code droppedIds}. */
+    List<Outcome> listLatestOutcomes(DroppedIds droppedIds) {
+        if (size <= InheritedOutcomes.MAX_OUTCOME_COUNT * HEADER_BYTES) {
+            return listOutcomes();
+        }
+        Tail latest = advanceTail();
+        droppedIds.addAll(latest.earlierIds);
+        return listOutcomesFrom(latest.startOffset);
+    }
+
+    private List<Outcome> listOutcomesFrom(int startOffset) {
+        var outcomes = new ArrayList<Outcome>();
+        for (int offset = startOffset; offset < size; offset = getNextOffset(offset)) {
+            outcomes.add(readOutcome(offset));
+        }
+        return outcomes;
+    }
+
+    private Tail advanceTail() {
+        Tail latest = tail == null ? new Tail() : tail;
+        tail = latest;
+        while (latest.endOffset < size) {
+            latest.endOffset = getNextOffset(latest.endOffset);
+            if (latest.outcomeCount < InheritedOutcomes.MAX_OUTCOME_COUNT) {
+                latest.outcomeCount++;
+            } else {
+                latest.earlierIds.addOutcome(readOutcome(latest.startOffset));
+                latest.startOffset = getNextOffset(latest.startOffset);
             }
         }
+        return latest;
     }
 
     /** Appends in place and returns this log, unless it is empty. An empty log is shared, so a new one replaces it. */
     OutcomeLog appendOutcome(Outcome outcome) {
-        OutcomeLog log = size == 0 ? new OutcomeLog(new byte[INITIAL_CAPACITY_BYTES], 0, null) : this;
+        OutcomeLog log = size == 0 ? new OutcomeLog(new byte[INITIAL_CAPACITY_BYTES], 0) : this;
         log.writeOutcome(outcome);
+        if (size - (tail == null ? 0 : tail.endOffset) > MAX_SCANNED_BYTES) {
+            advanceTail();
+        }
         return log;
+    }
+
+    private static int getRecordBytes(Outcome outcome) {
+        return HEADER_BYTES + outcome.body().size() + (outcome.idGroup() == 0 ? 0 : UUID_BYTES);
     }
 
     private void writeOutcome(Outcome outcome) {
         int bodySize = outcome.body().size();
-        if (bodySize >= REJECTED_FLAG) {
-            throw new IllegalArgumentException("An outcome of " + bodySize + " bytes exceeds " + (REJECTED_FLAG - 1));
+        if (bodySize > MAX_BODY_BYTES) {
+            throw new IllegalArgumentException("An outcome of " + bodySize + " bytes exceeds " + MAX_BODY_BYTES);
         }
-        int newSize = size + HEADER_BYTES + bodySize;
+        int newSize = size + getRecordBytes(outcome);
         if (newSize > bytes.length) {
             bytes = Arrays.copyOf(bytes, newSize + newSize / 2);
         }
         LONGS.set(bytes, size, outcome.key());
         INTS.set(bytes, size + FINGERPRINT_OFFSET, outcome.fingerprint());
         INTS.set(bytes, size + TIME_OFFSET, (int) outcome.timeSeconds());
-        CHARS.set(bytes, size + LENGTH_OFFSET, (char) (bodySize | (outcome.rejected() ? REJECTED_FLAG : 0)));
+        int flags = (outcome.rejected() ? REJECTED_FLAG : 0) | (outcome.idGroup() == 0 ? 0 : UUID_FLAG);
+        CHARS.set(bytes, size + LENGTH_OFFSET, (char) (bodySize | flags));
         outcome.body().copyTo(bytes, size + HEADER_BYTES);
+        if (outcome.idGroup() != 0) {
+            int uuidOffset = newSize - UUID_BYTES;
+            INTS.set(bytes, uuidOffset, outcome.idGroup());
+            INTS.set(bytes, uuidOffset + Integer.BYTES, (int) outcome.idTimeMillis());
+            CHARS.set(bytes, uuidOffset + Long.BYTES, (char) (outcome.idTimeMillis() >>> Integer.SIZE));
+        }
         if (offsetsByKey != null) {
             offsetsByKey.putIfAbsent(outcome.key(), size);
         }
@@ -122,7 +191,13 @@ public final class OutcomeLog {
 
     /** Returns a log of the current outcomes that shares the array. Only one of the two may be changed or searched. */
     OutcomeLog copyLog() {
-        return size == 0 ? EMPTY : new OutcomeLog(bytes, size, offsetsByKey);
+        if (size == 0) {
+            return EMPTY;
+        }
+        var copy = new OutcomeLog(bytes, size);
+        copy.offsetsByKey = offsetsByKey;
+        copy.tail = tail;
+        return copy;
     }
 
     private int getSearchStart(long key) {
@@ -147,14 +222,16 @@ public final class OutcomeLog {
     }
 
     private Outcome readOutcome(int offset) {
-        int bodyOffset = offset + HEADER_BYTES;
-        ByteString body = UnsafeByteOperations.unsafeWrap(bytes, bodyOffset, getNextOffset(offset) - bodyOffset);
+        int nextOffset = getNextOffset(offset);
+        boolean hasUuid = (getLengthField(offset) & UUID_FLAG) != 0;
         return new Outcome(
                 getKey(offset),
                 (int) INTS.get(bytes, offset + FINGERPRINT_OFFSET),
                 getTimeSeconds(offset),
-                isRejected(offset),
-                body);
+                (getLengthField(offset) & REJECTED_FLAG) != 0,
+                UnsafeByteOperations.unsafeWrap(bytes, offset + HEADER_BYTES, getLengthField(offset) & MAX_BODY_BYTES),
+                hasUuid ? (int) INTS.get(bytes, nextOffset - UUID_BYTES) : 0,
+                hasUuid ? (long) LONGS.get(bytes, nextOffset - Long.BYTES) >>> Short.SIZE : 0);
     }
 
     private long getKey(int offset) {
@@ -165,11 +242,22 @@ public final class OutcomeLog {
         return Integer.toUnsignedLong((int) INTS.get(bytes, offset + TIME_OFFSET));
     }
 
-    private boolean isRejected(int offset) {
-        return ((char) CHARS.get(bytes, offset + LENGTH_OFFSET) & REJECTED_FLAG) != 0;
+    private int getLengthField(int offset) {
+        return (char) CHARS.get(bytes, offset + LENGTH_OFFSET);
     }
 
     private int getNextOffset(int offset) {
-        return offset + HEADER_BYTES + ((char) CHARS.get(bytes, offset + LENGTH_OFFSET) & ~REJECTED_FLAG);
+        int lengthField = getLengthField(offset);
+        return offset
+                + HEADER_BYTES
+                + (lengthField & MAX_BODY_BYTES)
+                + ((lengthField & UUID_FLAG) == 0 ? 0 : UUID_BYTES);
+    }
+
+    private static final class Tail {
+        final DroppedIds earlierIds = new DroppedIds();
+        int startOffset;
+        int endOffset;
+        int outcomeCount;
     }
 }

@@ -9,6 +9,8 @@ import java.util.Arrays;
 
 /** An immutable map of longs at 16 bytes an entry, whose memory and snapshot forms are the same bytes. */
 final class PackedMap {
+    static final PackedMap EMPTY = new PackedMap(ByteBuffer.allocate(0));
+
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
     private final ByteBuffer pairs;
@@ -33,6 +35,19 @@ final class PackedMap {
                     + encoded.getPairs().size() + " bytes, which is not a multiple of " + ENTRY_BYTES);
         }
         return new PackedMap(ByteBuffer.wrap(encoded.getPairs().toByteArray()));
+    }
+
+    /** Returns a map with the entries of this one and of {@code added}. */
+    PackedMap mergeMap(Long2LongMap added) {
+        if (added.isEmpty()) {
+            return this;
+        }
+        if (getSize() == 0) {
+            return packMap(added);
+        }
+        Long2LongOpenHashMap merged = unpackMap();
+        merged.putAll(added);
+        return packMap(merged);
     }
 
     SortedPairs encodeMap() {

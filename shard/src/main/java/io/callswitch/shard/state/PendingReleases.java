@@ -10,6 +10,7 @@ import io.callswitch.shard.proto.PendingRelease;
 import io.callswitch.shard.proto.ShardEntry;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** The directives of the legs that hung up, until their trunks acknowledge them. */
 public final class PendingReleases {
@@ -52,11 +53,11 @@ public final class PendingReleases {
     }
 
     /** Removes those created by {@code cutoffMicros}. Returns when the oldest other one was, or {@link Long#MAX_VALUE}. */
-    long expireReleases(long cutoffMicros) {
+    long expireReleases(long cutoffMicros, LongUnaryOperator toRetentionStart) {
         while (!releasesByLegKey.isEmpty()) {
             byte[] oldest = releasesByLegKey.get(releasesByLegKey.firstLongKey());
-            long createdAtMicros = new WireMessage(oldest, 0, oldest.length, LAST_FIELD)
-                    .getLong(PendingRelease.CREATED_AT_MICROS_FIELD_NUMBER);
+            long createdAtMicros = toRetentionStart.applyAsLong(new WireMessage(oldest, 0, oldest.length, LAST_FIELD)
+                    .getLong(PendingRelease.CREATED_AT_MICROS_FIELD_NUMBER));
             if (createdAtMicros > cutoffMicros) {
                 return createdAtMicros;
             }

@@ -3,7 +3,7 @@ package io.callswitch.shard.state;
 import java.util.HexFormat;
 import java.util.UUID;
 
-/** Reads the time in a request id. */
+/** Reads the time in a request id, and hashes its application. */
 public final class RequestIds {
     /** The time of an id that is not a UUIDv7. */
     public static final long NO_TIME = -1;
@@ -19,6 +19,11 @@ public final class RequestIds {
             return NO_TIME;
         }
         return (UUID.fromString(requestId).getMostSignificantBits() >>> Short.SIZE) * 1000;
+    }
+
+    /** Returns a hash that is never 0, and whose two low bits are clear for the flags of {@link DroppedIds}. */
+    public static int computeApplicationKey(String application) {
+        return ((int) LegLocations.toLegKey(application) << 3) | 0b100;
     }
 
     private static boolean isUuidV7(String requestId) {

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** The applied state of one shard. It is a function of the log alone, so all replicas' snapshots at one index are equal. */
 public final class ShardState {
     private final int shard;
-    private final long retentionMicros;
+    private final ShardClock clock;
     private final CallTable calls = new CallTable();
     private final LegLocations legLocations = new LegLocations();
     private final InheritedOutcomes inheritedOutcomes;
@@ -45,7 +45,7 @@ public final class ShardState {
     private final Set<Long> adoptedCallNumbers = new TreeSet<>();
     private final List<GenerationStart> generationStarts = new ArrayList<>();
     private Backlog backlog = new Backlog(0);
-    private long clockMicros;
+
     private int generation;
 
     /** No closed call or release is older than this, so most entries skip the search for expired ones. */
@@ -53,15 +53,16 @@ public final class ShardState {
 
     public ShardState(int shard, ShardSettings.Retention retention) {
         this.shard = shard;
-        this.retentionMicros = retention.outcomeMicros();
-        this.inheritedOutcomes = new InheritedOutcomes(shard, calls, retentionMicros);
-        this.creations = new CreationTable(retention.creationMicros());
+        this.clock = new ShardClock(retention);
+        this.inheritedOutcomes = new InheritedOutcomes(shard, calls);
+        this.creations = new CreationTable(clock, calls.getMemoryUsage());
     }
 
     public static ShardState restoreSnapshot(int shard, ShardSettings.Retention retention, ByteString content) {
         ShardSnapshot snapshot = Messages.parseMessage(ShardSnapshot.parser(), content);
         ShardFormat.requireFormatVersion(snapshot.getFormatVersion());
         var state = new ShardState(shard, retention);
+        state.clock.restoreSnapshot(snapshot);
         state.backlog = new Backlog(snapshot.getLastEventIndex());
         snapshot.getGenerationStartsList().forEach(state::startGeneration);
         state.adoptedCallNumbers.addAll(snapshot.getAdoptedCallNumbersList());
@@ -71,16 +72,15 @@ public final class ShardState {
         snapshot.getLocksList().forEach(lock -> state.locks.put(lock.getCallNumber(), lock));
         snapshot.getDecisionsList().forEach(decision -> state.decisions.put(decision.getTransaction(), decision));
         snapshot.getReleasesList().forEach(state.releases::restoreRelease);
-        state.oldestRecordMicros = Long.MIN_VALUE;
-        state.advanceClock(snapshot.getClockMicros());
+        state.oldestRecordMicros = 0;
+        state.expireRecords();
         return state;
     }
 
     /** Copies references and small tables; the result encodes them on any thread. */
     public Supplier<ByteString> captureSnapshot() {
-        ShardSnapshot header = ShardSnapshot.newBuilder()
+        ShardSnapshot header = clock.captureSnapshot()
                 .setFormatVersion(ShardFormat.FORMAT_VERSION)
-                .setClockMicros(clockMicros)
                 .setLastEventIndex(backlog.getLastEventIndex())
                 .addAllGenerationStarts(generationStarts)
                 .addAllAdoptedCallNumbers(adoptedCallNumbers)
@@ -114,7 +114,9 @@ public final class ShardState {
     public boolean mayLackCreation(long idTimeMicros) {
         return idTimeMicros != RequestIds.NO_TIME
                 && !generationStarts.isEmpty()
-                && idTimeMicros < generationStarts.getLast().getClockMicros();
+                && idTimeMicros
+                        < clock.getRetentionStartMicros(
+                                generationStarts.getLast().getClockMicros());
     }
 
     public boolean isLocal(String callId) {
@@ -122,7 +124,11 @@ public final class ShardState {
     }
 
     public long getClockMicros() {
-        return clockMicros;
+        return clock.getClockMicros();
+    }
+
+    public ShardClock getClock() {
+        return clock;
     }
 
     public CallTable getCalls() {
@@ -163,24 +169,32 @@ public final class ShardState {
 
     /** Returns whether an entry with the clock {@code newClockMicros} may free memory. */
     public boolean hasExpiredRecords(long newClockMicros) {
-        return oldestRecordMicros <= newClockMicros - retentionMicros
-                || creations.getNextExpiryMicros() <= newClockMicros;
+        return oldestRecordMicros <= clock.getOutcomeCutoffMicros(newClockMicros)
+                || creations.hasExpiredBucket(newClockMicros);
     }
 
     public void applyEntry(long index, WireEntry entry) {
-        advanceClock(entry.getLong(ShardEntry.CLOCK_MICROS_FIELD_NUMBER));
+        clock.applyEntry(entry.getLong(ShardEntry.CLOCK_MICROS_FIELD_NUMBER), entry.getControl());
+        if (entry.getControl().getClockStepped()) {
+            oldestRecordMicros = 0;
+        }
+        expireRecords();
         if (entry.hasField(ShardEntry.CONTROL_FIELD_NUMBER)) {
             applyJoinChange(entry.getControl());
             applyRepair(entry.getControl());
         }
         // The outcome comes first, so that a call that this entry supersedes passes it on.
+        int applicationKey = 0;
         if (entry.hasField(ShardEntry.OUTCOME_FIELD_NUMBER)) {
-            addOutcome(entry.getMessage(ShardEntry.OUTCOME_FIELD_NUMBER, SavedOutcome.REJECTION_FIELD_NUMBER));
+            WireMessage saved =
+                    entry.getMessage(ShardEntry.OUTCOME_FIELD_NUMBER, SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER);
+            applicationKey = (int) saved.getLong(SavedOutcome.APPLICATION_KEY_FIELD_NUMBER);
+            addOutcome(saved, applicationKey);
         }
-        applyCallChanges(entry);
+        applyCallChanges(entry, applicationKey);
         if (entry.hasField(ShardEntry.RELEASES_FIELD_NUMBER)) {
             releases.addReleases(entry);
-            oldestRecordMicros = Math.min(oldestRecordMicros, clockMicros);
+            oldestRecordMicros = Math.min(oldestRecordMicros, getClockMicros());
         }
         if (entry.hasField(ShardEntry.RELEASED_LEG_KEYS_FIELD_NUMBER)) {
             releases.removeAcknowledgedReleases(entry);
@@ -222,7 +236,7 @@ public final class ShardState {
             startGeneration(GenerationStart.newBuilder()
                     .setGeneration(control.getStartedGeneration())
                     .setPreviousCallNumber(previousNumber)
-                    .setClockMicros(clockMicros)
+                    .setClockMicros(getClockMicros())
                     .setLastSkippedCallNumber(calls.getLastCallNumber())
                     .build());
         }
@@ -233,7 +247,7 @@ public final class ShardState {
         generation = start.getGeneration();
     }
 
-    private void addOutcome(WireMessage saved) {
+    private void addOutcome(WireMessage saved, int applicationKey) {
         long key = saved.getLong(SavedOutcome.KEY_FIELD_NUMBER);
         int fingerprint = (int) saved.getLong(SavedOutcome.FINGERPRINT_FIELD_NUMBER);
         long callNumber = saved.getLong(SavedOutcome.CALL_NUMBER_FIELD_NUMBER);
@@ -241,29 +255,55 @@ public final class ShardState {
             creations.addCreation(
                     key,
                     saved.getLong(SavedOutcome.CREATION_ID_TIME_MICROS_FIELD_NUMBER),
+                    applicationKey,
                     new CreationTable.Creation(fingerprint, callNumber));
             return;
         }
         boolean rejected = saved.hasField(SavedOutcome.REJECTION_FIELD_NUMBER);
         ByteString body =
                 saved.getContent(rejected ? SavedOutcome.REJECTION_FIELD_NUMBER : SavedOutcome.RESULT_FIELD_NUMBER);
+        long conferenceNumber = saved.getLong(SavedOutcome.CONFERENCE_NUMBER_FIELD_NUMBER);
+        long idTimeMillis = saved.getLong(SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER);
+        int idGroup = idTimeMillis == 0
+                ? 0
+                : DroppedIds.computeGroup(applicationKey, conferenceNumber != 0, idTimeMillis, getClockMicros());
         calls.addOutcome(
                 callNumber,
-                saved.getLong(SavedOutcome.CONFERENCE_NUMBER_FIELD_NUMBER),
-                new Outcome(key, fingerprint, Outcome.toSeconds(clockMicros), rejected, body));
+                conferenceNumber,
+                applicationKey,
+                new Outcome(
+                        key, fingerprint, Outcome.toSeconds(getClockMicros()), rejected, body, idGroup, idTimeMillis));
     }
 
-    private void applyCallChanges(WireEntry entry) {
+    private void applyCallChanges(WireEntry entry, int applicationKey) {
         List<WireMessage> changes = entry.listMessages(ShardEntry.CHANGES_FIELD_NUMBER, CallRecord.LAST_CHANGE_FIELD);
+        CallOrigin origin = createOrigin(changes, entry.getControl(), applicationKey);
         for (int index = 0; index < changes.size(); index++) {
             WireMessage change = changes.get(index);
             CallRecord call = change.hasField(CallChange.CREATED_FIELD_NUMBER)
-                    ? addCall(change, findSource(changes, 0), findSource(changes, 1), entry.getControl())
-                    : changeCall(change);
+                    ? addCall(change, origin, applicationKey)
+                    : changeCall(change, applicationKey);
             if (change.hasField(CallChange.STATE_FIELD_NUMBER)) {
                 closeIfInactive(call);
             }
         }
+    }
+
+    /** Returns what the calls that {@code changes} create receive from their sources. */
+    private CallOrigin createOrigin(List<WireMessage> changes, Control control, int applicationKey) {
+        long firstParent = findSource(changes, 0);
+        if (firstParent == 0 || !changes.getLast().hasField(CallChange.CREATED_FIELD_NUMBER)) {
+            return CallOrigin.NONE;
+        }
+        long secondParent = findSource(changes, 1);
+        // An entry of release 0.1.0, which has no application key, must give the state that its snapshots have.
+        return applicationKey == 0
+                ? new CallOrigin(
+                        firstParent,
+                        secondParent,
+                        OutcomeLog.decodeLog(control.getInheritedOutcomes()),
+                        Inheritance.NONE)
+                : inheritedOutcomes.createOrigin(firstParent, secondParent, control.getInheritance(), getClockMicros());
     }
 
     /** Returns the number of the call at {@code index} if its entry does not create it, and otherwise 0. */
@@ -276,25 +316,20 @@ public final class ShardState {
     private void closeIfInactive(CallRecord call) {
         WireCall state = call.wrapState();
         if (!state.isActive()) {
-            calls.closeCall(call, clockMicros);
-            oldestRecordMicros = Math.min(oldestRecordMicros, clockMicros);
+            calls.closeCall(call, getClockMicros());
+            oldestRecordMicros = Math.min(oldestRecordMicros, getClockMicros());
         }
         if (state.getStatus() == CallState.Status.SUPERSEDED) {
             legLocations.addDepartures(state);
-            inheritedOutcomes.addAncestor(call);
         }
     }
 
-    private CallRecord addCall(WireMessage change, long firstParent, long secondParent, Control control) {
-        var call = new CallRecord(
-                change.getLong(CallChange.NUMBER_FIELD_NUMBER),
-                firstParent,
-                secondParent,
-                OutcomeLog.decodeLog(control.getInheritedOutcomes()));
-        call.applyChange(change, clockMicros);
+    private CallRecord addCall(WireMessage change, CallOrigin origin, int applicationKey) {
+        var call = new CallRecord(change.getLong(CallChange.NUMBER_FIELD_NUMBER), origin);
         calls.addCall(call);
+        calls.changeCall(call, change, getClockMicros(), applicationKey);
         // Only a join or split passes on legs or a conference id.
-        if (firstParent != 0) {
+        if (origin.firstParent() != 0) {
             WireCall state = call.wrapState();
             legLocations.addArrivals(state);
             if (!state.getConferenceId().isEmpty()) {
@@ -304,29 +339,28 @@ public final class ShardState {
         return call;
     }
 
-    private CallRecord changeCall(WireMessage change) {
+    private CallRecord changeCall(WireMessage change, int applicationKey) {
         long number = change.getLong(CallChange.NUMBER_FIELD_NUMBER);
         CallRecord call = calls.getCall(number);
         if (!call.isActive() || locks.containsKey(number)) {
             throw new IllegalStateException("Call " + CallIds.formatCallId(shard, number) + " changed "
                     + (call.isActive() ? "under the lock " + locks.get(number) : "after it closed"));
         }
-        call.applyChange(change, clockMicros);
+        calls.changeCall(call, change, getClockMicros(), applicationKey);
         return call;
     }
 
-    private void advanceClock(long newClockMicros) {
-        clockMicros = Math.max(clockMicros, newClockMicros);
-        creations.advanceClock(clockMicros);
-        inheritedOutcomes.advanceClock(clockMicros);
-        long cutoffMicros = clockMicros - retentionMicros;
+    private void expireRecords() {
+        creations.updateBuckets();
+        long cutoffMicros = clock.getOutcomeCutoffMicros(getClockMicros());
         if (oldestRecordMicros > cutoffMicros) {
             return;
         }
-        long oldestCallMicros = calls.expireCalls(cutoffMicros, call -> {
+        long oldestCallMicros = calls.expireCalls(cutoffMicros, clock::getRetentionStartMicros, call -> {
             legLocations.removeEndedLegs(call);
             adoptedCallNumbers.remove(call.getNumber());
         });
-        oldestRecordMicros = Math.min(oldestCallMicros, releases.expireReleases(cutoffMicros));
+        oldestRecordMicros =
+                Math.min(oldestCallMicros, releases.expireReleases(cutoffMicros, clock::getRetentionStartMicros));
     }
 }

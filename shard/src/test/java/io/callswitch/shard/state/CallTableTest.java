@@ -35,6 +35,7 @@ class CallTableTest {
         assertThat(expiredNumbers)
                 .isEqualTo(LongStream.rangeClosed(1, 1000).boxed().toList());
         assertThat(table.getOutcomeBytes()).isZero();
+        assertThat(table.getMemoryUsage().getBytesByApplication()).isEmpty();
     }
 
     @Test
@@ -68,12 +69,13 @@ class CallTableTest {
 
         assertThat(expireCalls(50)).isEqualTo(Long.MAX_VALUE);
         assertThat(expiredNumbers).containsExactly(1L);
+        assertThat(table.getMemoryUsage().getBytesByApplication()).isEmpty();
         assertThat(table.getOutcomeBytes()).isZero();
     }
 
     /** Adds a call that closed at the clock value {@code number}, with outcome keys from 0. */
     private void addClosedCall(long number, int outcomeCount) {
-        var call = new CallRecord(number, 0, 0, OutcomeLog.EMPTY);
+        var call = new CallRecord(number, CallOrigin.NONE);
         setState(call);
         table.addCall(call);
         LongStream.range(0, outcomeCount).forEach(key -> addOutcome(number, key));
@@ -81,11 +83,12 @@ class CallTableTest {
     }
 
     private void addOutcome(long number, long key) {
-        table.addOutcome(number, 0, new Outcome(key, 0, 0, /* rejected= */ false, ByteString.EMPTY));
+        table.addOutcome(number, 0, 4, new Outcome(key, 0, 0, /* rejected= */ false, ByteString.EMPTY, 0, 0));
     }
 
     private long expireCalls(long cutoffMicros) {
-        return table.expireCalls(cutoffMicros, call -> expiredNumbers.add(CallIds.parseCallNumber(call.getCallId())));
+        return table.expireCalls(
+                cutoffMicros, micros -> micros, call -> expiredNumbers.add(CallIds.parseCallNumber(call.getCallId())));
     }
 
     private void reloadTable() {

@@ -76,7 +76,7 @@ class EntryFuzzTest implements CallContext {
         for (byte[] entry : createEntries()) {
             state.applyEntry(++index, WireEntry.wrapPayload(ByteString.copyFrom(entry)));
         }
-        state.getCreations().addCreation(5, getNowMicros(), new CreationTable.Creation(6, 1));
+        state.getCreations().addCreation(5, getNowMicros(), 4, new CreationTable.Creation(6, 1));
         return state.captureSnapshot().get();
     }
 
@@ -101,7 +101,8 @@ class EntryFuzzTest implements CallContext {
                     1,
                     0,
                     0,
-                    transition.result().toByteString()));
+                    transition.result().toByteString(),
+                    4));
             encoder.addChanges(transition.changes(), /* adopted= */ false);
             encoder.addReleases(transition.directives(), getNowMicros());
             entries.add(encoder.finishEntry(Control.getDefaultInstance(), transition)

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StatePatchTest {
-    private final CallRecord stored = new CallRecord(1, 0, 0, OutcomeLog.EMPTY);
+    private final CallRecord stored = new CallRecord(1, CallOrigin.NONE);
 
     @BeforeEach
     void setInitialState() {

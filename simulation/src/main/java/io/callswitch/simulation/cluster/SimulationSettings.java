@@ -40,7 +40,7 @@ public record SimulationSettings(NodeSettings node, ClusterSettings cluster) {
                             8,
                             limits.outcomeBytes(),
                             limits.creationCount(),
-                            limits.inheritedBytes(),
+                            limits.memoryBytes(),
                             17 * KIB,
                             18 * KIB))
                     .withOverload(new ShardSettings.Overload(2000, 10_000, 1, 0));

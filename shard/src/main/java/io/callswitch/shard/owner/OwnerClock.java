@@ -1,0 +1,102 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.shard.proto.Control;
+import io.callswitch.shard.proto.Lifetimes;
+import io.callswitch.shard.state.ShardClock;
+import io.callswitch.shard.state.ShardState;
+
+/** Decides the clock, the steps and the lifetimes that one epoch's entries give to the {@link ShardClock}. */
+final class OwnerClock {
+    /** The replicated clock may run faster than the monotonic clock by one part in this many. */
+    private static final int CLOCK_DRIFT_DIVISOR = 1000;
+
+    /** A smaller jump is ignored within an epoch. Between two epochs it cannot be told from an idle log. */
+    private static final long MIN_STEP_MICROS = 20 * 60_000_000L;
+
+    private final NodeContext node;
+    private final ShardClock appliedClock;
+    private Lifetimes proposedLifetimes;
+    private long startMonotonicMicros;
+    private long startClockMicros;
+    private long wallMicros;
+    private long clockMicros;
+    private boolean stepPending;
+    private int proposedStepCount;
+
+    OwnerClock(NodeContext node, ShardState state) {
+        this.node = node;
+        appliedClock = state.getClock();
+        proposedLifetimes =
+                appliedClock.hasLoggedLifetimes() ? appliedClock.getLifetimes() : Lifetimes.getDefaultInstance();
+        startMonotonicMicros = node.getMonotonicMicros();
+        startClockMicros = state.getClockMicros() == 0 ? node.getWallMicros() : state.getClockMicros();
+        clockMicros = startClockMicros;
+        readClock();
+        startClockMicros = Math.max(startClockMicros, wallMicros);
+    }
+
+    /** Fixes the time of the next action. */
+    void readClock() {
+        wallMicros = node.getWallMicros();
+        long elapsedMicros = node.getMonotonicMicros() - startMonotonicMicros;
+        long maxClockMicros = startClockMicros + elapsedMicros + elapsedMicros / CLOCK_DRIFT_DIVISOR;
+        clockMicros = Math.max(clockMicros, Math.min(wallMicros, maxClockMicros));
+        if (Math.abs(wallMicros - clockMicros) >= MIN_STEP_MICROS) {
+            startMonotonicMicros += elapsedMicros;
+            startClockMicros = wallMicros;
+            clockMicros = wallMicros;
+            stepPending = true;
+        }
+    }
+
+    long getWallMicros() {
+        return wallMicros;
+    }
+
+    long getClockMicros() {
+        return clockMicros;
+    }
+
+    /** Returns the time through which a creation id that is not stored must not run. */
+    long getCreationCutoffMicros() {
+        return appliedClock.getCreationCutoffMicros(stepPending || proposedStepCount > 0 ? 0 : clockMicros);
+    }
+
+    boolean hasPendingChanges() {
+        return stepPending || haveLifetimesChanged();
+    }
+
+    /** Returns the control of the next entry: {@code control} with the changes that no entry has yet. */
+    Control addPendingChanges(Control control) {
+        if (!hasPendingChanges()) {
+            return control;
+        }
+        Control.Builder changed = control.toBuilder().setClockStepped(stepPending);
+        proposedStepCount += stepPending ? 1 : 0;
+        stepPending = false;
+        if (haveLifetimesChanged()) {
+            proposedLifetimes = Lifetimes.newBuilder()
+                    .setOutcomeMicros(getSetting(ClusterSetting.REQUEST_ID_LIFETIME))
+                    .setCreationMicros(getSetting(ClusterSetting.CREATION_ID_LIFETIME))
+                    .build();
+            changed.setLifetimes(proposedLifetimes);
+        }
+        return changed.build();
+    }
+
+    void onControlApplied(Control control) {
+        proposedStepCount -= control.getClockStepped() ? 1 : 0;
+    }
+
+    /** The first entry has lifetimes even if they are not current, so that replicas with unequal files agree. */
+    private boolean haveLifetimesChanged() {
+        return (node.cluster().hasCurrentSettings() || proposedLifetimes.getCreationMicros() == 0)
+                && (proposedLifetimes.getOutcomeMicros() != getSetting(ClusterSetting.REQUEST_ID_LIFETIME)
+                        || proposedLifetimes.getCreationMicros() != getSetting(ClusterSetting.CREATION_ID_LIFETIME));
+    }
+
+    private long getSetting(ClusterSetting setting) {
+        return node.cluster().getSettings().getValue(setting);
+    }
+}
