@@ -132,6 +132,19 @@ const PLANTED_VIOLATIONS: [Rule, string, (fixture: Fixture) => unknown][] = [
     "a playback that finishes twice",
     (fixture) => fixture.changeEvent(4, { type: "playback.finished" }),
   ],
+  [
+    "bill_time",
+    "a lost leg with an exact bill",
+    (fixture) => fixture.changeEvent(10, { data: { reason: "trunk_lost" } }),
+  ],
+  [
+    "bill_time",
+    "a peer that is billed past its cause",
+    (fixture) => {
+      fixture.changeEvent(9, { data: { reason: "hangup", ended_at: "2027-01-08T09:00:05Z" } });
+      fixture.changeEvent(10, { data: { reason: "peer_hangup", ended_at: "2027-01-08T09:00:40Z" } });
+    },
+  ],
   ["signal_once", "a repeated signal", (fixture) => fixture.changeEvent(9, { signal_sequence: 1 })],
   ["confirmed_is_saved", "a lost command", (fixture) => fixture.changeEvent(4, { request_id: undefined })],
   ["confirmed_is_saved", "a lost signal", ({ records }) => records.push(createSignal(3))],

@@ -20,6 +20,8 @@ const KILLS_PER_NODE_FAILURE = 3;
 const { cluster, client, startProcess, startExample } = await startFixture({ switchCount: 3, gatewayCount: 3 });
 const recordFile = join(cluster.directory, "phone-records.jsonl");
 let legCount = 0;
+/** For each leg that a bridge releases, the leg whose hangup causes that. */
+const peerLegIds = new Map<string, string>();
 
 async function startRecordingPhones(): Promise<void> {
   const overridesFile = join(cluster.directory, "recorded-phones.yaml");
@@ -34,22 +36,37 @@ async function startRecordingPhones(): Promise<void> {
   await waitUntil("the phone simulator has started", () => existsSync(recordFile));
 }
 
-async function originateCall(to: string): Promise<string> {
+async function originateCall(to: string) {
   legCount++;
-  return (await client.createCall({ type: "originate", trunk: TRUNK, to })).call_id;
+  return client.createCall({ type: "originate", trunk: TRUNK, to });
 }
 
-/** Every phone hangs up by itself, so its record has its whole talk time. A conference releases no leg. */
+/** A conference releases no leg. In a bridge, the phone that hangs up releases the other. */
 async function generateCalls(): Promise<void> {
-  const [callId, other_call_id] = await Promise.all([
+  const [host, guest, caller, agent] = await Promise.all([
     originateCall("talk-900"),
     originateCall("talk-1700"),
+    originateCall("talk-1200"),
+    originateCall("talk-8000"),
     originateCall("talk-50"),
     originateCall("busy"),
   ]);
-  await client.sendCommand(callId, { type: "conference", other_call_id }).catch((error: unknown) => {
-    if (!(error instanceof CallswitchError && error.code === "call_ended")) throw error;
-  });
+  const [isBridged] = await Promise.all([
+    joinCalls("bridge", caller.call_id, agent.call_id),
+    joinCalls("conference", host.call_id, guest.call_id),
+  ]);
+  if (isBridged) peerLegIds.set(agent.leg_id!, caller.leg_id!);
+}
+
+/** Returns false if a phone has hung up first. */
+async function joinCalls(type: "bridge" | "conference", callId: string, other_call_id: string): Promise<boolean> {
+  try {
+    await client.sendCommand(callId, { type, other_call_id });
+    return true;
+  } catch (error) {
+    if (error instanceof CallswitchError && error.code === "call_ended") return false;
+    throw error;
+  }
 }
 
 function readPhoneTalkTimes(): Map<string, number> {
@@ -57,11 +74,12 @@ function readPhoneTalkTimes(): Map<string, number> {
     .split("\n")
     .slice(0, -1)
     .map((line) => JSON.parse(line) as PhoneRecord);
+  const hangupMicrosByLeg = new Map(records.map((record) => [record.leg_id, record.hung_up_at_micros]));
   return new Map(
-    records.map(({ leg_id, answered_at_micros, hung_up_at_micros }) => [
-      leg_id,
-      answered_at_micros === 0 ? 0 : Math.floor((hung_up_at_micros - answered_at_micros) / 1000),
-    ]),
+    records.map(({ leg_id, answered_at_micros }) => {
+      const endMicros = hangupMicrosByLeg.get(peerLegIds.get(leg_id) ?? leg_id) ?? 0;
+      return [leg_id, answered_at_micros === 0 ? 0 : Math.max(0, Math.floor((endMicros - answered_at_micros) / 1000))];
+    }),
   );
 }
 
@@ -105,6 +123,7 @@ test("bills equal the phones' own records, although billing and nodes are killed
     "SELECT sum(leg_count)::int AS leg_count, sum(talk_ms)::int AS talk_ms FROM totals",
   );
   assert.deepEqual(new Map(await readBills()), expectedBills);
+  assert.deepEqual((await database.query("SELECT leg_id FROM bills WHERE estimated")).rows, []);
   assert.deepEqual(totals.rows, [{ leg_count: legCount, talk_ms: expectedTalkMs }]);
   context.diagnostic(`${legCount} legs, ${expectedTalkMs} ms of talk time, ${killCount} kills of billing`);
 });

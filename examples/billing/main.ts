@@ -37,19 +37,20 @@ async function loadOffset(initialOffset: number): Promise<number> {
 
 async function saveBill(event: CallEvent): Promise<void> {
   if (event.type !== "leg.hangup") return;
-  const { to, ended_at, cause, talk_ms } = event.data;
+  const { to, ended_at, cause, talk_ms, estimated } = event.data;
   // PostgreSQL text cannot contain U+0000.
   const number = to.replaceAll("\0", "\uFFFD");
   const connection = await database.connect();
   await connection.query("BEGIN");
   const { rowCount } = await connection.query(ADVANCE_OFFSET, [SUBSCRIPTION, event.offset]);
   if (rowCount !== 1) throw new Error(`Another instance has already processed offset ${event.offset}`);
-  await connection.query("INSERT INTO bills VALUES ($1, $2, $3, $4, $5)", [
+  await connection.query("INSERT INTO bills VALUES ($1, $2, $3, $4, $5, $6)", [
     event.leg_id,
     number,
     ended_at,
     cause,
     talk_ms,
+    estimated,
   ]);
   await connection.query(
     `INSERT INTO totals VALUES ($1, 1, $2)

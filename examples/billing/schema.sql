@@ -8,7 +8,8 @@ CREATE TABLE IF NOT EXISTS bills (
   number text NOT NULL,
   ended_at timestamptz NOT NULL,
   cause integer NOT NULL,
-  talk_ms bigint NOT NULL
+  talk_ms bigint NOT NULL,
+  estimated boolean NOT NULL
 );
 
 CREATE TABLE IF NOT EXISTS totals (

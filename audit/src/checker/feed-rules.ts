@@ -1,3 +1,4 @@
+import { BillRules } from "./bill-rules.js";
 import type { CallEvent } from "../client/model.js";
 import type { Rule, Violations } from "./violations.js";
 
@@ -25,6 +26,7 @@ const CLOSING_TYPES: Record<string, string> = {
 
 /** The rules that the unfiltered feed must satisfy by itself, for the calls of every application. */
 export class FeedRules {
+  private readonly bills = new BillRules();
   private readonly calls = new Map<string, Call>();
   private readonly splitTargetLegIds = new Map<string, string[]>();
   private readonly lastSignalSequences = new Map<string, number>();
@@ -67,6 +69,8 @@ export class FeedRules {
     this.sequenceSum++;
     this.checkLegs(event, call);
     this.checkActivity(event);
+    const billError = this.bills.findBillError(event);
+    if (billError !== undefined) this.addViolation("bill_time", event, billError);
     if (event.type === "call.joined" || event.type === "call.split") this.checkSuccession(event, call);
     if (event.type === "call.ended") this.closeCall(call);
     this.sequenceSums[event.offset - this.startOffset] = this.sequenceSum;

@@ -4,6 +4,7 @@ export type Rule =
   | "causal_order"
   | "single_owner"
   | "one_hangup"
+  | "bill_time"
   | "one_closing_event"
   | "signal_once"
   | "confirmed_is_saved"
