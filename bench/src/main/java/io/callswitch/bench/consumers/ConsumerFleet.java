@@ -258,6 +258,7 @@ public final class ConsumerFleet implements AutoCloseable {
                         : thread.client().consumeSubscription(specification.name()))
                 .afterOffset(afterOffset)
                 .ackInterval(Duration.ofMillis(group.ackIntervalMs()))
+                .compression(group.compression())
                 .preferredGateway(gatewayUrls.get(placementIndex % gatewayUrls.size()))
                 .transport(group.transports()
                         .get(placementIndex

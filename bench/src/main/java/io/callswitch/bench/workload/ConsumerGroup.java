@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param consumersPerValue how many of the group's filters name each queue, agent or type
  * @param transports the protocols that the consumers take in turn
+ * @param compression whether the streams are compressed
  * @param ephemeral whether the consumers have no subscription, and so acknowledge nothing
  * @param gateway the node id to which all of them connect first; by default they are spread evenly
  */
@@ -21,6 +22,7 @@ public record ConsumerGroup(
         FilterKind filter,
         Integer consumersPerValue,
         List<StreamTransport> transports,
+        boolean compression,
         Integer ackIntervalMs,
         boolean ephemeral,
         @Nullable String gateway) {

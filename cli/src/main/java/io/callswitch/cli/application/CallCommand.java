@@ -4,6 +4,7 @@ import io.callswitch.cli.support.CommandException;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.model.Json;
 import io.callswitch.client.model.RequestIds;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +16,6 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Sends one command. */
@@ -68,7 +68,7 @@ public final class CallCommand implements Runnable {
     }
 
     private JsonNode parseCommand(List<String> fields) {
-        ObjectNode command = JsonMapper.shared()
+        ObjectNode command = Json.MAPPER
                 .createObjectNode()
                 .put("request_id", RequestIds.generateId())
                 .put("type", type);
@@ -90,7 +90,7 @@ public final class CallCommand implements Runnable {
 
     private static JsonNode parseJson(String field, String value) {
         try {
-            return JsonMapper.shared().readValue(value, JsonNode.class);
+            return Json.MAPPER.readValue(value, JsonNode.class);
         } catch (JacksonException exception) {
             throw new CommandException("invalid JSON in " + field + ": " + exception.getOriginalMessage());
         }
