@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.callswitch</groupId>
   <artifactId>callswitch-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A clustered phone switch that delivers every call event in order, exactly once.</description>
 
@@ -20,6 +20,7 @@
     <module>delivery</module>
     <module>node</module>
     <module>transport</module>
+    <module>conversion</module>
     <module>console</module>
     <module>server</module>
     <module>client</module>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.callswitch</groupId>
     <artifactId>callswitch-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>callswitch-cli</artifactId>
   <description>The callswitch command.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.callswitch</groupId>
     <artifactId>callswitch-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>callswitch-node</artifactId>
   <description>The deterministic core of one node, assembled from its roles.</description>

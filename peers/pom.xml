@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.callswitch</groupId>
     <artifactId>callswitch-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>callswitch-peers</artifactId>
   <description>Compares callswitch with Kafka and NATS JetStream, and measures its feed in isolation. Not part of the distribution.</description>

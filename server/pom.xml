@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.callswitch</groupId>
     <artifactId>callswitch-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>callswitch-server</artifactId>
   <description>The node process: configuration and the HTTP and WebSocket API.</description>
@@ -13,6 +13,11 @@
     <errorprone.moduleArguments>-Xep:FutureReturnValueIgnored:OFF</errorprone.moduleArguments>
   </properties>
   <dependencies>
+    <dependency>
+      <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-conversion</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.callswitch</groupId>
       <artifactId>callswitch-node</artifactId>

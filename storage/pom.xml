@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.callswitch</groupId>
     <artifactId>callswitch-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>callswitch-storage</artifactId>
   <description>The write-ahead log, snapshots and identity of one data directory.</description>

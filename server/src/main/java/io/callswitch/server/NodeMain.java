@@ -1,9 +1,11 @@
 package io.callswitch.server;
 
 import com.github.luben.zstd.Zstd;
+import io.callswitch.conversion.DirectoryConverter;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.server.monitoring.Logging;
+import io.callswitch.transport.disk.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -29,6 +31,9 @@ public final class NodeMain {
         Logging.startJsonLog(config.nodeId(), config.logLevel());
         if (config.roles().contains(NodeRole.SEQUENCER) || config.roles().contains(NodeRole.GATEWAY)) {
             loadZstandard();
+        }
+        try (FileDisk disk = FileDisk.open(config.dataDir())) {
+            DirectoryConverter.createDefault().convertDirectory(disk);
         }
         NodeServer server = new NodeServer(config, ProcessLifecycle::haltAfterFatalError);
         server.startServing();

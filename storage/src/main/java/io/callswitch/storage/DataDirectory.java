@@ -21,10 +21,6 @@ final class DataDirectory {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final Pattern SEGMENT_NAME = Pattern.compile("0{7}[01][0-9a-f]{8}");
-    private static final int MAGIC = 0x4353574c;
-    private static final int FORMAT_VERSION = 1;
-    private static final int IDENTITY_FIELD_BYTES = 16;
-    private static final int IDENTITY_BYTES = IDENTITY_FIELD_BYTES + Integer.BYTES;
 
     private DataDirectory() {}
 
@@ -58,30 +54,17 @@ final class DataDirectory {
         disk.syncDirectory(WAL);
         disk.syncDirectory("");
 
-        ByteBuffer identity = ByteBuffer.allocate(IDENTITY_BYTES);
-        identity.putInt(MAGIC).putInt(FORMAT_VERSION).putLong(storageId);
-        identity.putInt(DiskIo.computeChecksum(identity, 0, IDENTITY_FIELD_BYTES));
-        DiskIo.writeFile(disk, IDENTITY, List.of(identity.flip()));
+        new DirectoryIdentity(DirectoryIdentity.LAYOUT_VERSION, storageId).writeFile(disk, IDENTITY);
         disk.syncDirectory("");
     }
 
     static long readStorageId(Disk disk) {
-        ByteBuffer identity;
-        try (DiskFile file = openExistingFile(disk, IDENTITY)) {
-            identity = DiskIo.readFully(file, 0, ByteBuffer.allocate(IDENTITY_BYTES));
-            // The process that wrote it may have stopped before its own sync.
-            file.sync();
+        DirectoryIdentity identity = DirectoryIdentity.readFile(disk);
+        if (identity.layoutVersion() != DirectoryIdentity.LAYOUT_VERSION) {
+            throw new IllegalStateException("the data directory has layout version %d, but this release reads only %d"
+                    .formatted(identity.layoutVersion(), DirectoryIdentity.LAYOUT_VERSION));
         }
-        if (identity.getInt() != MAGIC
-                || identity.getInt(IDENTITY_FIELD_BYTES) != DiskIo.computeChecksum(identity, 0, IDENTITY_FIELD_BYTES)) {
-            throw new CorruptionException("file " + IDENTITY + " fails its checksum");
-        }
-        int version = identity.getInt();
-        if (version != FORMAT_VERSION) {
-            throw new IllegalStateException("the data directory has format version %d, but this release reads only %d"
-                    .formatted(version, FORMAT_VERSION));
-        }
-        return identity.getLong();
+        return identity.storageId();
     }
 
     static DiskFile openExistingFile(Disk disk, String path) {

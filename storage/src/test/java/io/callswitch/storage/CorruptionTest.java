@@ -145,10 +145,8 @@ class CorruptionTest {
 
     @Test
     void refusesNewerFormatWithoutQuarantine() {
-        ByteBuffer identity = DiskIo.readFully(disk.openFile("identity"), 0, ByteBuffer.allocate(20));
-        identity.putInt(4, 2).putInt(16, DiskIo.computeChecksum(identity, 0, 16));
-        DiskIo.writeFile(disk, "identity", List.of(identity));
-        assertThatThrownBy(fixture::recover).hasMessageContaining("format version 2");
+        new DirectoryIdentity(99, storageId).replaceFile(disk);
+        assertThatThrownBy(fixture::recover).hasMessageContaining("layout version 99");
         assertThat(disk.listFiles()).containsAll(dataPaths);
     }
 
