@@ -97,7 +97,7 @@ final class ControllerReplica {
 
         @Override
         public void applyEntry(long index, long term, ByteString payload) {
-            ControllerChange change = Messages.parseMessage(ControllerChange.parser(), payload);
+            ControllerChange change = Messages.parseKnownMessage(ControllerChange.parser(), payload);
             appliedState = applyChange(appliedState, change);
             publishState(appliedState, change.getChangeId());
         }
@@ -109,7 +109,7 @@ final class ControllerReplica {
 
         @Override
         public void restoreSnapshot(long index, ByteString content) {
-            appliedState = Messages.parseMessage(ControllerState.parser(), content);
+            appliedState = Messages.parseKnownMessage(ControllerState.parser(), content);
             publishState(appliedState, 0);
         }
 

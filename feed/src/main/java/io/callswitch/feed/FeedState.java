@@ -52,7 +52,7 @@ final class FeedState {
     }
 
     static FeedSnapshot parseSnapshot(ByteString content) {
-        FeedSnapshot snapshot = Messages.parseMessage(FeedSnapshot.parser(), content);
+        FeedSnapshot snapshot = Messages.parseKnownMessage(FeedSnapshot.parser(), content);
         if (snapshot.getFormatVersion() != FORMAT_VERSION) {
             throw new IllegalStateException("The feed's snapshot has format version " + snapshot.getFormatVersion()
                     + ", expected " + FORMAT_VERSION);

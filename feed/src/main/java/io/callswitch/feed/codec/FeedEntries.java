@@ -33,7 +33,7 @@ public final class FeedEntries {
 
     /** The same, but skips the decompression if the caller still has the entry's {@code plainEvents}. */
     public static FeedEntry decodeEntry(ByteString payload, @Nullable ByteString plainEvents) {
-        FeedEntry entry = Messages.parseMessage(FeedEntry.parser(), payload);
+        FeedEntry entry = Messages.parseKnownMessage(FeedEntry.parser(), payload);
         if (entry.getFormatVersion() != FORMAT_VERSION) {
             throw new IllegalStateException("An entry of the feed has format version " + entry.getFormatVersion()
                     + ", expected " + FORMAT_VERSION);

@@ -1,14 +1,19 @@
 package io.callswitch.feed.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.callswitch.feed.CallScript;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.Publication;
+import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -31,6 +36,15 @@ class FeedEntriesTest {
                         .build())
                 .isEqualTo(entry.build());
         assertThat(FeedEntries.decodeEntry(FeedEntries.encodeEntry(entry))).isEqualTo(entry.build());
+    }
+
+    @Test
+    void refusesASubscriptionOperationOfALaterRelease() throws InvalidProtocolBufferException {
+        var operation = Operation.parseFrom(WireWriter.wrapField(99, ByteString.copyFromUtf8("action")));
+        ByteString payload = FeedEntries.encodeEntry(FeedEntry.newBuilder()
+                .addOperationBatches(OperationBatch.newBuilder().addOperations(operation)));
+
+        assertThatThrownBy(() -> FeedEntries.decodeEntry(payload)).hasMessageContaining("Operation has field 99");
     }
 
     @Test

@@ -66,6 +66,12 @@ public class WireMessage {
         return offsets[field] < offsets[field + 1];
     }
 
+    /** Returns the number of the first field above the highest readable one, or 0. */
+    public final int findUnknownField() {
+        int field = offsets.length - 2;
+        return hasField(field) ? (int) Wire.readVarint(bytes, offsets[field]) >>> Wire.TAG_TYPE_BITS : 0;
+    }
+
     /** Returns the size of all elements of {@code field}, with their tags. */
     public final int getFieldBytes(int field) {
         return offsets[field + 1] - offsets[field];

@@ -1,5 +1,6 @@
 package io.callswitch.replication.raft;
 
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.List;
@@ -83,6 +84,8 @@ final class Applier {
         log.markApplied(index);
         if (entry.hasPayload()) {
             group.getStateMachine().applyEntry(index, entry.getTerm(), entry.getPayload());
+        } else {
+            Messages.requireKnownFields(entry);
         }
         listener.onEntryApplied(index, entry);
     }

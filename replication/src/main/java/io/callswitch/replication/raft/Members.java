@@ -27,7 +27,7 @@ public final class Members {
     }
 
     static Members parseFrom(ByteString encoded) {
-        return new Members(Messages.parseMessage(GroupConfiguration.parser(), encoded));
+        return new Members(Messages.parseKnownMessage(GroupConfiguration.parser(), encoded));
     }
 
     public GroupConfiguration getConfiguration() {

@@ -2,6 +2,7 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.ShardEntry;
 
@@ -19,11 +20,21 @@ public final class WireEntry extends WireMessage {
     public static WireEntry wrapPayload(ByteString payload) {
         WireMessage entry = wrapContent(payload, LAST_FIELD);
         ShardFormat.requireFormatVersion((int) entry.getLong(ShardEntry.FORMAT_VERSION_FIELD_NUMBER));
+        requireKnownFields("ShardEntry", entry);
         return new WireEntry(
                 entry,
                 entry.hasField(ShardEntry.CONTROL_FIELD_NUMBER)
-                        ? entry.parseField(ShardEntry.CONTROL_FIELD_NUMBER, Control.parser())
+                        ? Messages.requireKnownFields(
+                                entry.parseField(ShardEntry.CONTROL_FIELD_NUMBER, Control.parser()))
                         : Control.getDefaultInstance());
+    }
+
+    /** Like {@link Messages#requireKnownFields}, for the top level of a part of an entry. */
+    static WireMessage requireKnownFields(String messageName, WireMessage message) {
+        if (message.findUnknownField() != 0) {
+            throw Messages.createUnknownFieldError(messageName, message.findUnknownField());
+        }
+        return message;
     }
 
     public Control getControl() {
