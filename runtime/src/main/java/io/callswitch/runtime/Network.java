@@ -26,6 +26,8 @@ public interface Network {
 
     void addConnectionListener(ConnectionListener listener);
 
+    PeerFormats getFormats();
+
     /** Handles the messages of one channel. */
     interface Receiver<M> {
         void onMessage(String senderId, M message);

@@ -3,6 +3,8 @@ package io.callswitch.testkit;
 import com.google.protobuf.MessageLite;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Network;
+import io.callswitch.runtime.PeerFormats;
+import io.callswitch.runtime.Release;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -20,16 +22,18 @@ final class Endpoint implements Network {
     private final SimulatedNetwork network;
     private final String id;
     private final SimulatedScheduler scheduler;
+    private final PeerFormats formats;
     private final Map<Channel.Id, Receiver<MessageLite>> receivers = new EnumMap<>(Channel.Id.class);
     private final List<ConnectionListener> listeners = new ArrayList<>();
     private final Set<String> addedPeerIds = new HashSet<>();
     private final Map<String, Endpoint> connectedPeers = new HashMap<>();
     private final ArrayDeque<Envelope> outbox = new ArrayDeque<>();
 
-    Endpoint(SimulatedNetwork network, String id, SimulatedScheduler scheduler) {
+    Endpoint(SimulatedNetwork network, String id, SimulatedScheduler scheduler, Release release) {
         this.network = network;
         this.id = id;
         this.scheduler = scheduler;
+        formats = new PeerFormats(scheduler, release, peerId -> network.resetConnection(id, peerId, 0));
     }
 
     @Override
@@ -72,6 +76,11 @@ final class Endpoint implements Network {
         listeners.add(listener);
     }
 
+    @Override
+    public PeerFormats getFormats() {
+        return formats;
+    }
+
     String getId() {
         return id;
     }
@@ -89,12 +98,16 @@ final class Endpoint implements Network {
         if (previousPeer != null) {
             disconnectPeer(previousPeer);
         }
+        if (!formats.admitPeer(peer.id, peer.formats.getLocalRelease(), peer.formats.getActiveFormat())) {
+            return;
+        }
         connectedPeers.put(peer.id, peer);
         scheduler.execute(() -> List.copyOf(listeners).forEach(listener -> listener.onConnected(peer.id)));
     }
 
     void disconnectPeer(Endpoint peer) {
         if (connectedPeers.remove(peer.id, peer)) {
+            formats.onDisconnected(peer.id);
             scheduler.execute(() -> List.copyOf(listeners).forEach(listener -> listener.onDisconnected(peer.id)));
         }
     }

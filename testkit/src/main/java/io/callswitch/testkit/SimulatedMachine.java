@@ -1,6 +1,7 @@
 package io.callswitch.testkit;
 
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Release;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ public final class SimulatedMachine {
     private final Map<String, Double> stoppedProcessCounters = new TreeMap<>();
     private DelayRange workerDelay = new DelayRange(50, 1_000);
     private long wallOffsetMicros = WALL_ORIGIN_MICROS;
+    private Release release = Release.CURRENT;
     private @Nullable SimulatedProcess process;
 
     SimulatedMachine(Simulation simulation, String id) {
@@ -101,6 +103,15 @@ public final class SimulatedMachine {
     /** Sets the duration of each worker task, and so of a sync. The default is 50 to 1,000 us. */
     public void setWorkerDelay(DelayRange delay) {
         workerDelay = delay;
+    }
+
+    /** Sets the release of the processes that start from now on. */
+    public void installRelease(Release installedRelease) {
+        release = installedRelease;
+    }
+
+    Release getRelease() {
+        return release;
     }
 
     DelayRange getWorkerDelay() {

@@ -1,5 +1,6 @@
 package io.callswitch.testkit;
 
+import io.callswitch.runtime.Release;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -112,8 +113,8 @@ public final class SimulatedNetwork {
         scheduleArrival(new Link(envelope.receiverId()), List.of(envelope), delayMicros);
     }
 
-    Endpoint openEndpoint(String id, SimulatedScheduler scheduler) {
-        var endpoint = new Endpoint(this, id, scheduler);
+    Endpoint openEndpoint(String id, SimulatedScheduler scheduler, Release release) {
+        var endpoint = new Endpoint(this, id, scheduler, release);
         endpoints.put(id, endpoint);
         connectPeers(endpoint);
         return endpoint;

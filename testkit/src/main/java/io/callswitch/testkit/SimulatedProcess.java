@@ -29,7 +29,7 @@ public final class SimulatedProcess {
         monotonicOriginMicros = simulation.splitRandom().nextLong(MAX_MONOTONIC_ORIGIN_MICROS);
         var coreScheduler = new SimulatedScheduler(simulation, this);
         schedulers.add(coreScheduler);
-        endpoint = simulation.getNetwork().openEndpoint(machine.getId(), coreScheduler);
+        endpoint = simulation.getNetwork().openEndpoint(machine.getId(), coreScheduler, machine.getRelease());
         coreScheduler.setFlushTask(endpoint::flushMessages);
         environment = new Environment(machine.getId(), coreScheduler, endpoint, machine.getDisk(), metrics);
     }

@@ -13,7 +13,6 @@ import java.util.List;
 /** The node's end of the replication channel: writes each batch's header, and dispatches each received batch. */
 public final class PeerExchange {
     public static final Channel<PeerBatch> CHANNEL = new Channel<>(Channel.Id.REPLICATION, PeerBatch.parser());
-    private static final int FORMAT_VERSION = 3;
 
     private final Environment environment;
     private final Storage storage;
@@ -26,7 +25,6 @@ public final class PeerExchange {
     private final ClusterClock clock;
     private final WitnessedPositions witnessedPositions;
     private final WitnessCheck witnessCheck;
-    private long incompatibleBatchCount;
 
     /** Receives what concerns the groups. */
     public interface Listener {
@@ -55,12 +53,6 @@ public final class PeerExchange {
         });
         this.witnessedPositions = new WitnessedPositions(storage);
         this.witnessCheck = new WitnessCheck(environment, storage, peers, recovery, timing.witnessTicks());
-        environment
-                .metrics()
-                .registerCounter(
-                        "replication_incompatible_batches",
-                        "Batches dropped because they are of another format version.",
-                        () -> incompatibleBatchCount);
         environment
                 .metrics()
                 .registerGauge(
@@ -115,10 +107,7 @@ public final class PeerExchange {
     }
 
     private PeerBatch.Builder createHeader(Peer peer) {
-        var batch = PeerBatch.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
-                .setStorageId(storage.getStorageId())
-                .setTargetStorageId(peer.storageId);
+        var batch = PeerBatch.newBuilder().setStorageId(storage.getStorageId()).setTargetStorageId(peer.storageId);
         if (isStarted()) {
             Storage.Position position = storage.getSyncedPosition();
             batch.setPosition(DiskPosition.newBuilder()
@@ -137,10 +126,6 @@ public final class PeerExchange {
     }
 
     private void handleBatch(String senderId, PeerBatch batch) {
-        if (batch.getFormatVersion() != FORMAT_VERSION) {
-            incompatibleBatchCount++;
-            return;
-        }
         Peer peer = peers.getOrAddPeer(senderId);
         boolean addressed = batch.getTargetStorageId() == storage.getStorageId();
         witnessedPositions.recordPosition(batch.getStorageId(), batch.getPosition());

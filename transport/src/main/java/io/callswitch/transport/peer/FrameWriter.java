@@ -20,10 +20,7 @@ final class FrameWriter {
     FrameWriter(Channel socket, EventLoopScheduler scheduler) {
         this.socket = socket;
         this.scheduler = scheduler;
-        this.flushTask = new FlushTask(scheduler, () -> {
-            submitFrames(batch);
-            socket.flush();
-        });
+        this.flushTask = new FlushTask(scheduler, this::flushFrames);
     }
 
     /** Returns the bytes that the kernel has not accepted yet. */
@@ -57,6 +54,11 @@ final class FrameWriter {
                 flushTask.requestFlush();
             });
         }
+    }
+
+    void flushFrames() {
+        submitFrames(batch);
+        socket.flush();
     }
 
     private void submitFrames(ByteBuffer frames) {

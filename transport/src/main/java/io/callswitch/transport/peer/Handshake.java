@@ -2,6 +2,8 @@ package io.callswitch.transport.peer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.callswitch.runtime.PeerFormats;
+import io.callswitch.runtime.Release;
 import io.callswitch.transport.Hmac;
 import io.callswitch.transport.proto.PeerHello;
 import io.callswitch.transport.proto.PeerProof;
@@ -21,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * signs nothing for a stranger. A proof covers both nonces and the signer's side, so it cannot be replayed or reflected.
  */
 final class Handshake {
-    static final int PROTOCOL_VERSION = 1;
+    static final int PROTOCOL_VERSION = 2;
     static final int MAX_FRAME_BYTES = 1024;
+
+    /** The only release whose hello names none. */
+    private static final Release FIRST_RELEASE = new Release("0.1.0", 1, 1);
 
     private final PeerCredentials credentials;
     private final @Nullable String dialedId;
@@ -30,7 +35,7 @@ final class Handshake {
     private @Nullable PeerHello remoteHello;
 
     /** {@code dialedId} is null on the listener's side. */
-    Handshake(PeerCredentials credentials, String processId, @Nullable String dialedId) {
+    Handshake(PeerCredentials credentials, PeerFormats formats, String processId, @Nullable String dialedId) {
         this.credentials = credentials;
         this.dialedId = dialedId;
         this.localHello = PeerHello.newBuilder()
@@ -40,6 +45,10 @@ final class Handshake {
                 .setProcessId(processId)
                 .setTrunkKeyVersion(credentials.secrets() instanceof TrunkKey key ? key.version() : 0)
                 .setNonce(UUID.randomUUID().toString())
+                .setReleaseVersion(formats.getLocalRelease().version())
+                .setMinFormat(formats.getLocalRelease().minFormat())
+                .setMaxFormat(formats.getLocalRelease().maxFormat())
+                .setActiveFormat(formats.getActiveFormat())
                 .build();
     }
 
@@ -49,6 +58,13 @@ final class Handshake {
 
     PeerHello getRemoteHello() {
         return Objects.requireNonNull(remoteHello);
+    }
+
+    Release getRemoteRelease() {
+        PeerHello hello = getRemoteHello();
+        return hello.getReleaseVersion().isEmpty()
+                ? FIRST_RELEASE
+                : new Release(hello.getReleaseVersion(), hello.getMinFormat(), hello.getMaxFormat());
     }
 
     void start(Consumer<MessageLite> output) {
@@ -62,7 +78,7 @@ final class Handshake {
         if (remoteHello == null) {
             remoteHello = PeerHello.parseFrom(payload);
             validateHello(remoteHello);
-            output.accept(isDialer() ? createProof(true) : localHello);
+            output.accept(isDialer() ? createProof(true) : createAnswer(remoteHello));
             return false;
         }
         byte[] expectedSignature = createProof(!isDialer()).getSignature().toByteArray();
@@ -76,8 +92,14 @@ final class Handshake {
         return true;
     }
 
+    /** Lets an older dialer authenticate, so that only a real peer can be reported as incompatible. */
+    private PeerHello createAnswer(PeerHello dialerHello) {
+        return localHello.toBuilder()
+                .setProtocolVersion(Math.min(PROTOCOL_VERSION, dialerHello.getProtocolVersion()))
+                .build();
+    }
+
     private void validateHello(PeerHello hello) throws ProtocolException {
-        requireEqual("protocol version", PROTOCOL_VERSION, hello.getProtocolVersion());
         requireEqual("cluster id", credentials.clusterId(), hello.getClusterId());
         if (dialedId != null) {
             requireEqual("peer id", dialedId, hello.getPeerId());

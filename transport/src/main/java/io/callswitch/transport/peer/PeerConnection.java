@@ -3,6 +3,7 @@ package io.callswitch.transport.peer;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import io.callswitch.protocol.Trunks;
+import io.callswitch.runtime.Release;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.ReadPacer;
 import io.callswitch.transport.Sockets;
@@ -62,6 +63,14 @@ final class PeerConnection extends ByteToMessageDecoder {
         return handshake.getRemoteHello().getProcessId();
     }
 
+    Release getPeerRelease() {
+        return handshake.getRemoteRelease();
+    }
+
+    int getPeerActiveFormat() {
+        return handshake.getRemoteHello().getActiveFormat();
+    }
+
     boolean isDialer() {
         return handshake.isDialer();
     }
@@ -74,6 +83,12 @@ final class PeerConnection extends ByteToMessageDecoder {
         sentInInterval = true;
         writer.writeFrame(channelNumber, message);
         writer.requestFlush(paced);
+    }
+
+    /** Lets the peer finish its handshake too, so that it learns why the connection is refused. */
+    void flushAndClose() {
+        writer.flushFrames();
+        close();
     }
 
     void close() {

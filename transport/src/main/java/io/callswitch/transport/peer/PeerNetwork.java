@@ -5,6 +5,7 @@ import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Network;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.Failures;
 import io.callswitch.transport.HostPort;
@@ -40,6 +41,7 @@ public final class PeerNetwork implements Network {
     private final EventLoopScheduler scheduler;
     private final PeerCredentials credentials;
     private final NetworkSettings settings;
+    private final PeerFormats formats;
     private final Map<String, HostPort> dialAddresses;
     private final @Nullable SslContext dialerTls;
     private final String processId = UUID.randomUUID().toString();
@@ -63,6 +65,7 @@ public final class PeerNetwork implements Network {
         this.scheduler = scheduler;
         this.credentials = credentials;
         this.settings = settings;
+        this.formats = new PeerFormats(scheduler, settings.release(), this::closeConnection);
         this.dialAddresses = dialAddresses;
         this.dialerTls = credentials.tls() == null ? null : credentials.tls().createClientContext();
     }
@@ -145,10 +148,7 @@ public final class PeerNetwork implements Network {
         if (dialer != null) {
             dialer.stop();
         }
-        PeerConnection connection = connections.get(nodeId);
-        if (connection != null) {
-            connection.close();
-        }
+        closeConnection(nodeId);
     }
 
     @Override
@@ -156,8 +156,20 @@ public final class PeerNetwork implements Network {
         listeners.add(listener);
     }
 
+    @Override
+    public PeerFormats getFormats() {
+        return formats;
+    }
+
+    private void closeConnection(String peerId) {
+        PeerConnection connection = connections.get(peerId);
+        if (connection != null) {
+            connection.close();
+        }
+    }
+
     private void addConnectionHandler(io.netty.channel.Channel socket, @Nullable String dialedId) {
-        var handshake = new Handshake(credentials, processId, dialedId);
+        var handshake = new Handshake(credentials, formats, processId, dialedId);
         socket.pipeline().addLast(new PeerConnection(socket, scheduler, settings, handshake, new ConnectionEvents()));
     }
 
@@ -206,6 +218,10 @@ public final class PeerNetwork implements Network {
                     onClosed(previous);
                 }
             }
+            if (!formats.admitPeer(peerId, connection.getPeerRelease(), connection.getPeerActiveFormat())) {
+                connection.flushAndClose();
+                return;
+            }
             connections.put(peerId, connection);
             LOGGER.debug("Connected to {}", connection);
             listeners.forEach(listener -> listener.onConnected(peerId));
@@ -249,6 +265,7 @@ public final class PeerNetwork implements Network {
                 return;
             }
             LOGGER.info("Disconnected from {}", connection);
+            formats.onDisconnected(peerId);
             listeners.forEach(listener -> listener.onDisconnected(peerId));
             PeerDialer dialer = dialers.get(peerId);
             if (dialer != null) {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.StringValue;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.Release;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import java.io.IOException;
@@ -119,6 +120,29 @@ class PeerNetworkTest {
     }
 
     @Test
+    void reportsAPeerWithNoCommonFormatAtBothEnds() {
+        var laterRelease = new Release("later", 98, 99);
+        Peer listener = startPeer("a");
+        Peer dialer = startPeer("b", laterRelease);
+        dialer.dial(listener);
+
+        listener.waitForRefusal("b", laterRelease);
+        dialer.waitForRefusal("a", Release.CURRENT);
+        assertThat(listener.getMetric("peer_connections")).isZero();
+    }
+
+    @Test
+    void servesAnOlderTrunkUntilTheActiveFormatExcludesIt() {
+        Peer trunk = startPeer("trunk:t", new Release("earlier", 7, 7));
+        Peer node = startPeer("a", new Release("later", 7, 8));
+        trunk.connectTo(node);
+
+        node.scheduler.runAndWait(() -> node.network.getFormats().raiseActiveFormat(8));
+        trunk.waitForRefusal("a", new Release("later", 7, 8));
+        assertThat(node.isWritable("trunk:t")).isFalse();
+    }
+
+    @Test
     void limitsATrunkToItsChannel() {
         Peer node = startPeer("a");
         Peer trunk = startPeer("trunk:t");
@@ -145,7 +169,7 @@ class PeerNetworkTest {
 
     @Test
     void closesASilentConnectionAndReconnects() {
-        settings = new NetworkSettings(50_000, 10, 1024, 4096, 4096);
+        settings = new NetworkSettings(50_000, 10, 1024, 4096, 4096, Release.CURRENT);
         Peer node = startPeer("a");
         Peer paused = startPeer("b");
         node.connectTo(paused);
@@ -179,6 +203,11 @@ class PeerNetworkTest {
 
     private Peer startPeer(String id) {
         return new Peer(createCredentials(id), 0);
+    }
+
+    private Peer startPeer(String id, Release release) {
+        settings = new NetworkSettings(1_000_000, 5, 1024, 4096, 4096, release);
+        return startPeer(id);
     }
 
     private static PeerCredentials createCredentials(String id) {
@@ -226,6 +255,12 @@ class PeerNetworkTest {
         void waitForMessages(List<String> expected) {
             await().until(() -> messages.size() >= expected.size());
             assertThat(messages).isEqualTo(expected);
+        }
+
+        void waitForRefusal(String peerId, Release release) {
+            await().until(() -> scheduler
+                    .callAndWait(network.getFormats()::listRefusedPeers)
+                    .equals(Map.of(peerId, release)));
         }
 
         double getMetric(String metricName) {
