@@ -9,6 +9,7 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.replication.ReplicationCluster;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.testkit.SimulatedMachine;
@@ -36,6 +37,7 @@ final class FeedCluster {
     final List<ByteString> appliedEvents = new ArrayList<>();
 
     private final Map<String, FeedReplica> feeds = new HashMap<>();
+    private final Map<String, StateMachine> stateMachines = new HashMap<>();
 
     /** Starts three voters and the learner {@code gateway-4}. */
     FeedCluster(long seed, FeedSettings settings) {
@@ -67,7 +69,10 @@ final class FeedCluster {
                         }
                     });
                     feeds.put(node.getId(), feed);
-                    return feed::createStateMachine;
+                    return log -> {
+                        stateMachines.put(node.getId(), feed.createStateMachine(log));
+                        return getStateMachine(node.getId());
+                    };
                 });
         nodes.createGroup(
                 Groups.FEED, nodeIds.subList(0, voterCount), nodeIds.subList(voterCount, nodeIds.size()), null);
@@ -90,6 +95,10 @@ final class FeedCluster {
 
     FeedReplica getFeed(String nodeId) {
         return feeds.get(nodeId);
+    }
+
+    StateMachine getStateMachine(String nodeId) {
+        return stateMachines.get(nodeId);
     }
 
     SimulatedMachine getMachine(String nodeId) {

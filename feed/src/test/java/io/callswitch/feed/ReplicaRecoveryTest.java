@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
 import io.callswitch.replication.ReplicationCluster;
+import io.callswitch.replication.StateMachine;
 import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
 import java.util.ArrayList;
@@ -72,6 +74,26 @@ class ReplicaRecoveryTest {
 
         cluster.nodes.getNodeIds().forEach(cluster::assertRetainedEvents);
         assertThat(cluster.simulation.getCounterTotals()).containsEntry("feed_abandoned_gaps", 0.0);
+    }
+
+    @Test
+    void refusesCompactionUntilTheEventsOfTheSnapshotAreSynced() {
+        var cluster = new FeedCluster(8, FeedSettings.createDefault(), 1, 0);
+        cluster.publishRandomActions(20);
+        StateMachine machine = cluster.getStateMachine("gateway-1");
+        SimulatedDisk disk = cluster.getMachine("gateway-1").getDisk();
+
+        disk.setStalled(true);
+        var _ = machine.captureSnapshot();
+        cluster.simulation.runFor(1_000_000);
+        assertThat(machine.canCompactThrough(Long.MAX_VALUE)).isFalse();
+
+        disk.setStalled(false);
+        cluster.runUntil(() -> machine.canCompactThrough(Long.MAX_VALUE));
+        cluster.getMachine("gateway-1").losePower();
+
+        var segments = new SegmentLog(disk, FeedSettings.createDefault(), /* servesSnapshots= */ false);
+        assertThat(segments.getLastOffset()).isEqualTo(cluster.appliedEvents.size());
     }
 
     @Test

@@ -14,6 +14,10 @@ final class FileContent {
     private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
 
     private Map<Integer, byte[]> durablePages = new LinkedHashMap<>();
+
+    /** The durable version of each page whose sync failed. As on Linux, a later sync skips it unless it is written again. */
+    private final Map<Integer, byte[]> failedPages = new LinkedHashMap<>();
+
     private byte[][] pages = new byte[0][];
     private long size;
     private long durableSize;
@@ -38,6 +42,7 @@ final class FileContent {
             int offset = (int) (cursor % PAGE_BYTES);
             int length = Math.min(PAGE_BYTES - offset, source.remaining());
             byte[] page = getPage(getPageIndex(cursor));
+            markFailedPageDirty(getPageIndex(cursor));
             if (source.slice(source.position(), length).mismatch(ByteBuffer.wrap(page, offset, length)) >= 0) {
                 page = page.clone();
                 source.get(source.position(), page, offset, length);
@@ -61,6 +66,11 @@ final class FileContent {
         durableSize = size;
     }
 
+    void failSync() {
+        failedPages.putAll(durablePages);
+        durablePages = new LinkedHashMap<>();
+    }
+
     /** Keeps each unsynced page, and the unsynced size, with {@code keepProbability}. */
     void losePower(RandomGenerator random, double keepProbability) {
         durablePages.forEach((pageIndex, page) -> {
@@ -68,6 +78,8 @@ final class FileContent {
                 pages[pageIndex] = page;
             }
         });
+        failedPages.forEach(this::setPage);
+        failedPages.clear();
         if (size != durableSize && random.nextDouble() >= keepProbability) {
             size = durableSize;
         }
@@ -82,6 +94,7 @@ final class FileContent {
         }
         int pageIndex = getPageIndex(position);
         setPage(pageIndex, copyWithFlippedBit(getPage(pageIndex), position, bitIndex));
+        failedPages.computeIfPresent(pageIndex, (_, page) -> copyWithFlippedBit(page, position, bitIndex));
         durablePages.computeIfPresent(pageIndex, (_, page) -> copyWithFlippedBit(page, position, bitIndex));
     }
 
@@ -117,7 +130,15 @@ final class FileContent {
         }
     }
 
+    private void markFailedPageDirty(int pageIndex) {
+        byte[] durablePage = failedPages.remove(pageIndex);
+        if (durablePage != null) {
+            durablePages.put(pageIndex, durablePage);
+        }
+    }
+
     private void replacePage(int pageIndex, byte[] page) {
+        markFailedPageDirty(pageIndex);
         durablePages.putIfAbsent(pageIndex, getPage(pageIndex));
         setPage(pageIndex, page);
     }

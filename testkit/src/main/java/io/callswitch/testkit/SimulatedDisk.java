@@ -276,6 +276,9 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void sync() {
+            if (syncFailing) {
+                getContent().failSync();
+            }
             beginSync(path);
             getContent().sync();
         }

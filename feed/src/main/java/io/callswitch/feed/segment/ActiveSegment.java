@@ -98,8 +98,19 @@ final class ActiveSegment implements Segment {
             directory.quarantineBytes(firstOffset, position, file.readBytes(position, file.getSize() - position));
         }
         file.truncate(position);
+        segment.rewriteUnsyncedBlocks();
         segment.sync();
         return segment;
+    }
+
+    /**
+     * A failed sync marks its pages clean, so they can be read although they are not on the disk. {@link #appendBlock}
+     * leaves fewer than {@link #MAX_SYNC_BYTES} unsynced before any block.
+     */
+    private void rewriteUnsyncedBlocks() {
+        if (!blockPositions.isEmpty()) {
+            file.rewriteFrom(Math.max(checkpointBytes, blockPositions.topLong() - MAX_SYNC_BYTES));
+        }
     }
 
     void appendBlock(EventBatch events) {

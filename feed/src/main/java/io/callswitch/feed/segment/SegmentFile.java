@@ -95,6 +95,11 @@ final class SegmentFile implements AutoCloseable {
         size = newSize;
     }
 
+    /** Writes the bytes from {@code position} on again, so that the next sync includes them. */
+    void rewriteFrom(long position) {
+        file.write(position, ByteBuffer.wrap(readBytes(position, size - position)));
+    }
+
     void sync() {
         file.sync();
     }
