@@ -1,6 +1,7 @@
 package io.callswitch.replication;
 
 import io.callswitch.replication.proto.GroupSeed;
+import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StorageReport;
 import java.util.List;
@@ -18,6 +19,9 @@ public interface GroupRecovery {
 
     /** Spreads {@code seeds} to every node. Their generation must be reserved on a majority of the switch nodes. */
     void seedGroups(List<GroupSeed> seeds);
+
+    /** Returns the cause of a recovered group's latest generation. */
+    RecoveryCause getCause(int groupId);
 
     /** Returns whether the disk has passed its witness check, but its replicas stay closed because it is a copy. */
     boolean isWaitingAsCopy();

@@ -2,6 +2,7 @@ package io.callswitch.replication.recovery;
 
 import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.proto.GroupSeed;
+import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StorageReport;
 import io.callswitch.replication.proto.StoredReplica;
@@ -69,6 +70,11 @@ public final class NodeRecovery implements GroupRecovery {
     @Override
     public void seedGroups(List<GroupSeed> seeds) {
         state.addSeeds(seeds);
+    }
+
+    @Override
+    public RecoveryCause getCause(int groupId) {
+        return state.getSeed(groupId).getCause();
     }
 
     @Override

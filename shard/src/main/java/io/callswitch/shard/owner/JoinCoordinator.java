@@ -5,7 +5,6 @@ import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.shard.owner.OwnerCounters.Name;
@@ -100,7 +99,7 @@ final class JoinCoordinator {
             }
         } else if (decided != null) {
             node.joins().sendToNode(senderId, createCommit(decided.decision()));
-        } else if (Generations.getGeneration(transaction.getEpoch()) < state.getGeneration()) {
+        } else if (state.getGenerations().mayLackEntriesOf(transaction.getEpoch())) {
             node.joins()
                     .sendToNode(
                             senderId,

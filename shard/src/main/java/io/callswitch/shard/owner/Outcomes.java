@@ -102,7 +102,7 @@ final class Outcomes {
         if (outcome == null) {
             outcome = state.getInheritedOutcomes()
                     .findOutcome(applied, key, request.getFingerprint(), addressesConference);
-            if (outcome == null && state.mayLackOutcomes(callNumber)) {
+            if (outcome == null && state.getGenerations().mayLackOutcomes(callNumber)) {
                 reportExpiry(
                         task,
                         call.getCallId()

@@ -5,7 +5,7 @@ import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.Generations;
+import io.callswitch.protocol.recovery.CounterRange;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Cleanup;
@@ -75,6 +75,13 @@ final class Proposer implements CallContext {
 
     @Override
     public String allocateCallId() {
+        if (lastCallNumber == 0) {
+            lastCallNumber = CounterRange.CALL_NUMBERS.chooseBase(
+                    /* highestValue= */ 0,
+                    /* lead= */ 0,
+                    getNowMicros(),
+                    node.scheduler().getRandom());
+        }
         return CallIds.formatCallId(state.getShard(), ++lastCallNumber);
     }
 
@@ -90,9 +97,9 @@ final class Proposer implements CallContext {
         return state;
     }
 
-    /** Returns whether the shard has restarted after a loss and is not reconciled with the feed yet. */
+    /** Returns whether the shard was recovered from a loss and is not reconciled with the feed yet. */
     boolean isRecovering() {
-        return state.getGeneration() < Generations.getGeneration(epoch);
+        return state.getGenerations().isRecovering(epoch);
     }
 
     void onRecovered() {
@@ -125,7 +132,9 @@ final class Proposer implements CallContext {
         WireCall call = findCall(number);
         // After a recovery, a conference's first call can be stored although the conference's newest call is unknown.
         boolean startedConference = call != null && call.getConferenceId().equals(targetId);
-        return number <= lastCallNumber && (startedConference || !isKnown(call));
+        return number > state.getCalls().getCallNumberBase()
+                && number <= lastCallNumber
+                && (startedConference || !isKnown(call));
     }
 
     /** An abandoned call has sequence 0, and counts as forgotten. */

@@ -4,10 +4,10 @@ import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
-import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardProgress;
+import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.CallRead;
@@ -173,7 +173,7 @@ public final class ShardOwner {
     }
 
     void applyEntry(long logIndex) {
-        long index = Generations.toPublicationIndex(getEpoch(), logIndex);
+        long index = Generation.ofTerm(getEpoch()).toPublicationIndex(logIndex);
         Proposal proposal = proposer.removeProposal(logIndex);
         WireEntry entry = proposal.entry;
         long previousEventIndex = state.getBacklog().getLastEventIndex();

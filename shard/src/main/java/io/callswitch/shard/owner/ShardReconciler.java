@@ -6,12 +6,12 @@ import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.ReconciliationPhase;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardInventory;
+import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Lock;
@@ -135,12 +135,14 @@ final class ShardReconciler {
 
     private List<Runnable> planRepairs(Pass current, ReconciliationRequest request) {
         List<Runnable> repairs = new ArrayList<>();
+        // After a restore, the feed is as old as the shard, so their agreement does not show that a call is unchanged.
+        boolean restored = node.replication().getRecovery().getCause(state.getShard()) != RecoveryCause.LOST_DISKS;
         Set<Long> closedInFeed = new LinkedHashSet<>(current.activeNumbers);
         for (CallState published : request.getLiveCallsList()) {
             long number = CallIds.parseCallNumber(published.getCallId());
             boolean active = closedInFeed.remove(number);
             boolean continues = current.recovering
-                    ? active && getCall(number).getSequence() == published.getSequence()
+                    ? active && !restored && getCall(number).getSequence() == published.getSequence()
                     : active || number > current.lastCallNumber;
             if (request.getSupersededCallIdsList().contains(published.getCallId())
                     || (!continues && request.getEventsLost())) {
@@ -162,7 +164,12 @@ final class ShardReconciler {
         if (current.recovering) {
             closedInFeed.forEach(number -> repairs.add(() -> abandonCall(number, Transition.EMPTY)));
             repairs.add(() -> proposer.proposeControl(
-                    Control.newBuilder().setStartedGeneration(Generations.getGeneration(proposer.getEpoch())),
+                    state.getGenerations()
+                            .planStart(
+                                    proposer.getEpoch(),
+                                    current.lastCallNumber,
+                                    proposer.getNowMicros(),
+                                    node.scheduler().getRandom()),
                     Transition.EMPTY));
         }
         return repairs;

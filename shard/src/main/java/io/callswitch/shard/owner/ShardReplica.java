@@ -1,7 +1,7 @@
 package io.callswitch.shard.owner;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.protocol.Generations;
+import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.shard.proto.CallRead;
@@ -56,13 +56,13 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public void applyEntry(long index, long term, ByteString payload) {
-        int generation = state.getGeneration();
+        boolean recovering = state.getGenerations().isRecovering(term);
         if (owner != null) {
             owner.applyEntry(index);
         } else {
-            deferredEntries.addEntry(Generations.toPublicationIndex(term, index), payload);
+            deferredEntries.addEntry(Generation.ofTerm(term).toPublicationIndex(index), payload);
         }
-        if (Generations.getGeneration(term) != generation && getState().getGeneration() != generation) {
+        if (recovering && !getState().getGenerations().isRecovering(term)) {
             // The log lacks the lost entries, so a recovered feed must not be rebuilt from it as if it were complete.
             log.requestSnapshot();
         }

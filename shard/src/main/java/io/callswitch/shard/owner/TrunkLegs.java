@@ -143,7 +143,8 @@ public final class TrunkLegs {
 
     /** Returns whether the trunk has seen entries of a leg's call that a recovery has lost. */
     private boolean isTrunkAhead(LegDirective newest, DirectiveAck ack) {
-        WireCall call = state.getGeneration() == 0 && !joinsLost ? null : proposer.findCall(newest.callNumber());
+        WireCall call =
+                !state.getGenerations().wasRecovered() && !joinsLost ? null : proposer.findCall(newest.callNumber());
         WireLeg leg = call == null ? null : call.findLeg(ack.getLegId());
         return leg != null
                 && (ack.getAppliedVersion() > newest.version()

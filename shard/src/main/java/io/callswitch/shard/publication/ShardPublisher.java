@@ -3,11 +3,11 @@ package io.callswitch.shard.publication;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEngine;
-import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.protocol.proto.Truncation;
+import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
@@ -158,7 +158,8 @@ public final class ShardPublisher {
         reading = true;
         long startIndex = sentIndex;
         long snapshotIndex = log.getSnapshotIndex();
-        long sentLogIndex = Math.max(scannedLogIndex, Generations.toLogIndex(context.getEpoch(), sentIndex));
+        long sentLogIndex =
+                Math.max(scannedLogIndex, Generation.ofTerm(context.getEpoch()).toLogIndex(sentIndex));
         if (sentLogIndex < snapshotIndex && sentIndex < backlog.getPublishedIndex()) {
             log.readSnapshot(content -> {
                 finishRead(
@@ -216,7 +217,7 @@ public final class ShardPublisher {
     private void sendEntries(long firstIndex, List<LogEntry> entries) {
         for (int offset = 0; offset < entries.size(); offset++) {
             LogEntry logEntry = entries.get(offset);
-            long index = Generations.toPublicationIndex(logEntry.getTerm(), firstIndex + offset);
+            long index = Generation.ofTerm(logEntry.getTerm()).toPublicationIndex(firstIndex + offset);
             WireEntry entry =
                     logEntry.hasPayload() && index > sentIndex ? WireEntry.wrapPayload(logEntry.getPayload()) : null;
             if (entry != null && entry.getEventCount() > 0 && !sendEntry(index, entry)) {

@@ -20,6 +20,7 @@ public final class CallTable {
     private final ClosedCalls closedCalls = new ClosedCalls();
     private final Long2ObjectLinkedOpenHashMap<Conference> conferences = new Long2ObjectLinkedOpenHashMap<>();
     private final MemoryUsage memoryUsage = new MemoryUsage();
+    private long callNumberBase;
     private long lastCallNumber;
     private long outcomeBytes;
 
@@ -53,6 +54,11 @@ public final class CallTable {
 
     public long getLastCallNumber() {
         return lastCallNumber;
+    }
+
+    /** Returns the number before that of the shard's first call. The numbers through it belong to earlier clusters. */
+    public long getCallNumberBase() {
+        return callNumberBase;
     }
 
     public long getOutcomeBytes() {
@@ -99,6 +105,9 @@ public final class CallTable {
     void addCall(CallRecord call) {
         if (call.getNumber() <= lastCallNumber) {
             throw new IllegalStateException("New call number " + call.getNumber() + " is not above " + lastCallNumber);
+        }
+        if (lastCallNumber == 0) {
+            callNumberBase = call.getNumber() - 1;
         }
         lastCallNumber = call.getNumber();
         activeCalls.put(call.getNumber(), call);
@@ -203,14 +212,18 @@ public final class CallTable {
                         .build())
                 .toList();
         long capturedCallNumber = lastCallNumber;
+        long capturedBase = callNumberBase;
         return snapshot -> {
-            snapshot.setLastCallNumber(capturedCallNumber).setClosedCalls(closedRecords);
+            snapshot.setCallNumberBase(capturedBase)
+                    .setLastCallNumber(capturedCallNumber)
+                    .setClosedCalls(closedRecords);
             calls.forEach(call -> snapshot.addCalls(call.encodeRecord(/* withOutcomes= */ true)));
             snapshot.addAllConferences(capturedConferences);
         };
     }
 
     void restoreSnapshot(ShardSnapshot snapshot) {
+        callNumberBase = snapshot.getCallNumberBase();
         lastCallNumber = snapshot.getLastCallNumber();
         closedCalls.restoreRecords(snapshot.getClosedCalls());
         for (ByteString stored : snapshot.getCallsList()) {

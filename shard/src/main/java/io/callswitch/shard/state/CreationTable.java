@@ -1,13 +1,12 @@
 package io.callswitch.shard.state;
 
-import io.callswitch.shard.proto.GenerationStart;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredCreations;
+import io.callswitch.shard.recovery.ShardGenerations;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,13 +23,15 @@ public final class CreationTable {
     private static final long ENTRY_MEMORY_BYTES = 18;
 
     private final ShardClock clock;
+    private final ShardGenerations generations;
     private final MemoryUsage memoryUsage;
     private final TreeMap<Long, Bucket> bucketsByEndMicros = new TreeMap<>();
     private long currentEndMicros;
     private int entryCount;
 
-    CreationTable(ShardClock clock, MemoryUsage memoryUsage) {
+    CreationTable(ShardClock clock, ShardGenerations generations, MemoryUsage memoryUsage) {
         this.clock = clock;
+        this.generations = generations;
         this.memoryUsage = memoryUsage;
     }
 
@@ -40,7 +41,7 @@ public final class CreationTable {
 
     /** Finds a creation. An id is never in a bucket that ends before its own time, so a new UUIDv7 costs one lookup. */
     @Nullable
-    Creation findCreation(long key, long idTimeMicros, long lastCallNumber, List<GenerationStart> generationStarts) {
+    Creation findCreation(long key, long idTimeMicros, long lastCallNumber) {
         long value = 0;
         Iterator<Bucket> candidates =
                 bucketsByEndMicros.tailMap(idTimeMicros, false).values().iterator();
@@ -50,20 +51,16 @@ public final class CreationTable {
         if (value == 0) {
             return null;
         }
-        long callNumber = lastCallNumber - ((lastCallNumber - value) & Integer.MAX_VALUE);
-        for (GenerationStart start : generationStarts.reversed()) {
-            if (callNumber <= start.getLastSkippedCallNumber()) {
-                callNumber -= start.getLastSkippedCallNumber() - start.getPreviousCallNumber();
-            }
-        }
+        long lastOrdinal = generations.toCallOrdinal(lastCallNumber);
+        long callNumber = generations.toCallNumber(lastOrdinal - ((lastOrdinal - value) & Integer.MAX_VALUE));
         return new Creation((int) (value >>> Integer.SIZE), callNumber);
     }
 
     void addCreation(long key, long idTimeMicros, int applicationKey, Creation creation) {
-        // The fingerprint, one bit that makes the value non-zero, and the low 31 bits of the call number.
+        // The fingerprint, one bit that makes the value non-zero, and the low 31 bits of the call's ordinal.
         long value = ((long) creation.fingerprint() << Integer.SIZE)
                 | (1L << 31)
-                | (creation.callNumber() & Integer.MAX_VALUE);
+                | (generations.toCallOrdinal(creation.callNumber()) & Integer.MAX_VALUE);
         Bucket bucket = bucketsByEndMicros.computeIfAbsent(
                 computeEndMicros(Math.max(idTimeMicros, clock.getCreationStartMicros())), _ -> new Bucket());
         bucket.openEntries.put(key, value);

@@ -3,7 +3,6 @@ package io.callswitch.shard.state;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.runtime.Messages;
@@ -12,22 +11,19 @@ import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.Cleanup;
 import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Decision;
-import io.callswitch.shard.proto.GenerationStart;
 import io.callswitch.shard.proto.Lock;
 import io.callswitch.shard.proto.SavedOutcome;
 import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.TransactionId;
+import io.callswitch.shard.recovery.ShardGenerations;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +38,8 @@ public final class ShardState {
     private final Long2ObjectMap<Lock> locks = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
     private final PendingReleases releases = new PendingReleases();
-    private final Set<Long> adoptedCallNumbers = new TreeSet<>();
-    private final List<GenerationStart> generationStarts = new ArrayList<>();
+    private final ShardGenerations generations = new ShardGenerations();
     private Backlog backlog = new Backlog(0);
-
-    private int generation;
 
     /** No closed call or release is older than this, so most entries skip the search for expired ones. */
     private long oldestRecordMicros = Long.MAX_VALUE;
@@ -55,7 +48,7 @@ public final class ShardState {
         this.shard = shard;
         this.clock = new ShardClock(retention);
         this.inheritedOutcomes = new InheritedOutcomes(shard, calls);
-        this.creations = new CreationTable(clock, calls.getMemoryUsage());
+        this.creations = new CreationTable(clock, generations, calls.getMemoryUsage());
     }
 
     public static ShardState restoreSnapshot(int shard, ShardSettings.Retention retention, ByteString content) {
@@ -64,8 +57,7 @@ public final class ShardState {
         var state = new ShardState(shard, retention);
         state.clock.restoreSnapshot(snapshot);
         state.backlog = new Backlog(snapshot.getLastEventIndex());
-        snapshot.getGenerationStartsList().forEach(state::startGeneration);
-        state.adoptedCallNumbers.addAll(snapshot.getAdoptedCallNumbersList());
+        state.generations.restoreSnapshot(snapshot);
         state.calls.restoreSnapshot(snapshot);
         state.legLocations.restoreSnapshot(snapshot);
         state.creations.restoreSnapshot(snapshot);
@@ -82,8 +74,7 @@ public final class ShardState {
         ShardSnapshot header = clock.captureSnapshot()
                 .setFormatVersion(ShardFormat.FORMAT_VERSION)
                 .setLastEventIndex(backlog.getLastEventIndex())
-                .addAllGenerationStarts(generationStarts)
-                .addAllAdoptedCallNumbers(adoptedCallNumbers)
+                .mergeFrom(generations.captureSnapshot())
                 .addAllLocks(locks.values())
                 .addAllDecisions(decisions.values())
                 .addAllReleases(releases.encodeReleases())
@@ -100,23 +91,15 @@ public final class ShardState {
         return shard;
     }
 
-    /** Returns the generation of the last recovery that has finished, or 0. */
-    public int getGeneration() {
-        return generation;
-    }
-
-    /** Returns whether a recovery may have lost the outcome of a command whose events the call has. */
-    public boolean mayLackOutcomes(long callNumber) {
-        return !adoptedCallNumbers.isEmpty() && adoptedCallNumbers.contains(callNumber);
+    public ShardGenerations getGenerations() {
+        return generations;
     }
 
     /** Returns whether a recovery may have lost a creation whose request id has the time {@code idTimeMicros}. */
     public boolean mayLackCreation(long idTimeMicros) {
         return idTimeMicros != RequestIds.NO_TIME
-                && !generationStarts.isEmpty()
-                && idTimeMicros
-                        < clock.getRetentionStartMicros(
-                                generationStarts.getLast().getClockMicros());
+                && generations.wasRecovered()
+                && idTimeMicros < clock.getRetentionStartMicros(generations.getLastRecoveryMicros());
     }
 
     public boolean isLocal(String callId) {
@@ -148,7 +131,7 @@ public final class ShardState {
     }
 
     public CreationTable.@Nullable Creation findCreation(long key, long idTimeMicros) {
-        return creations.findCreation(key, idTimeMicros, calls.getLastCallNumber(), generationStarts);
+        return creations.findCreation(key, idTimeMicros, calls.getLastCallNumber());
     }
 
     public Backlog getBacklog() {
@@ -225,26 +208,12 @@ public final class ShardState {
         if (control.hasAdoptedCallNumber()) {
             calls.adoptCall(control.getAdoptedCallNumber());
             locks.remove(control.getAdoptedCallNumber());
-            adoptedCallNumbers.add(control.getAdoptedCallNumber());
+            generations.addAdoptedCall(control.getAdoptedCallNumber());
         } else if (control.hasAbandonedCallNumber()) {
             locks.remove(control.getAbandonedCallNumber());
-        } else if (control.getStartedGeneration() > getGeneration()) {
-            long previousNumber = calls.getLastCallNumber();
-            // The low bits continue, because they are all that the creation table stores of a call number.
-            calls.skipCallNumbers(Generations.getCallNumberBase(control.getStartedGeneration())
-                    + (previousNumber & Integer.MAX_VALUE));
-            startGeneration(GenerationStart.newBuilder()
-                    .setGeneration(control.getStartedGeneration())
-                    .setPreviousCallNumber(previousNumber)
-                    .setClockMicros(getClockMicros())
-                    .setLastSkippedCallNumber(calls.getLastCallNumber())
-                    .build());
+        } else if (control.hasStartedGeneration()) {
+            calls.skipCallNumbers(generations.applyStart(control, calls.getLastCallNumber(), clock.getClockMicros()));
         }
-    }
-
-    private void startGeneration(GenerationStart start) {
-        generationStarts.add(start);
-        generation = start.getGeneration();
     }
 
     private void addOutcome(WireMessage saved, int applicationKey) {
@@ -358,7 +327,7 @@ public final class ShardState {
         }
         long oldestCallMicros = calls.expireCalls(cutoffMicros, clock::getRetentionStartMicros, call -> {
             legLocations.removeEndedLegs(call);
-            adoptedCallNumbers.remove(call.getNumber());
+            generations.removeCall(call.getNumber());
         });
         oldestRecordMicros =
                 Math.min(oldestCallMicros, releases.expireReleases(cutoffMicros, clock::getRetentionStartMicros));
