@@ -1,68 +1,184 @@
 package io.callswitch.delivery;
 
-import io.callswitch.delivery.filter.Filters;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
-import it.unimi.dsi.fastutil.longs.LongList;
+import io.callswitch.runtime.FairQueue;
+import io.callswitch.runtime.SharedBudget;
+import io.callswitch.runtime.TokenBucket;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
-/** Saves acknowledgments, and moves a cursor over the filtered-out offsets that lie between acknowledged ones. */
-record Acknowledger(FeedClient feedClient, CatchUp catchUp) {
-    void acknowledge(SubscriptionKey key, Acknowledgment acknowledgment, Consumer<Result<Subscription>> callback) {
-        saveAcknowledgment(
-                key,
-                acknowledgment,
-                saved -> advanceCursor(saved, advanced -> callback.accept(Result.of(advanced))),
-                problem -> callback.accept(new Result.Failure<>(problem)));
+/**
+ * Queues the acknowledgments of one loop. A subscription has one save running, and its next save merges all that have
+ * arrived meanwhile. Saves have a rate limit, which applications share in turn, so the feed's work does not depend on how
+ * often consumers acknowledge.
+ */
+final class Acknowledger {
+    /** For a whole gateway. Each save costs every replica's core thread a few microseconds. */
+    static final int SAVES_PER_SECOND = 10_000;
+
+    static final int BURST_SAVE_COUNT = 256;
+
+    /** A save copies the offsets above the cursor. This many cost as much as another save. */
+    private static final int OFFSETS_PER_SAVE = 512;
+
+    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final long TOKEN_WAIT_MICROS = 10_000;
+    private static final int MAX_QUEUED_BYTES = 128 << 20;
+    private static final int REQUEST_BYTES = 256;
+    private static final int CALL_OVERHEAD_BYTES = 128;
+
+    /** The errors that one of the merged acknowledgments, or only their sum, may have caused. */
+    private static final Set<ErrorCode> SPLITTING_ERRORS =
+            EnumSet.of(ErrorCode.INVALID_REQUEST, ErrorCode.REQUEST_TOO_LARGE, ErrorCode.OVERLOADED);
+
+    private final LoopContext context;
+    private final LiveFanOut fanOut;
+    private final CatchUp catchUp;
+    private final TokenBucket saveTokens;
+    private final SharedBudget budget = new SharedBudget();
+
+    /** Each of these is either saving or in {@link #readyQueues}. */
+    private final Map<SubscriptionKey, RequestQueue> queuesByKey = new HashMap<>();
+
+    private final FairQueue<RequestQueue> readyQueues = new FairQueue<>();
+    private boolean waitingForTokens;
+
+    /** Stands for {@code count} acknowledgments of one sender, of which {@code acknowledgment} covers the others. */
+    private record Request(Acknowledgment acknowledgment, int count, Consumer<Result<Subscription>> callback) {
+        long countBytes() {
+            return REQUEST_BYTES
+                    + (acknowledgment instanceof Acknowledgment.OfCalls calls
+                            ? calls.sequences().keySet().stream()
+                                    .mapToLong(callId -> CALL_OVERHEAD_BYTES + callId.length())
+                                    .sum()
+                            : 0);
+        }
     }
 
-    /** The acknowledgment is already saved, so a failure here only leaves the cursor for the next one to advance. */
-    private void advanceCursor(Subscription saved, Consumer<Subscription> callback) {
-        AckedOffsets acked = AckedOffsets.of(saved);
-        if (acked.aboveCursor().isEmpty() || Filters.isEmpty(saved.filter())) {
-            callback.accept(saved);
+    private static final class RequestQueue {
+        final SubscriptionKey key;
+        final Deque<Request> requests = new ArrayDeque<>(2);
+        int maxBatchSize = Integer.MAX_VALUE;
+
+        RequestQueue(SubscriptionKey key) {
+            this.key = key;
+        }
+    }
+
+    Acknowledger(LoopContext context, LiveFanOut fanOut, CatchUp catchUp) {
+        this.context = context;
+        this.fanOut = fanOut;
+        this.catchUp = catchUp;
+        saveTokens = new TokenBucket(BURST_SAVE_COUNT, MICROS_PER_SECOND / context.divideLimit(SAVES_PER_SECOND));
+    }
+
+    void acknowledge(SubscriptionKey key, Acknowledgment acknowledgment, Consumer<Result<Subscription>> callback) {
+        RequestQueue queue = queuesByKey.get(key);
+        if (queue != null && tryReplaceLast(queue.requests, acknowledgment, callback)) {
             return;
         }
-        Consumer<Problem> onFailure = _ -> callback.accept(saved);
-        LongConsumer onScanned = cursor -> {
-            if (cursor == acked.cursor()) {
-                callback.accept(saved);
-            } else {
-                saveAcknowledgment(
-                        saved.key(),
-                        new Acknowledgment.ThroughOffset(saved.consumerEpoch(), cursor),
-                        callback,
-                        onFailure);
-            }
-        };
-        feedClient.createMatcher(
-                saved.key().application(),
-                saved.filter(),
-                acked.cursor(),
-                matcher -> catchUp.addReader(new MatchSearch(
-                        saved.key().application(), matcher, acked, acked.getHighestOffset(), onScanned, onFailure)),
-                onFailure);
+        if (!budget.hasCapacity(key.application(), context.divideLimit(MAX_QUEUED_BYTES))) {
+            callback.accept(Result.ofError(
+                    ErrorCode.OVERLOADED,
+                    "Application \"" + key.application()
+                            + "\" is at this gateway's limit of unsaved acknowledgments."));
+            return;
+        }
+        if (queue == null) {
+            queue = new RequestQueue(key);
+            queuesByKey.put(key, queue);
+            readyQueues.addLast(key.application(), queue);
+        }
+        var request = new Request(acknowledgment, 1, callback);
+        queue.requests.add(request);
+        budget.addBytes(key.application(), request.countBytes());
+        startSaves();
     }
 
-    private void saveAcknowledgment(
-            SubscriptionKey key,
-            Acknowledgment acknowledgment,
-            Consumer<Subscription> onSuccess,
-            Consumer<Problem> onFailure) {
-        feedClient.callFeed(
-                (feed, callback) -> {
-                    switch (acknowledgment) {
-                        case Acknowledgment.ThroughOffset(long epoch, long offset) ->
-                            feed.getSubscriptions().acknowledge(key, epoch, offset, LongList.of(), callback);
-                        case Acknowledgment.OfCalls(long epoch, Map<String, Long> sequences) ->
-                            feed.getSubscriptions().acknowledgeCalls(key, epoch, sequences, callback);
-                    }
-                },
-                onSuccess,
-                onFailure);
+    /** Only an offset that the feed has reached replaces another, so that an invalid one cannot fail a valid one. */
+    private boolean tryReplaceLast(
+            Deque<Request> requests, Acknowledgment acknowledgment, Consumer<Result<Subscription>> callback) {
+        Request last = requests.peekLast();
+        if (last != null
+                && last.callback().equals(callback)
+                && last.acknowledgment() instanceof Acknowledgment.ThroughOffset previous
+                && acknowledgment instanceof Acknowledgment.ThroughOffset next
+                && next.consumerEpoch() == previous.consumerEpoch()
+                && next.offset() >= previous.offset()
+                && next.offset() <= fanOut.getOffset()) {
+            requests.removeLast();
+            requests.addLast(new Request(next, last.count() + 1, callback));
+            return true;
+        }
+        return false;
+    }
+
+    private void startSaves() {
+        while (!waitingForTokens && !readyQueues.isEmpty()) {
+            if (saveTokens.tryAcquire(context.scheduler().getMonotonicMicros())) {
+                startSave(readyQueues.removeNext());
+            } else {
+                waitingForTokens = true;
+                context.scheduler().schedule(TOKEN_WAIT_MICROS, () -> {
+                    waitingForTokens = false;
+                    startSaves();
+                });
+            }
+        }
+    }
+
+    private void startSave(RequestQueue queue) {
+        long epoch = queue.requests.getFirst().acknowledgment().consumerEpoch();
+        List<Request> batch = new ArrayList<>();
+        var saver = new AcknowledgmentSaver(
+                context.feedClient(), catchUp, queue.key, epoch, result -> finishSave(queue, batch, result));
+        while (batch.size() < queue.maxBatchSize
+                && !queue.requests.isEmpty()
+                && queue.requests.getFirst().acknowledgment().consumerEpoch() == epoch) {
+            batch.add(queue.requests.removeFirst());
+            saver.addAcknowledgment(batch.getLast().acknowledgment());
+        }
+        context.metrics().ackSaves.increment();
+        saver.start();
+    }
+
+    private void finishSave(RequestQueue queue, List<Request> batch, Result<Subscription> result) {
+        if (result instanceof Result.Success<Subscription>(Subscription saved)) {
+            queue.maxBatchSize = (int) Math.min(2L * queue.maxBatchSize, Integer.MAX_VALUE);
+            for (int count = saved.ackedOffsetsAboveCursor().size() / OFFSETS_PER_SAVE; count > 0; count--) {
+                saveTokens.reserveToken(context.scheduler().getMonotonicMicros());
+            }
+        }
+        if (batch.size() > 1
+                && result instanceof Result.Failure<Subscription>(Problem problem)
+                && SPLITTING_ERRORS.contains(problem.code())) {
+            // A bisection leaves the error to the acknowledgment that caused it.
+            queue.maxBatchSize = batch.size() / 2;
+            batch.reversed().forEach(queue.requests::addFirst);
+        } else {
+            for (Request request : batch) {
+                budget.addBytes(queue.key.application(), -request.countBytes());
+                for (int count = 0; count < request.count(); count++) {
+                    request.callback().accept(result);
+                }
+            }
+        }
+        if (queue.requests.isEmpty()) {
+            queuesByKey.remove(queue.key);
+        } else {
+            readyQueues.addLast(queue.key.application(), queue);
+            startSaves();
+        }
     }
 }

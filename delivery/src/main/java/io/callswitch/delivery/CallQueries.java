@@ -8,6 +8,7 @@ import io.callswitch.delivery.filter.Filters;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
+import io.callswitch.feed.SubscriptionPage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.CallState;
@@ -16,20 +17,23 @@ import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Snapshots of the live calls, and the journals of single calls. Both include every event that the feed had committed
+ * Snapshots of the live calls, journals of single calls and lists of subscriptions. All include everything that the feed had committed
  * when they were requested. The methods may be called from any thread, and their callbacks run on the core thread.
  */
 public final class CallQueries {
     /** The objects that refer to the encoded state of one call. */
     private static final int CALL_OVERHEAD_BYTES = 96;
 
+    private final Scheduler core;
     private final Feed feed;
 
     // Separate, so that a journal does not wait for snapshots of all calls.
     private final QueryQueue<Snapshot> snapshotQueue;
     private final QueryQueue<Journal> journalQueue;
+    private final QueryQueue<SubscriptionPage> listQueue;
     private final Worker snapshotWorker;
     private final Worker journalWorker;
 
@@ -40,9 +44,11 @@ public final class CallQueries {
     public record Journal(List<FeedEvent> events, boolean hasMore, boolean truncated, List<String> successors) {}
 
     CallQueries(Scheduler core, Feed feed, DeliverySettings settings, DeliveryMetrics metrics) {
+        this.core = core;
         this.feed = feed;
         snapshotQueue = new QueryQueue<>("snapshot", core, feed, settings, metrics, Snapshot::byteCount);
         journalQueue = new QueryQueue<>("journal", core, feed, settings, metrics, CallQueries::countBytes);
+        listQueue = new QueryQueue<>("subscription list", core, feed, settings, metrics, SubscriptionPage::byteCount);
         snapshotWorker = core.createWorker("snapshot-query");
         journalWorker = core.createWorker("journal-query");
     }
@@ -79,6 +85,22 @@ public final class CallQueries {
                         afterSequence,
                         maxEvents,
                         stored -> journalWorker.submit(() -> stored.map(CallQueries::renderJournal), onRead)),
+                callback);
+    }
+
+    /** Lists the subscriptions of {@code owner}, or all if it is null, for a client of {@code application}. */
+    public void listSubscriptions(
+            String application,
+            @Nullable String owner,
+            String after,
+            int maxCount,
+            Consumer<Result<Lease<SubscriptionPage>>> callback) {
+        // Subscriptions change with no new offset, so no two requests may share a result.
+        listQueue.submitQuery(
+                application,
+                new Object(),
+                onRead -> core.execute(
+                        () -> onRead.accept(Result.of(feed.getSubscriptions().listLocal(owner, after, maxCount)))),
                 callback);
     }
 

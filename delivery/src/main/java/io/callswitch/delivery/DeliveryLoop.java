@@ -24,6 +24,7 @@ public final class DeliveryLoop {
     private final LiveFanOut fanOut;
     private final CatchUp catchUp;
     private final Acknowledger acknowledger;
+    private final ReadThrottle readThrottle;
     private final Set<EventStream> streams = new LinkedHashSet<>();
     private final Map<String, Integer> openingCountsByApplication = new HashMap<>();
 
@@ -32,7 +33,8 @@ public final class DeliveryLoop {
         this.registry = registry;
         fanOut = new LiveFanOut(context, endOffset);
         catchUp = new CatchUp(context, fanOut);
-        acknowledger = new Acknowledger(context.feedClient(), catchUp);
+        acknowledger = new Acknowledger(context, fanOut, catchUp);
+        readThrottle = new ReadThrottle(context.scheduler());
     }
 
     public Scheduler getScheduler() {
@@ -61,10 +63,14 @@ public final class DeliveryLoop {
         return stream;
     }
 
-    /** Saves an acknowledgment, wherever the subscription's stream runs. {@code callback} runs on this loop. */
+    /** Saves an acknowledgment, wherever the subscription's stream runs. {@code callback} runs on this loop. A sender should pass the same one each time, so that only its latest offset is kept. */
     public void acknowledge(
             SubscriptionKey key, Acknowledgment acknowledgment, Consumer<Result<Subscription>> callback) {
         acknowledger.acknowledge(key, acknowledgment, callback);
+    }
+
+    public ReadThrottle getReadThrottle() {
+        return readThrottle;
     }
 
     LoopContext getContext() {

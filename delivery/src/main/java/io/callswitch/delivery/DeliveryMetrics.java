@@ -20,6 +20,7 @@ final class DeliveryMetrics {
     final LongAdder pageReads;
     final LongAdder blocks;
     final LongAdder ackPauses;
+    final LongAdder ackSaves;
     final LongAdder supersededStreams;
     final LongAdder admissionRefusals;
     final LongAdder cursorConflicts;
@@ -44,6 +45,7 @@ final class DeliveryMetrics {
         liveOverflows = createCounter(metrics, "live_overflows", "Times that a delivery loop fell behind the feed.");
         pageReads = createCounter(metrics, "page_reads", "Catch-up pages read from the feed.");
         blocks = createCounter(metrics, "blocks", "Times that a stream found its consumer's buffer full.");
+        ackSaves = createCounter(metrics, "ack_saves", "Saves of merged acknowledgments.");
         ackPauses = createCounter(metrics, "ack_pauses", "Pauses at the limit of single acknowledgments.");
         supersededStreams = createCounter(metrics, "superseded_streams", "Streams that lost their subscription.");
         admissionRefusals = createCounter(metrics, "admission_refusals", "Streams refused at a gateway's limits.");

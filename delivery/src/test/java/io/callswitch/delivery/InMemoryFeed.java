@@ -11,6 +11,7 @@ import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.SubscriptionPage;
 import io.callswitch.feed.Subscriptions;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Filter;
@@ -42,6 +43,7 @@ final class InMemoryFeed implements Feed, Subscriptions {
     final List<Event> events = new ArrayList<>();
     final List<LiveCall> liveCalls = new ArrayList<>();
     long floorOffset;
+    int maxAckedOffsets = Integer.MAX_VALUE;
 
     private final Scheduler core;
     private final List<FeedListener> listeners = new ArrayList<>();
@@ -192,7 +194,12 @@ final class InMemoryFeed implements Feed, Subscriptions {
     }
 
     @Override
-    public void list(@Nullable String application, Consumer<Result<List<Subscription>>> callback) {
+    public int getApplicationQuota() {
+        return Integer.MAX_VALUE;
+    }
+
+    @Override
+    public SubscriptionPage listLocal(@Nullable String application, String after, int maxCount) {
         throw new UnsupportedOperationException("Delivery does not list subscriptions");
     }
 
@@ -235,18 +242,19 @@ final class InMemoryFeed implements Feed, Subscriptions {
                 .setConsumerEpoch(consumerEpoch)
                 .setThroughOffset(throughOffset)
                 .addAllOffsets(offsets)
-                .setMaxAckedOffsets(Integer.MAX_VALUE);
+                .setMaxAckedOffsets(maxAckedOffsets);
         submitOperation(key, Operation.newBuilder().setAcknowledge(acknowledge), callback);
     }
 
     @Override
-    public void acknowledgeCalls(
-            SubscriptionKey key,
-            long consumerEpoch,
+    public void findOffsets(
             Map<String, Long> sequences,
-            Consumer<Result<Subscription>> callback) {
-        LongStream offsets = findOffsets(event -> event.getSequence() <= sequences.getOrDefault(event.getCallId(), 0L));
-        acknowledge(key, consumerEpoch, 0, LongArrayList.toList(offsets), callback);
+            long afterOffset,
+            Predicate<ByteString> eventFilter,
+            Consumer<Result<LongList>> callback) {
+        LongStream offsets = findOffsets(event -> event.getSequence() <= sequences.getOrDefault(event.getCallId(), 0L)
+                && eventFilter.test(event.toByteString()));
+        completeLater(callback, () -> Result.of(LongArrayList.toList(offsets.filter(offset -> offset > afterOffset))));
     }
 
     private LongStream findOffsets(Predicate<Event> condition) {

@@ -1,23 +1,29 @@
 package io.callswitch.feed;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
+import io.callswitch.feed.segment.OffsetSearch;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.feed.subscription.SubscriptionTable;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ForwardedSubscriptions implements Subscriptions {
     private static final int MAX_NAME_LENGTH = 256;
     private static final int MAX_FILTER_BYTES = 64 << 10;
+    private static final int MAX_TABLE_BYTES = 256 << 20;
 
     private final FeedSettings settings;
     private final ClusterView cluster;
@@ -69,6 +76,7 @@ final class ForwardedSubscriptions implements Subscriptions {
                     .setFilter(filter)
                     .setStartEarliest(startEarliest)
                     .setApplicationQuota(quota)
+                    .setMaxTableBytes(MAX_TABLE_BYTES)
                     .setClusterQuota((int) cluster.getSettings().getValue(ClusterSetting.MAX_SUBSCRIPTIONS));
             submit(createOperation(key).setPut(put), callback);
         }
@@ -86,16 +94,22 @@ final class ForwardedSubscriptions implements Subscriptions {
     }
 
     @Override
-    public void list(@Nullable String application, Consumer<Result<List<Subscription>>> callback) {
-        readLinearizably(
-                () -> state.get().getSubscriptionTable().getSubscriptions().stream()
-                        .filter(subscription -> application == null
-                                || subscription.getApplication().equals(application))
-                        .sorted(Comparator.comparing(SubscriptionState::getApplication)
-                                .thenComparing(SubscriptionState::getName))
-                        .map(state.get()::describeSubscription)
-                        .toList(),
-                callback);
+    public SubscriptionPage listLocal(@Nullable String application, String after, int maxCount) {
+        SubscriptionTable table = state.get().getSubscriptionTable();
+        Iterator<SubscriptionKey> keys = table.iterateKeys(application, after);
+        List<Subscription> subscriptions = new ArrayList<>();
+        long byteCount = 0;
+        while (keys.hasNext() && subscriptions.size() < maxCount && byteCount < SubscriptionPage.MAX_BYTES) {
+            SubscriptionState subscription = Objects.requireNonNull(table.findSubscription(keys.next()));
+            subscriptions.add(state.get().describeSubscription(subscription));
+            byteCount += SubscriptionTable.countBytes(subscription);
+        }
+        return new SubscriptionPage(subscriptions, keys.hasNext(), byteCount);
+    }
+
+    @Override
+    public int getApplicationQuota() {
+        return Math.ceilDiv((int) cluster.getSettings().getValue(ClusterSetting.MAX_SUBSCRIPTIONS), 2);
     }
 
     @Override
@@ -138,6 +152,7 @@ final class ForwardedSubscriptions implements Subscriptions {
         var acknowledgment = Operation.Acknowledge.newBuilder()
                 .setConsumerEpoch(consumerEpoch)
                 .setThroughOffset(throughOffset)
+                .setMaxTableBytes(MAX_TABLE_BYTES)
                 .setMaxAckedOffsets(settings.maxAckedOffsets());
         long[] sortedOffsets = offsets.toLongArray();
         Arrays.sort(sortedOffsets);
@@ -148,30 +163,17 @@ final class ForwardedSubscriptions implements Subscriptions {
     }
 
     @Override
-    public void acknowledgeCalls(
-            SubscriptionKey key,
-            long consumerEpoch,
+    public void findOffsets(
             Map<String, Long> sequences,
-            Consumer<Result<Subscription>> callback) {
+            long afterOffset,
+            Predicate<ByteString> eventFilter,
+            Consumer<Result<LongList>> callback) {
         OffsetMap offsetMap = state.get().getOffsets();
-        // The read also brings this replica up to the events that the consumer received from another one.
-        get(
-                key,
-                continueWith(
-                        callback,
-                        (Subscription subscription) -> store.findOffsets(
-                                sequences,
-                                offsetMap.toStored(subscription.ackedOffset()),
-                                2 * settings.maxAckedOffsets(),
-                                continueWith(
-                                        callback,
-                                        (LongList offsets) -> acknowledge(
-                                                key,
-                                                consumerEpoch,
-                                                0,
-                                                LongArrayList.toList(
-                                                        offsets.longStream().map(offsetMap::toPublic)),
-                                                callback)))));
+        store.findOffsets(
+                new OffsetSearch(
+                        sequences, offsetMap.toStored(afterOffset), eventFilter, 2 * settings.maxAckedOffsets()),
+                result -> callback.accept(result.map(
+                        offsets -> LongArrayList.toList(offsets.longStream().map(offsetMap::toPublic)))));
     }
 
     /** Evaluates {@code read} once this replica has applied an entry that was proposed after this call. */
@@ -202,15 +204,5 @@ final class ForwardedSubscriptions implements Subscriptions {
 
     private static Operation.Builder createOperation(SubscriptionKey key) {
         return Operation.newBuilder().setApplication(key.application()).setName(key.name());
-    }
-
-    private static <T> Consumer<Result<T>> continueWith(
-            Consumer<Result<Subscription>> failureCallback, Consumer<T> nextStep) {
-        return result -> {
-            switch (result) {
-                case Result.Success<T>(T value) -> nextStep.accept(value);
-                case Result.Failure<T>(var problem) -> failureCallback.accept(new Result.Failure<>(problem));
-            }
-        };
     }
 }

@@ -1,17 +1,18 @@
 package io.callswitch.feed;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.Result;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Linearizable operations on subscriptions, from any replica, under the threading rules of {@link Feed}. The operations
- * of one replica are batched and applied in call order. A callback runs once the local replica has applied the
+ * of one replica are batched, and each application's are applied in call order. A callback runs once the local replica has applied the
  * committed operation. Besides the errors of {@link Feed}, an operation may fail with {@code SUBSCRIPTION_NOT_FOUND} or
  * {@code OUTCOME_UNKNOWN}.
  */
@@ -19,7 +20,7 @@ public interface Subscriptions {
     /**
      * Creates a subscription, or returns the existing one if its filter is equal. Fails with {@code
      * SUBSCRIPTION_CONFLICT} if the filter differs, and with {@code OVERLOADED} if the application already has {@code
-     * quota} subscriptions.
+     * quota} subscriptions, or they have reached its part of the memory budget.
      */
     void put(
             SubscriptionKey key,
@@ -34,8 +35,14 @@ public interface Subscriptions {
     @Nullable
     Subscription findLocal(SubscriptionKey key);
 
-    /** Lists the subscriptions of {@code application}, or of all applications if it is null, ordered by key. */
-    void list(@Nullable String application, Consumer<Result<List<Subscription>>> callback);
+    /**
+     * Lists the subscriptions of {@code application}, or of all applications if it is null, as this replica has applied
+     * them. The page starts after the {@link SubscriptionKey#formatPosition position} {@code after}.
+     */
+    SubscriptionPage listLocal(@Nullable String application, String after, int maxCount);
+
+    /** Returns the number of subscriptions that one application may have: half of the cluster's limit. */
+    int getApplicationQuota();
 
     /** Deletes a subscription and returns its last state. */
     void delete(SubscriptionKey key, Consumer<Result<Subscription>> callback);
@@ -74,12 +81,15 @@ public interface Subscriptions {
             Consumer<Result<Subscription>> callback);
 
     /**
-     * Acknowledges the events of each call in {@code sequences} through its sequence, with no need for a stream on this
-     * gateway. It first looks their offsets up in the event store, so later operations may overtake it.
+     * Finds, ascending, the offsets above {@code afterOffset} of each call's events through its sequence in {@code
+     * sequences}, among the events that this replica has applied. Fails with {@code INVALID_REQUEST} if a call has not
+     * reached its sequence.
+     *
+     * @param eventFilter selects among the encoded events, on a worker
      */
-    void acknowledgeCalls(
-            SubscriptionKey key,
-            long consumerEpoch,
+    void findOffsets(
             Map<String, Long> sequences,
-            Consumer<Result<Subscription>> callback);
+            long afterOffset,
+            Predicate<ByteString> eventFilter,
+            Consumer<Result<LongList>> callback);
 }

@@ -43,7 +43,13 @@ record SubscriptionClient(FeedCluster cluster, String nodeId, SubscriptionKey ke
     }
 
     Consumer<Consumer<Result<Subscription>>> acknowledgeCall(long epoch, String callId, long sequence) {
-        return callback -> getSubscriptions().acknowledgeCalls(key, epoch, Map.of(callId, sequence), callback);
+        return callback -> getSubscriptions().findOffsets(Map.of(callId, sequence), 0, _ -> true, result -> {
+            switch (result) {
+                case Result.Success<LongList>(var offsets) ->
+                    getSubscriptions().acknowledge(key, epoch, 0, offsets, callback);
+                case Result.Failure<LongList>(var problem) -> callback.accept(new Result.Failure<>(problem));
+            }
+        });
     }
 
     /** Creates the subscription if it is missing, connects and returns the epoch. */

@@ -2,6 +2,7 @@ package io.callswitch.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.feed.FeedListener.Cause;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ClusterSetting;
@@ -77,10 +78,33 @@ class SubscriptionsTest {
         assertThat(cluster.awaitError(createClient("crm", "b").put())).isEqualTo(ErrorCode.OVERLOADED);
 
         List<Subscription> listed =
-                cluster.awaitValue(callback -> voter.getSubscriptions().list("billing", callback));
+                learner.getSubscriptions().listLocal("billing", "", 10).subscriptions();
         assertThat(listed).map(subscription -> subscription.key().name()).containsExactly("a", "b");
         cluster.awaitValue(createClient("billing", "a").delete());
         cluster.awaitValue(createClient("billing", "c").put());
+    }
+
+    @Test
+    void pagesAListByBytesAndAppliesAnotherApplicationsOperationBeforeABacklog() {
+        var feeds = new FeedCluster(1, FeedSettings.createDefault());
+        Filter filter = Filter.newBuilder().addQueues("q".repeat(60_000)).build();
+        List<Result<Subscription>> results = new ArrayList<>();
+        for (int index = 100; index < 400; index++) {
+            feeds.getFeed("gateway-4")
+                    .getSubscriptions()
+                    .put(new SubscriptionKey("archive", "s" + index), filter, false, 1000, results::add);
+        }
+        assertThat(results).isNotEmpty().extracting("problem.code").containsOnly(ErrorCode.OVERLOADED);
+        results.clear();
+        var other = new SubscriptionClient(feeds, "gateway-4");
+        feeds.awaitValue(other.put());
+        assertThat(results).hasSizeLessThan(10);
+
+        feeds.runUntil(() -> results.size() >= 20);
+        SubscriptionPage page = other.getSubscriptions().listLocal("archive", "archive/s100", 1000);
+        assertThat(page.subscriptions()).hasSize(Math.ceilDiv(SubscriptionPage.MAX_BYTES, 60_000));
+        assertThat(page.subscriptions().getFirst().key().name()).isEqualTo("s101");
+        assertThat(page.hasMore()).isTrue();
     }
 
     @Test

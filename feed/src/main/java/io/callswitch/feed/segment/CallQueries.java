@@ -7,14 +7,10 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.runtime.Messages;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
-/** Finds the events of given calls through the segments' indexes. */
+/** Finds the events of one call through the segments' indexes. */
 public final class CallQueries {
     private final List<Segment> segments;
     private final long afterOffset;
@@ -62,42 +58,6 @@ public final class CallQueries {
             throw new ProblemException(ErrorCode.CALL_NOT_FOUND, "The feed retains no event of call '" + callId + "'");
         }
         return new JournalPage(List.copyOf(entries), false, lastSequence - afterSequence > entries.size(), successors);
-    }
-
-    /** Returns, ascending, the offsets of each call's events through its sequence in {@code sequences}. */
-    public LongList findOffsets(Map<String, Long> sequences, int maxOffsets) {
-        LongList offsets = new LongArrayList();
-        Map<String, Long> lastSequences = new LinkedHashMap<>();
-        for (Segment segment : segments) {
-            for (int blockNumber : segment.findBlocks(sequences.keySet())) {
-                EventBatch block = segment.readBlock(blockNumber).sliceAfter(afterOffset);
-                for (int index = 0; index < block.getEventCount(); index++) {
-                    EventHeader header = EventHeader.parse(block.getEvent(index));
-                    Long throughSequence = sequences.get(header.callId());
-                    if (throughSequence != null) {
-                        lastSequences.merge(
-                                header.callId(), Math.max(header.sequence(), header.liveSequence()), Math::max);
-                        if (header.sequence() <= throughSequence) {
-                            offsets.add(block.getFirstOffset() + index);
-                        }
-                    }
-                }
-                if (offsets.size() > maxOffsets) {
-                    throw new ProblemException(
-                            ErrorCode.REQUEST_TOO_LARGE,
-                            "The acknowledgment covers more than " + maxOffsets + " events");
-                }
-            }
-        }
-        sequences.forEach((callId, sequence) -> {
-            if (lastSequences.getOrDefault(callId, sequence) < sequence) {
-                throw new ProblemException(
-                        ErrorCode.INVALID_REQUEST,
-                        "Call '" + callId + "' has reached sequence " + lastSequences.get(callId) + " in the feed, not "
-                                + sequence);
-            }
-        });
-        return offsets;
     }
 
     private static long getSourceSequence(EventHeader header, String callId) {

@@ -11,6 +11,7 @@ import io.callswitch.feed.proto.FeedRestart;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.segment.CallQueries;
 import io.callswitch.feed.segment.CorruptSegmentException;
+import io.callswitch.feed.segment.OffsetSearch;
 import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
@@ -20,8 +21,7 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Worker;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -209,11 +209,15 @@ public final class EventStore {
         read(log -> new CallQueries(log, afterOffset).readJournal(callId, afterSequence, maxEvents), callback);
     }
 
-    /** Finds the offsets above {@code afterOffset} of each call's events through its sequence in {@code sequences}. */
-    public void findOffsets(
-            Map<String, Long> sequences, long afterOffset, int maxOffsets, Consumer<Result<LongList>> callback) {
-        var copiedSequences = new TreeMap<>(sequences);
-        read(log -> new CallQueries(log, afterOffset).findOffsets(copiedSequences, maxOffsets), callback);
+    /** Runs the steps of {@code search}, each behind the tasks that are queued by then. */
+    public void findOffsets(OffsetSearch search, Consumer<Result<LongList>> callback) {
+        read(search::runStep, result -> {
+            if (result instanceof Result.Success<Optional<LongList>>(var offsets) && offsets.isEmpty()) {
+                findOffsets(search, callback);
+            } else {
+                callback.accept(result.map(Optional::orElseThrow));
+            }
+        });
     }
 
     public void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback) {

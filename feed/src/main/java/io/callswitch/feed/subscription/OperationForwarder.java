@@ -7,8 +7,9 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.FairQueue;
 import io.callswitch.runtime.Scheduler;
-import java.util.ArrayDeque;
+import io.callswitch.runtime.SharedBudget;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,13 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends this node's operations to the leader, one batch at a time, until the local replica applies the batch. The log
- * is the only reply, so a result is never ahead of the local state.
+ * is the only reply, so a result is never ahead of the local state. Applications take turns in filling a batch, and each has its own limit on queued operations.
  */
 public final class OperationForwarder {
     private static final long RESEND_INTERVAL_MICROS = 50_000;
     private static final long ACKNOWLEDGMENT_INTERVAL_MICROS = 20_000;
     private static final int MAX_BATCH_BYTES = 256 << 10;
-    private static final int MAX_QUEUED_BYTES = 16 << 20;
+    private static final int MAX_QUEUED_BYTES = 32 << 20;
     private static final int MAX_QUEUED_OPERATIONS = 65_536;
 
     private final String nodeId;
@@ -35,9 +36,9 @@ public final class OperationForwarder {
     private final LongSupplier appliedBatchCount;
     private final Consumer<OperationBatch> sendToLeader;
     private final CycleEndTask batchStart;
-    private final ArrayDeque<Request> queue = new ArrayDeque<>();
+    private final FairQueue<Request> queue = new FairQueue<>();
     private final Set<String> lastBatchNames = new HashSet<>();
-    private long queuedBytes;
+    private SharedBudget budget = new SharedBudget();
     private boolean batchDue;
     private boolean batchScheduled;
     private @Nullable SentBatch sentBatch;
@@ -65,13 +66,17 @@ public final class OperationForwarder {
 
     /** Queues an operation, which is dropped if {@code isCancelled} is true when its batch is formed. */
     public void submit(Operation operation, BooleanSupplier isCancelled, Consumer<Result<SubscriptionState>> callback) {
-        if (queue.size() >= MAX_QUEUED_OPERATIONS || queuedBytes >= MAX_QUEUED_BYTES) {
+        String application = operation.getApplication();
+        if (queue.countElements(application) >= MAX_QUEUED_OPERATIONS
+                || !budget.hasCapacity(application, MAX_QUEUED_BYTES)) {
             callback.accept(Result.ofError(
-                    ErrorCode.OVERLOADED, queue.size() + " subscription operations are waiting on node " + nodeId));
+                    ErrorCode.OVERLOADED,
+                    "%d subscription operations of application '%s' are waiting on node %s"
+                            .formatted(queue.countElements(application), application, nodeId)));
             return;
         }
-        queue.add(new Request(operation, isCancelled, callback));
-        queuedBytes += operation.getSerializedSize();
+        queue.addLast(application, new Request(operation, isCancelled, callback));
+        budget.addBytes(application, operation.getSerializedSize());
         // A subscription in consecutive batches probably waits for each acknowledgment before it continues.
         if (!operation.hasAcknowledge() || lastBatchNames.contains(operation.getName())) {
             requestBatch();
@@ -109,10 +114,10 @@ public final class OperationForwarder {
     /** Fails every operation. Required when the replica skips entries, since one of them may hold the sent batch. */
     public void failOperations(String reason) {
         List<Request> sentRequests = sentBatch == null ? List.of() : sentBatch.requests();
-        List<Request> queuedRequests = List.copyOf(queue);
+        List<Request> queuedRequests = queue.copyElements();
         sentBatch = null;
         queue.clear();
-        queuedBytes = 0;
+        budget = new SharedBudget();
         for (Request request : sentRequests) {
             boolean isRead = request.operation().getActionCase() == Operation.ActionCase.ACTION_NOT_SET;
             request.callback()
@@ -143,8 +148,9 @@ public final class OperationForwarder {
         List<Request> requests = new ArrayList<>();
         int batchBytes = 0;
         while (batchBytes < MAX_BATCH_BYTES && !queue.isEmpty()) {
-            Request request = queue.remove();
-            queuedBytes -= request.operation().getSerializedSize();
+            Request request = queue.removeNext();
+            budget.addBytes(
+                    request.operation().getApplication(), -request.operation().getSerializedSize());
             if (request.isCancelled().getAsBoolean()) {
                 request.callback()
                         .accept(Result.ofError(

@@ -11,13 +11,18 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
+import io.callswitch.runtime.SharedBudget;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class SubscriptionTable {
     private static final int MAX_SUPERSEDED_INSTANCE_COUNT = 4;
 
+    /** The objects that hold one value of a filter. */
+    private static final int VALUE_OVERHEAD_BYTES = 48;
+
     private final Map<SubscriptionKey, SubscriptionState> subscriptions = new LinkedHashMap<>();
     private final Map<String, Integer> countsByApplication = new HashMap<>();
+    private final NavigableMap<String, SubscriptionKey> keysByPosition = new TreeMap<>();
+    private final SharedBudget budget = new SharedBudget();
     private final FeedListener listener;
 
     /** One counter for all subscriptions, so that a name that is deleted and created again never reuses an epoch. */
@@ -44,6 +54,30 @@ public final class SubscriptionTable {
 
     public Collection<SubscriptionState> getSubscriptions() {
         return Collections.unmodifiableCollection(subscriptions.values());
+    }
+
+    /** Iterates in the order of positions, over one application or over all if {@code application} is null. */
+    public Iterator<SubscriptionKey> iterateKeys(@Nullable String application, String afterPosition) {
+        String prefix = application == null ? "" : new SubscriptionKey(application, "").formatPosition();
+        return Stream.iterate(
+                        keysByPosition.higherEntry(afterPosition.compareTo(prefix) > 0 ? afterPosition : prefix),
+                        entry -> entry != null && entry.getKey().startsWith(prefix),
+                        entry -> keysByPosition.higherEntry(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .filter(key -> application == null || key.application().equals(application))
+                .iterator();
+    }
+
+    /** Estimates the memory of the parts of a subscription that have no small bound. Replicas must agree on the result. */
+    public static long countBytes(SubscriptionState subscription) {
+        Filter filter = subscription.getFilter();
+        long valueCount = (long) filter.getAgentIdsCount()
+                + filter.getQueuesCount()
+                + filter.getCallIdsCount()
+                + filter.getInteractionIdsCount();
+        return filter.getSerializedSize()
+                + valueCount * VALUE_OVERHEAD_BYTES
+                + (long) Long.BYTES * subscription.getAckedOffsetsAboveCursorCount();
     }
 
     public @Nullable SubscriptionState findSubscription(SubscriptionKey key) {
@@ -90,8 +124,7 @@ public final class SubscriptionTable {
                                             ""),
                                     Cause.SEEK);
                         case CONNECT -> raiseEpoch(key, connect(current, operation.getConnect()), Cause.CONNECT);
-                        case ACKNOWLEDGE ->
-                            acknowledge(key, Cursors.acknowledge(current, operation.getAcknowledge(), endOffset));
+                        case ACKNOWLEDGE -> acknowledge(key, current, operation.getAcknowledge(), endOffset);
                     });
         } catch (ProblemException exception) {
             return new Result.Failure<>(exception.getProblem());
@@ -110,6 +143,7 @@ public final class SubscriptionTable {
                     ErrorCode.OVERLOADED,
                     "The cluster has reached its limit of " + put.getClusterQuota() + " subscriptions");
         }
+        requireCapacity(key.application(), put.getMaxTableBytes());
         var created = SubscriptionState.newBuilder()
                 .setApplication(key.application())
                 .setName(key.name())
@@ -121,12 +155,17 @@ public final class SubscriptionTable {
     }
 
     private void addSubscription(SubscriptionState subscription) {
-        subscriptions.put(new SubscriptionKey(subscription.getApplication(), subscription.getName()), subscription);
+        var key = new SubscriptionKey(subscription.getApplication(), subscription.getName());
+        subscriptions.put(key, subscription);
+        keysByPosition.put(key.formatPosition(), key);
+        budget.addBytes(key.application(), countBytes(subscription));
         countsByApplication.merge(subscription.getApplication(), 1, Integer::sum);
     }
 
     private SubscriptionState delete(SubscriptionKey key, SubscriptionState current) {
         subscriptions.remove(key);
+        keysByPosition.remove(key.formatPosition());
+        budget.addBytes(key.application(), -countBytes(current));
         countsByApplication.computeIfPresent(key.application(), (_, count) -> count == 1 ? null : count - 1);
         listener.onSuperseded(key, ++lastConsumerEpoch, Cause.DELETE);
         return current;
@@ -138,7 +177,22 @@ public final class SubscriptionTable {
         return subscription;
     }
 
-    private SubscriptionState acknowledge(SubscriptionKey key, SubscriptionState.Builder changed) {
+    private void requireCapacity(String application, long maxTableBytes) {
+        if (maxTableBytes > 0 && !budget.hasCapacity(application, maxTableBytes)) {
+            throw new ProblemException(
+                    ErrorCode.OVERLOADED,
+                    "The filters and the acknowledged events above the cursors of application '" + application
+                            + "' use " + budget.getUsedBytes(application)
+                            + " bytes, which is its part of the cluster's " + maxTableBytes);
+        }
+    }
+
+    private SubscriptionState acknowledge(
+            SubscriptionKey key, SubscriptionState current, Operation.Acknowledge acknowledgment, long endOffset) {
+        SubscriptionState.Builder changed = Cursors.acknowledge(current, acknowledgment, endOffset);
+        if (changed.getAckedOffsetsAboveCursorCount() > current.getAckedOffsetsAboveCursorCount()) {
+            requireCapacity(key.application(), acknowledgment.getMaxTableBytes());
+        }
         SubscriptionState subscription = replace(key, changed);
         listener.onAcknowledged(key);
         return subscription;
@@ -146,7 +200,8 @@ public final class SubscriptionTable {
 
     private SubscriptionState replace(SubscriptionKey key, SubscriptionState.Builder changed) {
         SubscriptionState subscription = changed.build();
-        subscriptions.put(key, subscription);
+        SubscriptionState previous = Objects.requireNonNull(subscriptions.put(key, subscription));
+        budget.addBytes(key.application(), countBytes(subscription) - countBytes(previous));
         return subscription;
     }
 

@@ -18,8 +18,10 @@ import io.callswitch.protocol.proto.EventType;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -120,6 +122,29 @@ class SegmentLogTest {
 
         assertThat(page.entries()).hasSize(4);
         assertThat(page.hasMore()).isTrue();
+    }
+
+    @Test
+    void findsMatchingOffsetsInStepsAndStopsAfterTheRequestedSequence() {
+        String callId = script.createCall(0);
+        for (int sequence = 2; sequence <= 2000; sequence++) {
+            script.updateCall(callId);
+        }
+        SegmentLog log = appendScript(openLog());
+        var search = new OffsetSearch(
+                Map.of(callId, 1000L),
+                100,
+                event -> CallScript.parseEvent(event).getSequence() % 100 == 0,
+                9);
+
+        int stepCount = 0;
+        Optional<LongList> offsets = Optional.empty();
+        for (; offsets.isEmpty(); stepCount++) {
+            offsets = search.runStep(log);
+        }
+
+        assertThat(offsets.get().toLongArray()).containsExactly(200, 300, 400, 500, 600, 700, 800, 900, 1000);
+        assertThat(stepCount).isBetween(2, listSegmentFiles().size() / 2 + 1);
     }
 
     @Test

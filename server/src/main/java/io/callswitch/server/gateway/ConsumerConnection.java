@@ -5,6 +5,7 @@ import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.EventStream;
 import io.callswitch.delivery.FeedEvent;
 import io.callswitch.delivery.PageEncoder;
+import io.callswitch.delivery.ReadThrottle;
 import io.callswitch.delivery.StreamRequest;
 import io.callswitch.delivery.StreamSink;
 import io.callswitch.feed.FeedListener;
@@ -18,6 +19,7 @@ import io.callswitch.server.http.ProblemJson;
 import io.callswitch.server.http.StreamConnection;
 import io.callswitch.server.http.StreamListener;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +33,8 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     /** An {@code EventSource} cannot be told to stop reconnecting, only to wait. */
     private static final Duration SUPERSEDED_RETRY = Duration.ofDays(7);
 
-    private static final int MAX_PENDING_ACKNOWLEDGMENTS = 256;
+    private static final int MAX_PENDING_ACKNOWLEDGMENTS = 4096;
+    private static final int MAX_BUFFERED_REPLIES = 256;
     private static final long MIN_RETRY_MILLIS = 50;
     private static final long MAX_RETRY_MILLIS = 500;
 
@@ -40,12 +43,19 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private final StreamFormat format;
     private final DeliveryLoop loop;
     private final FrameCache frameCache;
+    private final ReadThrottle.Input input;
+    private final Consumer<Result<Subscription>> acknowledgmentCallback = this::finishAcknowledgment;
     private @Nullable EventStream stream;
     private @Nullable StreamConnection connection;
     private int pendingAcknowledgmentCount;
 
     /** The replies that were written since the socket's buffer became full. */
     private int bufferedReplyCount;
+
+    /** The outcome of the latest {@code unsentReplyCount} acknowledgments, which one save has merged. */
+    private @Nullable Result<Subscription> unsentResult;
+
+    private int unsentReplyCount;
 
     ConsumerConnection(
             Exchange exchange, StreamRequest request, StreamFormat format, DeliveryLoop loop, FrameCache frameCache) {
@@ -54,6 +64,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         this.format = format;
         this.loop = loop;
         this.frameCache = frameCache;
+        input = loop.getReadThrottle().addInput(request.source().application(), this::updateReading);
     }
 
     void open() {
@@ -80,6 +91,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         connection = format.webSocket()
                 ? exchange.acceptWebSocket(this)
                 : exchange.startEventStream(format.compressed() ? HttpHeaderValues.ZSTD : null, this);
+        connection.limitReads(input::admitRead);
         // The id lets an EventSource that disconnects before its first event resume with no gap.
         sendControl("ready", formatRetryField(createRetryMillis()) + formatIdField(afterOffset), generator -> {
             generator.writeNumberProperty("consumer_epoch", consumerEpoch);
@@ -114,6 +126,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void closeAsSuperseded(FeedListener.Cause cause) {
+        sendReplies();
         sendControl(
                 "superseded",
                 formatRetryField(SUPERSEDED_RETRY.toMillis()),
@@ -123,6 +136,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void closeWithProblem(Problem problem) {
+        sendReplies();
         long retryMillis = createRetryMillis();
         sendControl(
                 "closing",
@@ -141,7 +155,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
             loop.acknowledge(
                     durable.key(),
                     SubscriptionJson.parseAcknowledgment(RequestJson.parseObject(message)),
-                    this::finishAcknowledgment);
+                    acknowledgmentCallback);
             updateReading();
         } catch (ProblemException exception) {
             finishAcknowledgment(new Result.Failure<>(exception.getProblem()));
@@ -161,29 +175,59 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     }
 
     private void finishAcknowledgment(Result<Subscription> result) {
-        pendingAcknowledgmentCount--;
-        bufferedReplyCount = isWritable() ? 0 : bufferedReplyCount + 1;
-        switch (result) {
+        @SuppressWarnings("ReferenceEquality") // Comparing the values would read every offset above the cursor.
+        boolean sameSave = result == unsentResult;
+        if (!sameSave) {
+            sendReplies();
+            unsentResult = result;
+            loop.getScheduler().runAtCycleEnd(this::sendReplies);
+        }
+        unsentReplyCount++;
+    }
+
+    /** Every acknowledgment gets a reply. Those of one save are rendered once and share a write. */
+    private void sendReplies() {
+        if (unsentResult == null) {
+            return;
+        }
+        ByteBuf reply = format.addTransportHeader(frameReply(unsentResult));
+        ByteBuf replies = getConnection().getAllocator().ioBuffer(unsentReplyCount * reply.readableBytes());
+        for (int count = 0; count < unsentReplyCount; count++) {
+            replies.writeBytes(reply, reply.readerIndex(), reply.readableBytes());
+        }
+        reply.release();
+        getConnection().write(replies);
+        pendingAcknowledgmentCount -= unsentReplyCount;
+        bufferedReplyCount = isWritable() ? 0 : bufferedReplyCount + unsentReplyCount;
+        unsentResult = null;
+        unsentReplyCount = 0;
+        updateReading();
+    }
+
+    private ByteBuf frameReply(Result<Subscription> result) {
+        ByteBufAllocator allocator = getConnection().getAllocator();
+        return switch (result) {
             case Result.Success<Subscription>(Subscription subscription) ->
-                sendControl(
+                format.frameControl(
+                        allocator,
                         "acked",
                         "",
                         generator -> generator.writeNumberProperty("acked_offset", subscription.ackedOffset()));
             case Result.Failure<Subscription>(Problem problem) ->
-                sendControl("error", "", generator -> {
+                format.frameControl(allocator, "error", "", generator -> {
                     generator.writeNumberProperty("status", problem.code().getStatus());
                     generator.writeStringProperty("code", Json.formatEnum(problem.code()));
                     generator.writeStringProperty("detail", problem.detail());
                 });
-        }
-        updateReading();
+        };
     }
 
-    /** Bounds both the running acknowledgments and the replies to a client that does not read. */
+    /** Bounds the rate of input, the running acknowledgments, and the replies to a client that does not read. */
     private void updateReading() {
-        if (format.webSocket()) {
-            getConnection().setReading(pendingAcknowledgmentCount + bufferedReplyCount < MAX_PENDING_ACKNOWLEDGMENTS);
-        }
+        getConnection()
+                .setReading(!input.isPaused()
+                        && pendingAcknowledgmentCount < MAX_PENDING_ACKNOWLEDGMENTS
+                        && bufferedReplyCount < MAX_BUFFERED_REPLIES);
     }
 
     private void sendControl(String type, String eventStreamFields, Consumer<JsonGenerator> propertyWriter) {

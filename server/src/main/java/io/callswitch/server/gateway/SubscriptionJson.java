@@ -2,11 +2,13 @@ package io.callswitch.server.gateway;
 
 import io.callswitch.delivery.Acknowledgment;
 import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionPage;
 import io.callswitch.server.http.Json;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 
@@ -43,22 +45,16 @@ final class SubscriptionJson {
         return Json.write(generator -> writeSubscription(generator, subscription));
     }
 
-    /** Renders the first {@code limit} of {@code subscriptions}. */
-    static byte[] renderPage(List<Subscription> subscriptions, int limit) {
-        return Json.writeObject(generator -> {
-            generator.writeArrayPropertyStart("subscriptions");
-            subscriptions.stream().limit(limit).forEach(subscription -> writeSubscription(generator, subscription));
-            generator.writeEndArray();
-            generator.writeBooleanProperty("has_more", subscriptions.size() > limit);
-            if (subscriptions.size() > limit) {
-                generator.writeStringProperty("next_after", formatListPosition(subscriptions.get(limit - 1)));
+    static JsonArrayResponse.Body<Subscription> createPageBody(SubscriptionPage page) {
+        Consumer<JsonGenerator> propertyWriter = generator -> {
+            generator.writeBooleanProperty("has_more", page.hasMore());
+            if (page.hasMore()) {
+                generator.writeStringProperty(
+                        "next_after", page.subscriptions().getLast().key().formatPosition());
             }
-        });
-    }
-
-    /** Returns the value that orders a list of subscriptions and that its parameter {@code after} takes. */
-    static String formatListPosition(Subscription subscription) {
-        return subscription.key().application() + "/" + subscription.key().name();
+        };
+        return new JsonArrayResponse.Body<>(
+                propertyWriter, "subscriptions", page.subscriptions(), SubscriptionJson::renderSubscription);
     }
 
     private static void writeSubscription(JsonGenerator generator, Subscription subscription) {

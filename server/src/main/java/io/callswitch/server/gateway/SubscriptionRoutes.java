@@ -11,18 +11,19 @@ import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** Creates, reads, acknowledges, moves and deletes subscriptions. */
-record SubscriptionRoutes(Gateway gateway) {
-    private static final int MAX_SUBSCRIPTIONS_PER_APPLICATION = 10_000;
+record SubscriptionRoutes(Gateway gateway, JsonArrayResponse.Factory responses) {
     private static final int MAX_PAGE_SIZE = 1000;
     private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._:@~-]{0,127}");
+
+    SubscriptionRoutes(Gateway gateway) {
+        this(gateway, new JsonArrayResponse.Factory());
+    }
 
     void register(Router router) {
         router.addAuthenticatedRoute(HttpMethod.GET, "/v1/subscriptions", this::listSubscriptions);
@@ -63,16 +64,13 @@ record SubscriptionRoutes(Gateway gateway) {
         String after = Objects.requireNonNullElse(exchange.getQueryParameter("after"), "");
         int limit = (int)
                 Inputs.parseQueryInteger(exchange, "limit", 1, MAX_PAGE_SIZE).orElse(MAX_PAGE_SIZE);
-        Consumer<List<Subscription>> onListed = all -> {
-            NavigableMap<String, Subscription> sorted = new TreeMap<>();
-            all.forEach(subscription -> sorted.put(SubscriptionJson.formatListPosition(subscription), subscription));
-            exchange.respondJson(
-                    200,
-                    SubscriptionJson.renderPage(
-                            List.copyOf(sorted.tailMap(after, false).values()), limit));
-        };
-        gateway.callSubscriptions(subscriptions ->
-                subscriptions.list(listsAll ? null : application, Responders.createResponder(exchange, onListed)));
+        gateway.getQueries()
+                .listSubscriptions(
+                        exchange.getPrincipal().application(),
+                        listsAll ? null : application,
+                        after,
+                        limit,
+                        responses.createResponder(exchange, SubscriptionJson::createPageBody));
     }
 
     private void putSubscription(Exchange exchange) {
@@ -82,9 +80,13 @@ record SubscriptionRoutes(Gateway gateway) {
         Filter filter =
                 body.hasNonNull("filter") ? FilterJson.parseObject(body.path("filter")) : Filter.getDefaultInstance();
         boolean earliest = body.hasNonNull("start") && isEarliest(body);
-        int quota = exchange.getPrincipal().hasQuota() ? MAX_SUBSCRIPTIONS_PER_APPLICATION : Integer.MAX_VALUE;
-        gateway.callSubscriptions(
-                subscriptions -> subscriptions.put(key, filter, earliest, quota, createResponder(exchange)));
+        boolean hasQuota = exchange.getPrincipal().hasQuota();
+        gateway.callSubscriptions(subscriptions -> subscriptions.put(
+                key,
+                filter,
+                earliest,
+                hasQuota ? subscriptions.getApplicationQuota() : Integer.MAX_VALUE,
+                createResponder(exchange)));
     }
 
     private void getSubscription(Exchange exchange) {

@@ -9,11 +9,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /** The output of a server-sent event stream or a WebSocket. Use it only on the connection's scheduler. */
 public final class StreamConnection {
@@ -59,6 +62,22 @@ public final class StreamConnection {
     /** Stops or resumes reading from the socket. Messages that were already read are still delivered. */
     public void setReading(boolean reading) {
         readPacer.setReading(reading || closing);
+    }
+
+    /** Passes the size of each later read to {@code admission}. If that returns false, the socket closes at once. */
+    public void limitReads(IntPredicate admission) {
+        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                var bytes = (ByteBuf) message;
+                if (admission.test(bytes.readableBytes())) {
+                    context.fireChannelRead(bytes);
+                } else {
+                    bytes.release();
+                    context.close();
+                }
+            }
+        });
     }
 
     /** From now on, a busy thread reads the socket once per round. */

@@ -1,0 +1,63 @@
+package io.callswitch.feed.subscription;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.proto.FeedSnapshot;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.protocol.Result;
+import org.junit.jupiter.api.Test;
+
+class SubscriptionTableTest {
+    private static final int MAX_TABLE_BYTES = 10_000;
+
+    private final SubscriptionTable table =
+            new SubscriptionTable(FeedSnapshot.getDefaultInstance(), new FeedListener() {});
+
+    @Test
+    void refusesGrowthOnlyToTheApplicationThatHasUsedItsBudget() {
+        for (int index = 0; index < 5; index++) {
+            assertThat(tryPut("archive", "s" + index, MAX_TABLE_BYTES)).isTrue();
+        }
+        assertThat(tryApply("archive", "s0", Operation.newBuilder().setSeekOffset(0)))
+                .isTrue();
+
+        assertThat(tryPut("archive", "s5", MAX_TABLE_BYTES)).isFalse();
+        assertThat(tryAcknowledge(3)).isFalse();
+        assertThat(tryAcknowledge(1))
+                .as("an acknowledgment that only moves the cursor")
+                .isTrue();
+        assertThat(tryApply("archive", "s1", Operation.newBuilder().setDelete(true)))
+                .isTrue();
+        assertThat(tryPut("archive", "s5", MAX_TABLE_BYTES)).isTrue();
+        assertThat(tryPut("crm", "s0", MAX_TABLE_BYTES)).isTrue();
+        assertThat(tryPut("archive", "s6", 0))
+                .as("an entry that was logged with no budget")
+                .isTrue();
+    }
+
+    private boolean tryPut(String application, String name, long maxTableBytes) {
+        var put = Operation.Put.newBuilder()
+                .setFilter(Filter.newBuilder().addQueues("q".repeat(1000)))
+                .setApplicationQuota(100)
+                .setClusterQuota(100)
+                .setMaxTableBytes(maxTableBytes);
+        return tryApply(application, name, Operation.newBuilder().setPut(put));
+    }
+
+    private boolean tryAcknowledge(long offset) {
+        var acknowledgment = Operation.Acknowledge.newBuilder()
+                .setConsumerEpoch(1)
+                .addOffsets(offset)
+                .setMaxAckedOffsets(100)
+                .setMaxTableBytes(MAX_TABLE_BYTES);
+        return tryApply("archive", "s0", Operation.newBuilder().setAcknowledge(acknowledgment));
+    }
+
+    private boolean tryApply(String application, String name, Operation.Builder operation) {
+        return table.applyOperation(
+                        operation.setApplication(application).setName(name).build(), 0, 10)
+                instanceof Result.Success;
+    }
+}
