@@ -31,7 +31,6 @@ public final class Node {
     private final Environment environment;
     private final NodeSettings settings;
     private final boolean firstStartOfCluster;
-    private final DiskBudget diskBudget;
     private final Replication replication;
     private final Controller controller;
     private final CallRequests callRequests;
@@ -50,7 +49,7 @@ public final class Node {
         this.settings = settings;
         Storage storage = WalStorage.open(environment, settings.storage());
         firstStartOfCluster = storage.getRecoveredPosition().bootCount() == Genesis.BOOT_COUNT;
-        diskBudget = new DiskBudget(environment);
+        var diskBudget = new DiskBudget(environment);
         replication = new RaftReplication(environment, storage, settings.replication());
         controller = new Controller(environment, storage, replication, settings.controller(), settingSeeds);
         callRequests = new CallRequests(environment, replication, controller, settings.shard());
@@ -73,7 +72,7 @@ public final class Node {
                         /* servesSnapshots= */ roles.contains(Role.GATEWAY))
                 : null;
         gateway = feed != null && roles.contains(Role.GATEWAY) ? createGateway(feed, deliverySchedulers) : null;
-        controller.start(new RoleActivity(shards, feed, gateway));
+        controller.start(new RoleActivity(environment.nodeId(), diskBudget, shards, feed, gateway));
         replication.start(this::createStateMachine);
     }
 
@@ -98,10 +97,6 @@ public final class Node {
 
     public Controller getController() {
         return controller;
-    }
-
-    public DiskBudget getDiskBudget() {
-        return diskBudget;
     }
 
     public Replication getReplication() {

@@ -3,15 +3,20 @@ package io.callswitch.node;
 import io.callswitch.controller.NodeActivity;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.feed.FeedReplica;
+import io.callswitch.runtime.DiskBudget;
 import io.callswitch.shard.ShardHost;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The figures of whichever roles a node has. */
 record RoleActivity(
+        String nodeId,
+        DiskBudget disk,
         @Nullable ShardHost shards,
         @Nullable FeedReplica feed,
-        @Nullable Gateway gateway) implements NodeActivity {
+        @Nullable Gateway gateway)
+        implements NodeActivity {
     @Override
     public long getCallCount() {
         return shards == null ? 0 : shards.getOwnedCallCount();
@@ -34,6 +39,11 @@ record RoleActivity(
 
     @Override
     public List<String> getWarnings() {
-        return feed == null ? List.of() : feed.getWarnings();
+        List<String> warnings = new ArrayList<>(feed == null ? List.of() : feed.getWarnings());
+        if (disk.isLow()) {
+            warnings.add("Node %s has %d MiB of free disk space, below its reserve of %d MiB; add space"
+                    .formatted(nodeId, disk.getFreeBytes() >> 20, disk.getReserveBytes() >> 20));
+        }
+        return warnings;
     }
 }

@@ -9,10 +9,18 @@ import io.callswitch.transport.disk.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.LoggerFactory;
 
 /** The process of one node. */
 public final class NodeMain {
+    /** Recovery writes a new segment of the write-ahead log and a few small files. */
+    private static final long MIN_START_FREE_BYTES = 4 << 20;
+
+    private static final Duration FREE_SPACE_POLL_INTERVAL = Duration.ofSeconds(5);
+
     private NodeMain() {}
 
     /** Takes the configuration file, then any files that override it. */
@@ -35,9 +43,21 @@ public final class NodeMain {
         try (FileDisk disk = FileDisk.open(config.dataDir())) {
             DirectoryConverter.createDefault().convertDirectory(disk);
         }
+        waitForFreeSpace(config.dataDir());
         NodeServer server = new NodeServer(config, ProcessLifecycle::haltAfterFatalError);
         server.startServing();
         ProcessLifecycle.runUntilTerminated(server::handOffAndWait);
+    }
+
+    /** A node that started on a full disk would fail at its first write, and its supervisor would restart it in a loop. */
+    private static void waitForFreeSpace(Path dataDirectory) {
+        try (FileDisk disk = FileDisk.open(dataDirectory)) {
+            while (disk.getFreeBytes() < MIN_START_FREE_BYTES) {
+                LoggerFactory.getLogger(NodeMain.class)
+                        .error("Waiting for {} MiB of free space in {}", MIN_START_FREE_BYTES >> 20, dataDirectory);
+                LockSupport.parkNanos(FREE_SPACE_POLL_INTERVAL.toNanos());
+            }
+        }
     }
 
     /** The feed is compressed only at high rates, so a lazy load would stall or stop every replica at the first peak. */
