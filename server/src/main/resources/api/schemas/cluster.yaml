@@ -15,7 +15,10 @@ ClusterNode:
       required: [id, status, drained, call_count, owned_shard_count, replica_count, consumer_count, feed_offset]
       properties:
         id: {$ref: '#/components/schemas/Name'}
-        status: {type: string, enum: [online, catching_up, offline, draining, drained, unreachable, lost, removing]}
+        status:
+          type: string
+          enum: [online, catching_up, offline, draining, drained, incompatible, unreachable, lost, removing]
+        version: {type: string, description: The node's release. It is absent while the node is down.}
         drained: {type: boolean}
         call_count: {$ref: '#/components/schemas/Count'}
         owned_shard_count: {$ref: '#/components/schemas/Count'}
@@ -33,7 +36,11 @@ ClusterStatus:
     controller_leader: {type: [string, 'null']}
     feed_leader: {type: [string, 'null']}
     feed_offset: {$ref: '#/components/schemas/Offset'}
-    warnings: {type: array, items: {type: string}}
+    active_format: {$ref: '#/components/schemas/Count'}
+    warnings:
+      description: Warnings about the feed and its subscriptions need the scope `admin` or `metrics`.
+      type: array
+      items: {type: string}
 NodeResult:
   type: object
   required: [id, result]

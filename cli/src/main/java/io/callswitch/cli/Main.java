@@ -22,6 +22,7 @@ import io.callswitch.cli.testing.CheckCommand;
 import io.callswitch.cli.testing.DemoCommand;
 import io.callswitch.cli.testing.MergeResultsCommand;
 import io.callswitch.cli.testing.SimulateCommand;
+import io.callswitch.runtime.Release;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Command;
 @Command(
         name = "callswitch",
         description = "A clustered phone switch that delivers every call event in order, exactly once.",
-        version = "callswitch 0.1.0",
+        version = "callswitch " + Release.CURRENT_VERSION,
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         usageHelpAutoWidth = true,

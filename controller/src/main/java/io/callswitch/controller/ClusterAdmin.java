@@ -12,6 +12,7 @@ import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ public final class ClusterAdmin {
 
     private final String localNodeId;
     private final Scheduler scheduler;
+    private final PeerFormats formats;
     private final ControllerReplica replica;
     private final ChangeSubmitter submitter;
     private final ReportCollector collector;
@@ -46,6 +48,7 @@ public final class ClusterAdmin {
             IntSupplier shardCount) {
         this.localNodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
+        this.formats = environment.network().getFormats();
         this.replica = replica;
         this.submitter = submitter;
         this.collector = collector;
@@ -55,8 +58,8 @@ public final class ClusterAdmin {
 
     /** Asks every reachable node for its current figures. Works without the controller's majority. */
     public void readStatus(Consumer<ClusterStatus> callback) {
-        collector.collectReports(reports ->
-                callback.accept(ClusterStatus.create(replica.getTopology(), shardCount.getAsInt(), reports)));
+        collector.collectReports(reports -> callback.accept(
+                ClusterStatus.create(replica.getTopology(), shardCount.getAsInt(), formats.getWriteFormat(), reports)));
     }
 
     /** Succeeds once the node leads no group, serves no stream and can stop without costing a group its majority. */

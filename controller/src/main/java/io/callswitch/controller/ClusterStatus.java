@@ -6,6 +6,7 @@ import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.runtime.Release;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The cluster as one node sees it.
  *
  * @param offlineShardCount the shards that no reachable, online node owns
+ * @param publicWarnings the part of {@code warnings} that cannot name an application or a subscription
  */
 public record ClusterStatus(
         List<NodeStatus> nodes,
@@ -25,18 +27,27 @@ public record ClusterStatus(
         @Nullable String controllerLeaderId,
         @Nullable String feedLeaderId,
         long feedOffset,
-        List<String> warnings) {
+        int activeFormat,
+        List<String> warnings,
+        List<String> publicWarnings) {
 
-    static ClusterStatus create(Topology topology, int shardCount, Map<String, NodeReport> reports) {
+    static ClusterStatus create(Topology topology, int shardCount, int activeFormat, Map<String, NodeReport> reports) {
+        ReportedReleases releases = ReportedReleases.decodeReports(reports);
         Map<Integer, String> leaders = NodeReports.findLeaders(reports);
         List<Integer> servedGroupIds = reports.values().stream()
                 .filter(report -> report.getAvailability().getOnline())
                 .flatMap(report -> report.getLedGroupIdsList().stream())
                 .distinct()
                 .toList();
+        List<String> publicWarnings = Stream.of(
+                        releases.listWarnings(activeFormat, topology).stream(),
+                        describeUnfinishedDrains(topology, reports),
+                        describeLeaderlessGroups(topology.getPlacementsCount() - leaders.size()))
+                .flatMap(warnings -> warnings)
+                .toList();
         return new ClusterStatus(
                 topology.getMembersList().stream()
-                        .map(member -> createNodeStatus(member, topology, reports))
+                        .map(member -> createNodeStatus(member, topology, reports, releases, activeFormat))
                         .toList(),
                 shardCount,
                 Math.min(
@@ -52,13 +63,13 @@ public record ClusterStatus(
                         .mapToLong(NodeReport::getFeedOffset)
                         .max()
                         .orElse(0),
-                Stream.of(
-                                describeUnfinishedDrains(topology, reports),
-                                describeLeaderlessGroups(topology.getPlacementsCount() - leaders.size()),
+                activeFormat,
+                Stream.concat(
+                                publicWarnings.stream(),
                                 reports.values().stream().flatMap(report -> report.getWarningsList().stream()))
-                        .flatMap(warnings -> warnings)
                         .distinct()
-                        .toList());
+                        .toList(),
+                publicWarnings);
     }
 
     private static Stream<String> describeUnfinishedDrains(Topology topology, Map<String, NodeReport> reports) {
@@ -75,14 +86,23 @@ public record ClusterStatus(
                         + ". Start the nodes that are down. If disks are lost, run 'callswitch recover'.");
     }
 
-    private static NodeStatus createNodeStatus(Member member, Topology topology, Map<String, NodeReport> reports) {
+    private static NodeStatus createNodeStatus(
+            Member member,
+            Topology topology,
+            Map<String, NodeReport> reports,
+            ReportedReleases releases,
+            int activeFormat) {
+        Release release = releases.findRelease(Topologies.getId(member));
         NodeReport report = reports.getOrDefault(Topologies.getId(member), NodeReport.getDefaultInstance());
         return new NodeStatus(
                 member.getNode(),
-                getState(
-                        member,
-                        report,
-                        () -> NodeReports.findStopBlocker(Topologies.getId(member), topology, reports) == null),
+                release,
+                release != null && !release.supportsFormat(activeFormat) && !member.getRemoving()
+                        ? State.INCOMPATIBLE
+                        : getState(
+                                member,
+                                report,
+                                () -> NodeReports.findStopBlocker(Topologies.getId(member), topology, reports) == null),
                 report.getCallCount(),
                 countShards(report.getLedGroupIdsList()),
                 report.getReplicaCount(),
@@ -113,6 +133,7 @@ public record ClusterStatus(
     /** One member. The counts are 0 if it did not answer. */
     public record NodeStatus(
             ClusterNode node,
+            @Nullable Release release,
             State state,
             long callCount,
             int ownedShardCount,
@@ -129,6 +150,8 @@ public record ClusterStatus(
         DRAINING,
         /** Safe to stop. */
         DRAINED,
+        /** Running a release that lacks the active format. */
+        INCOMPATIBLE,
         UNREACHABLE,
         /** Unreachable for so long that its replicas are replaced. */
         LOST,

@@ -45,6 +45,7 @@ public final class Controller implements ClusterView {
     private final NodeSpeed speed;
     private final GroupReconciler reconciler;
     private final MemberMonitor monitor;
+    private final ActiveFormat activeFormat;
     private final ClusterAdmin admin;
     private final ClusterRecovery recovery;
     private final TokenRegistry tokens = new TokenRegistry();
@@ -84,11 +85,13 @@ public final class Controller implements ClusterView {
         peers = new PeerAvailability(environment, replication, settings);
         reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings);
+        activeFormat = new ActiveFormat(environment.network().getFormats(), replica, submitter, collector);
         admin = new ClusterAdmin(environment, replica, submitter, collector, settings, this::getShardCount);
     }
 
     /** Connects to the stored peers. Call it before {@link Replication#start}, whose witness check needs them. */
     public void start(NodeActivity activity) {
+        activeFormat.start(environment.metrics());
         Topology storedTopology = replica.readStoredState().getTopology();
         shardCount = Topologies.countShards(storedTopology);
         connectPeers(storedTopology);
@@ -245,6 +248,8 @@ public final class Controller implements ClusterView {
                 .setQueryId(queryId)
                 .setStateVersion(replica.getState().getVersion())
                 .setAvailability(availability)
+                .addAllReleases(ReportedReleases.encodeReleases(
+                        environment.nodeId(), environment.network().getFormats()))
                 .addAllSettingSeeds(clusterSettings.encodeLocalSeeds())
                 .setCallCount(activity.getCallCount())
                 .setRecoveringShardCount(activity.getRecoveringShardCount())
@@ -308,6 +313,7 @@ public final class Controller implements ClusterView {
         monitor.onTick(nowMicros, isOnline());
         if (environment.nodeId().equals(replication.getLeaderId(Groups.CONTROLLER))) {
             clusterSettings.seedMissingValues();
+            activeFormat.raiseIfSupported(nowMicros);
         }
     }
 

@@ -13,9 +13,17 @@ import tools.jackson.databind.JsonNode;
 @Command(name = "status", description = "Show every node, its calls and streams, and any warnings.")
 public final class StatusCommand implements Runnable {
     private static final List<String> HEADER =
-            List.of("NODE", "ROLES", "STATUS", "CALLS", "SHARDS", "REPLICAS", "STREAMS", "URL");
+            List.of("NODE", "ROLES", "STATUS", "CALLS", "SHARDS", "REPLICAS", "STREAMS", "URL", "VERSION");
     private static final List<String> FIELDS = List.of(
-            "id", "roles", "status", "call_count", "owned_shard_count", "replica_count", "consumer_count", "url");
+            "id",
+            "roles",
+            "status",
+            "call_count",
+            "owned_shard_count",
+            "replica_count",
+            "consumer_count",
+            "url",
+            "version");
 
     @Mixin
     private ConnectionOptions connection;
@@ -61,13 +69,15 @@ public final class StatusCommand implements Runnable {
     private void printCluster(JsonNode cluster) {
         output.printTable(HEADER, FIELDS, cluster.path("nodes"));
         output.printLine("");
-        output.printLine("Shards: %s, of which %s offline. Feed: offset %s, leader %s. Controller: leader %s."
-                .formatted(
-                        cluster.path("shard_count"),
-                        cluster.path("offline_shard_count"),
-                        cluster.path("feed_offset"),
-                        Output.formatValue(cluster.path("feed_leader")),
-                        Output.formatValue(cluster.path("controller_leader"))));
+        output.printLine(
+                "Shards: %s, of which %s offline. Feed: offset %s, leader %s. Controller: leader %s. Active format: %s."
+                        .formatted(
+                                cluster.path("shard_count"),
+                                cluster.path("offline_shard_count"),
+                                cluster.path("feed_offset"),
+                                Output.formatValue(cluster.path("feed_leader")),
+                                Output.formatValue(cluster.path("controller_leader")),
+                                cluster.path("active_format")));
         cluster.path("warnings").forEach(warning -> output.printLine("Warning: " + warning.asString()));
     }
 }

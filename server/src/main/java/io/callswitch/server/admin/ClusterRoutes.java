@@ -5,6 +5,7 @@ import io.callswitch.controller.ClusterStatus;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Scope;
+import io.callswitch.runtime.Release;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
@@ -13,6 +14,7 @@ import io.callswitch.server.http.Json;
 import io.callswitch.server.http.Router;
 import io.callswitch.transport.HostPort;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -47,8 +49,10 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
     }
 
     private void readStatus(Exchange exchange) {
-        core.execute(() -> admin.readStatus(
-                status -> exchange.respondJson(200, Json.writeObject(generator -> writeStatus(generator, status)))));
+        boolean showsAllWarnings =
+                !Collections.disjoint(exchange.getPrincipal().scopes(), List.of(Scope.ADMIN, Scope.METRICS));
+        core.execute(() -> admin.readStatus(status -> exchange.respondJson(
+                200, Json.writeObject(generator -> writeStatus(generator, status, showsAllWarnings)))));
     }
 
     private void changeNode(
@@ -87,7 +91,7 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         }
     }
 
-    private void writeStatus(JsonGenerator generator, ClusterStatus status) {
+    private void writeStatus(JsonGenerator generator, ClusterStatus status, boolean showsAllWarnings) {
         generator.writeStringProperty("cluster_id", clusterId);
         generator.writeArrayPropertyStart("nodes");
         status.nodes().forEach(node -> writeNodeStatus(generator, node));
@@ -97,7 +101,8 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         generator.writeStringProperty("controller_leader", status.controllerLeaderId());
         generator.writeStringProperty("feed_leader", status.feedLeaderId());
         generator.writeNumberProperty("feed_offset", status.feedOffset());
-        Json.writeStrings(generator, "warnings", status.warnings());
+        generator.writeNumberProperty("active_format", status.activeFormat());
+        Json.writeStrings(generator, "warnings", showsAllWarnings ? status.warnings() : status.publicWarnings());
     }
 
     private static void writeNodeStatus(JsonGenerator generator, ClusterStatus.NodeStatus status) {
@@ -109,6 +114,9 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
                 "roles",
                 node.getRolesList().stream().map(Json::formatEnum).toList());
         generator.writeStringProperty("status", Json.formatEnum(status.state()));
+        if (status.release() instanceof Release release) {
+            generator.writeStringProperty("version", release.version());
+        }
         generator.writeStringProperty("url", node.getUrl());
         generator.writeStringProperty("peer_address", node.getPeerAddress());
         generator.writeStringProperty("failure_domain", node.getFailureDomain());
