@@ -24,6 +24,7 @@
     <module>console</module>
     <module>server</module>
     <module>client</module>
+    <module>client-shaded</module>
     <module>phones</module>
     <module>checker</module>
     <module>simulation</module>

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class HostAddressesTest {
     @Test
     void resolvesOffTheEventLoopAndTriesEveryAddress() throws Exception {
-        var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", exchange -> exchange.sendResponseHeaders(200, -1));
         server.start();
         var loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
