@@ -8,8 +8,8 @@ import { Cluster } from "./support/cluster.js";
 const SETTINGS = [
   "quotas.max_connections=8",
   "quotas.max_requests_per_second=5",
-  "settings.shard.limits.soft_backlog_bytes=200000",
-  "settings.shard.limits.hard_backlog_bytes=400000",
+  "internal.shard.limits.soft_backlog_bytes=200000",
+  "internal.shard.limits.hard_backlog_bytes=400000",
 ];
 
 const cluster = new Cluster();

@@ -129,7 +129,30 @@ tests:
           - exp_labels: {severity: critical, application: crm, subscription: failing}
             exp_annotations:
               summary: Retention will soon remove events that crm/failing has not acknowledged.
-              description: Restore its consumer, or raise settings.feed.max_stored_bytes.
+              description: Restore its consumer, or raise max_event_storage or max_event_disk_percent with callswitch config.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_disk_free_bytes{instance="failing"}', values: 4x20}
+      - {series: 'callswitch_disk_reserve_bytes{instance="failing"}', values: 5x20}
+      - {series: 'callswitch_disk_total_bytes{instance="failing"}', values: 100x20}
+      - {series: 'callswitch_disk_free_bytes{instance="healthy"}', values: 20x20}
+      - {series: 'callswitch_disk_reserve_bytes{instance="healthy"}', values: 5x20}
+      - {series: 'callswitch_disk_total_bytes{instance="healthy"}', values: 100x20}
+    alert_rule_test:
+      - alertname: CallswitchDiskFilling
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: failing}
+            exp_annotations:
+              summary: Less than 15% of the disk of failing is free.
+              description: Add space, or lower max_event_storage with callswitch config.
+      - alertname: CallswitchDiskFull
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: failing}
+            exp_annotations:
+              summary: failing has reached its disk reserve and refuses new work.
+              description: Add space, or lower max_event_storage with callswitch config.
   - interval: 1m
     input_series:
       - {series: 'callswitch_elections_total{job="callswitch", instance="failing"}', values: 0+2x20}

@@ -70,7 +70,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Retention will soon remove events that {{ with $labels.subscription }}{{ $labels.application }}/{{ . }}{{ else }}a subscription{{ end }} has not acknowledged."
-          description: Restore its consumer, or raise settings.feed.max_stored_bytes.
+          description: Restore its consumer, or raise max_event_storage or max_event_disk_percent with callswitch config.
       - alert: CallswitchElectionsRepeated
         expr: sum(increase(callswitch_elections_total[5m])) > 0
         for: 10m
@@ -85,6 +85,19 @@ groups:
         annotations:
           summary: "A sync on {{ $labels.instance }} takes over 50 ms on average."
           description: Drain the node and check its disk.
+      - alert: CallswitchDiskFilling
+        expr: callswitch_disk_free_bytes / callswitch_disk_total_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than 15% of the disk of {{ $labels.instance }} is free."
+          description: Add space, or lower max_event_storage with callswitch config.
+      - alert: CallswitchDiskFull
+        expr: callswitch_disk_free_bytes < callswitch_disk_reserve_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has reached its disk reserve and refuses new work."
+          description: Add space, or lower max_event_storage with callswitch config.
       - alert: CallswitchDiskDamaged
         expr: callswitch_storage_quarantines_total > 0
         labels: {severity: warning}
