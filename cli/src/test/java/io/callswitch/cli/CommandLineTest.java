@@ -90,8 +90,8 @@ class CommandLineTest {
                 .asString();
         assertThat(runCommand(
                                 "tail",
-                                "--after-offset",
-                                "0",
+                                "--start",
+                                "earliest",
                                 "--call-ids",
                                 lastId,
                                 "--types",

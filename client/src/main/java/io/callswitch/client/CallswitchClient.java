@@ -8,6 +8,7 @@ import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.model.Filter;
+import io.callswitch.client.model.Journal;
 import io.callswitch.client.model.Json;
 import io.callswitch.client.model.RequestIds;
 import io.callswitch.client.model.Signal;
@@ -99,9 +100,9 @@ public final class CallswitchClient implements AutoCloseable {
                         json.path("calls").valueStream().map(Call::new).toList()));
     }
 
-    /** Returns all of a call's retained events after {@code afterSequence}. */
-    public CompletableFuture<List<Event>> getJournal(String callId, long afterSequence) {
-        return readJournalPages(callId, afterSequence, new ArrayList<>());
+    /** Returns all of a call's retained events after {@code afterSequence}, and whether any have expired. */
+    public CompletableFuture<Journal> getJournal(String callId, long afterSequence) {
+        return readJournalPages(callId, afterSequence, new ArrayList<>(), /* earlierPageTruncated= */ false);
     }
 
     /** Prepares a consumer of an existing subscription. */
@@ -175,13 +176,19 @@ public final class CallswitchClient implements AutoCloseable {
         return callId == null ? "/v1/calls" : Paths.formatResource("calls", callId) + "/" + kind + "s";
     }
 
-    private CompletableFuture<List<Event>> readJournalPages(String callId, long afterSequence, List<Event> events) {
+    private CompletableFuture<Journal> readJournalPages(
+            String callId, long afterSequence, List<Event> events, boolean earlierPageTruncated) {
         String path = Paths.formatResource("calls", callId) + "/events?after_sequence=" + afterSequence;
         return sendGatewayRequest("GET", path, null).thenCompose(page -> {
             page.path("events").forEach(event -> events.add(Event.fromJson(Json.MAPPER.writeValueAsBytes(event))));
+            boolean truncated = earlierPageTruncated || page.path("truncated").asBoolean(false);
+            List<String> successorIds = page.path("successors")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .toList();
             return !page.path("has_more").asBoolean()
-                    ? CompletableFuture.completedFuture(events)
-                    : readJournalPages(callId, page.path("next_after_sequence").asLong(), events);
+                    ? CompletableFuture.completedFuture(new Journal(events, truncated, successorIds))
+                    : readJournalPages(callId, page.path("next_after_sequence").asLong(), events, truncated);
         });
     }
 

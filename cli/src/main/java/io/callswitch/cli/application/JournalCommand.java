@@ -5,11 +5,13 @@ import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Event;
+import io.callswitch.client.model.Journal;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -19,7 +21,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /** Prints a call's journal and lineage. */
 @Command(
@@ -39,7 +40,7 @@ public final class JournalCommand implements Runnable {
     @Mixin
     private Output output;
 
-    private final Map<String, List<Event>> journals = new HashMap<>();
+    private final Map<String, Journal> journals = new LinkedHashMap<>();
 
     @Override
     public void run() {
@@ -47,7 +48,7 @@ public final class JournalCommand implements Runnable {
             journals.put(callId, client.getJournal(callId, 0).join());
             if (!singleCall) {
                 readRelatives(client, JournalCommand::getSourceIds);
-                readRelatives(client, journal -> readSuccessorIds(client, journal.getLast()));
+                readRelatives(client, journal -> journal.getSuccessorIds().stream());
             }
         }
         List<Event> events = journals.values().stream()
@@ -55,6 +56,12 @@ public final class JournalCommand implements Runnable {
                 .sorted(Comparator.comparingLong(Event::getOffset))
                 .toList();
         events.forEach(event -> output.printLine(output.isJson() ? event.toString() : EventFormat.formatEvent(event)));
+        journals.forEach((id, journal) -> {
+            if (journal.isTruncated()) {
+                output.printProgress(
+                        "The journal of " + id + " is incomplete: some of its events are no longer retained.");
+            }
+        });
         List<Event> edges =
                 events.stream().filter(event -> !event.getSources().isEmpty()).toList();
         if (!output.isJson() && !edges.isEmpty()) {
@@ -68,46 +75,34 @@ public final class JournalCommand implements Runnable {
         }
     }
 
-    private void readRelatives(CallswitchClient client, Function<List<Event>, Stream<String>> findNeighborIds) {
-        Queue<List<Event>> pending = new ArrayDeque<>(List.of(journals.getOrDefault(callId, List.of())));
+    private void readRelatives(CallswitchClient client, Function<Journal, Stream<String>> findNeighborIds) {
+        Queue<Journal> pending = new ArrayDeque<>(List.of(Objects.requireNonNull(journals.get(callId))));
         while (!pending.isEmpty()) {
-            List<Event> journal = pending.remove();
-            if (!journal.isEmpty()) {
-                findNeighborIds
-                        .apply(journal)
-                        .filter(id -> !journals.containsKey(id))
-                        .forEach(id -> pending.add(journals.computeIfAbsent(id, _ -> readRetainedJournal(client, id))));
-            }
+            findNeighborIds
+                    .apply(pending.remove())
+                    .filter(id -> !journals.containsKey(id))
+                    .forEach(id -> pending.add(journals.computeIfAbsent(id, _ -> readRetainedJournal(client, id))));
         }
     }
 
-    private List<Event> readRetainedJournal(CallswitchClient client, String relativeId) {
+    private Journal readRetainedJournal(CallswitchClient client, String relativeId) {
         try {
             return client.getJournal(relativeId, 0).join();
         } catch (CompletionException exception) {
             if (exception.getCause() instanceof CallswitchException failure && !failure.isRetryable()) {
                 output.printProgress("The lineage stops at " + relativeId + ": " + failure.getMessage());
-                return List.of();
+                return new Journal(List.of(), /* truncated= */ true, List.of());
             }
             throw exception;
         }
     }
 
     private static Stream<String> getSourceIds(List<Event> journal) {
-        Event first = journal.getFirst();
-        return Stream.concat(
-                first.getSources().stream().map(Event.RelatedCall::callId),
-                first.getData().path("source_call_id").stringValueOpt().stream());
-    }
-
-    /** A join is not in its sources' journals, so only the last page names a joined call's successor. */
-    private static Stream<String> readSuccessorIds(CallswitchClient client, Event last) {
-        String path = "/v1/calls/" + last.getCallId() + "/events?after_sequence=" + last.getSequence();
-        return client.sendGatewayRequest("GET", path, null)
-                .join()
-                .path("successors")
-                .valueStream()
-                .map(JsonNode::asString);
+        return journal.stream()
+                .limit(1)
+                .flatMap(first -> Stream.concat(
+                        first.getSources().stream().map(Event.RelatedCall::callId),
+                        first.getData().path("source_call_id").stringValueOpt().stream()));
     }
 
     private static String joinCallIds(List<Event.RelatedCall> calls) {

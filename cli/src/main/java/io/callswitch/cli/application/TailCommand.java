@@ -22,8 +22,15 @@ public final class TailCommand implements Runnable {
     @Option(
             names = "--after-offset",
             paramLabel = "N",
-            description = "Start after this offset; 0 is the beginning. Default: now, or the subscription's cursor.")
+            description = "Start after this offset. Default: now, or the subscription's cursor.")
     private @Nullable Long afterOffset;
+
+    @Option(
+            names = "--start",
+            paramLabel = "POSITION",
+            description =
+                    "latest or earliest: where to start with no offset, and where a new subscription starts. Default: latest.")
+    private Subscription.Start start = Subscription.Start.LATEST;
 
     @Option(
             names = "--subscription",
@@ -85,9 +92,12 @@ public final class TailCommand implements Runnable {
             // A consumer retries forever, so this request is what reports an unreachable cluster.
             client.getAdministration().getCluster().join();
             builder = client.consumeEvents(filter);
+            if (start == Subscription.Start.EARLIEST) {
+                builder.startAtEarliest();
+            }
         } else {
             client.getSubscriptions()
-                    .createSubscription(subscriptionName, filter, Subscription.Start.LATEST)
+                    .createSubscription(subscriptionName, filter, start)
                     .join();
             builder = client.consumeSubscription(subscriptionName);
         }

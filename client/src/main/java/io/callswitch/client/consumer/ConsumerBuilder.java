@@ -13,6 +13,7 @@ public final class ConsumerBuilder {
     private final Filter filter;
     private long afterOffset = EventConsumer.UNKNOWN_OFFSET;
     private StreamTransport transport = StreamTransport.WEBSOCKET;
+    private boolean startsAtEarliest;
     private boolean usesCompression;
     private Duration ackInterval = Duration.ofSeconds(1);
     private Executor executor;
@@ -27,12 +28,22 @@ public final class ConsumerBuilder {
         this.executor = executor;
     }
 
-    /** Starts after {@code offset}; 0 is the beginning. The default is the subscription's cursor, or else the present. */
+    /** Starts after {@code offset}. The default is the subscription's cursor, or else the present. */
     public ConsumerBuilder afterOffset(long offset) {
         if (offset < 0) {
             throw new IllegalArgumentException("offset must not be negative, but is " + offset);
         }
         this.afterOffset = offset;
+        return this;
+    }
+
+    /** Starts a consumer with no subscription at the oldest retained event, unless {@link #afterOffset} is set. */
+    public ConsumerBuilder startAtEarliest() {
+        if (subscriptionName != null) {
+            throw new IllegalStateException(
+                    "Subscription " + subscriptionName + " starts at its cursor. Seek to move that.");
+        }
+        startsAtEarliest = true;
         return this;
     }
 
@@ -102,6 +113,7 @@ public final class ConsumerBuilder {
                         subscriptionName,
                         filter,
                         afterOffset,
+                        startsAtEarliest,
                         transport,
                         usesCompression,
                         ackInterval,

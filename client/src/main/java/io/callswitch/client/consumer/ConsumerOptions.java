@@ -11,6 +11,7 @@ record ConsumerOptions(
         @Nullable String subscriptionName,
         Filter filter,
         long afterOffset,
+        boolean startsAtEarliest,
         StreamTransport transport,
         boolean usesCompression,
         Duration ackInterval,
