@@ -2,7 +2,9 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { sendRequest } from "../../src/client/http.js";
+import type { Command } from "../../src/client/model.js";
 import { type Application, assertProblem } from "../support/application.js";
+import { createUuidV7 } from "../support/load.js";
 
 const CREATION = { type: "originate", to: "100", trunk: "manual" };
 
@@ -27,8 +29,31 @@ export function registerRequestTests(api: Application): void {
       assert.deepEqual(await api.runCommand(callId, hold), held);
     for (const callId of [first.call_id, joined.call_id, ...successors])
       assert.deepEqual(await api.runCommand(callId, bridge), joined);
-    assert.deepEqual((await api.sendCommand(second.call_id, unhold)).body, rejection.body);
+    for (const callId of [second.call_id, joined.call_id, ...successors])
+      assert.deepEqual((await api.sendCommand(callId, unhold)).body, rejection.body);
     assertProblem(await api.sendCommand(successors[0]!, { type: "hangup" }), 409, "call_ended");
+  });
+
+  test("a successor repeats its lineage's latest 128 outcomes, and expires an earlier UUIDv7", async () => {
+    const { call_id: sourceId } = await api.createCall();
+    const createUpdate = () => ({ type: "set_attributes", attributes: { key: 1 }, request_id: createUuidV7() });
+    const runUpdates = (callId: string, updates: Command[]) =>
+      Promise.all(updates.map((update) => api.runCommand(callId, update)));
+    const first = createUpdate();
+    const firstResult = await api.runCommand(sourceId, first);
+    await runUpdates(sourceId, Array.from({ length: 100 }, createUpdate));
+    const latest = Array.from({ length: 128 }, createUpdate);
+    const latestResults = await runUpdates(sourceId, latest);
+    const joined = await api.runCommand((await api.createCall()).call_id, { type: "bridge", other_call_id: sourceId });
+    assert.deepEqual(await runUpdates(joined.call_id, latest), latestResults);
+    assertProblem(await api.sendCommand(joined.call_id, first), 410, "request_expired", "expired");
+    assert.deepEqual(await api.runCommand(sourceId, first), firstResult);
+    await api.runCommand(joined.call_id, createUpdate());
+  });
+
+  test("a creation's UUIDv7 that is over 24 hours ahead is invalid", async () => {
+    const request_id = createUuidV7(Date.now() + 26 * 3_600_000);
+    assertProblem(await api.sendRequest("POST", "/v1/calls", { ...CREATION, request_id }), 400, "invalid_request");
   });
 
   test("a creation's id belongs to one application, in the body or the header, whatever the key order", async () => {
@@ -41,8 +66,7 @@ export function registerRequestTests(api: Application): void {
   });
 
   test("a UUIDv7 that is older than 24 hours is expired", async () => {
-    const time = (Date.now() - 26 * 3_600_000).toString(16).padStart(12, "0");
-    const request_id = `${time.slice(0, 8)}-${time.slice(8)}-7000-8000-000000000000`;
+    const request_id = createUuidV7(Date.now() - 26 * 3_600_000);
     assertProblem(
       await api.sendRequest("POST", "/v1/calls", { ...CREATION, request_id }),
       410,
