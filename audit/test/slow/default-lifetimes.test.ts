@@ -61,7 +61,8 @@ test("with default settings, creation ids and events last 23:50 hours and a rest
   const { offset } = events.at(-1)!;
   assert.deepEqual(await subscription.readThrough(offset), events);
   await api.requireSuccess("POST", `${path}/acks`, { consumer_epoch: subscription.ready.consumer_epoch, offset });
-  const readJournal = () => api.sendRequest("GET", `/v1/calls/${events[lastOldOffset - 1]!.call_id}/events`);
+  const lastOldEvent = events.find((event) => event.offset === lastOldOffset)!;
+  const readJournal = () => api.sendRequest("GET", `/v1/calls/${lastOldEvent.call_id}/events`);
   await waitUntil("the events' expiry", async () => (await readJournal()).status === 410);
   await assert.rejects(api.openStream("sse", `/v1/events?after_offset=${lastOldOffset - 1}`), /410 cursor_expired/);
   const youngStream = await api.openStream("sse", `/v1/events?after_offset=${youngEvent.offset - 1}`);

@@ -45,7 +45,7 @@ export function createClusterView() {
       return;
     }
     rateChart.addPoint([
-      computeRate(previous, current, "callswitch_feed_end_offset"),
+      computeRate(previous, current, "callswitch_feed_events_total"),
       computeRate(previous, current, "callswitch_delivery_events_total"),
     ]);
     deliveryChart.addPoint(computePercentiles(previous, current, "callswitch_delivery_latency_seconds"));

@@ -317,9 +317,14 @@ paths:
   /v1/recovery:
     get:
       operationId: getRecoveryPlan
-      summary: List the groups that have lost a majority of their disks, and what a recovery may lose
+      summary: List the groups whose majority of disks is lost or copied, and what a recovery may lose
       tags: [administration]
       security: [{token: [admin]}]
+      parameters:
+        - name: force
+          in: query
+          description: Also list the groups that seem intact, as after a rollback of disk snapshots.
+          schema: {type: boolean, default: false}
       responses:
         '200':
           description: The current plan. Reading it changes nothing.
@@ -327,7 +332,7 @@ paths:
         default: {$ref: '#/components/responses/Problem'}
     post:
       operationId: executeRecoveryPlan
-      summary: Accept a plan's loss and restart its groups
+      summary: Accept a plan's loss and recover its groups
       tags: [administration]
       security: [{token: [admin]}]
       requestBody:
@@ -337,6 +342,17 @@ paths:
         '200':
           description: The plan that was started. It has no groups if none is lost. A plan that has changed is 409.
           content: {application/json: {schema: {$ref: '#/components/schemas/RecoveryPlan'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/recovery/moved:
+    post:
+      operationId: confirmMove
+      summary: Confirm that each copied data directory holds its original's last state, so that its node continues
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: The nodes that have opened their copies. A copy that is known to be outdated is 409.
+          content: {application/json: {schema: {$ref: '#/components/schemas/MovedNodes'}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tokens:
     get:

@@ -90,6 +90,12 @@ RecoveryConfirmation:
   required: [plan_id]
   properties:
     plan_id: {type: string, pattern: '^[0-9a-f]{16}$'}
+    force: {type: boolean, description: Whether the plan was read with `force`.}
+MovedNodes:
+  type: object
+  required: [node_ids]
+  properties:
+    node_ids: {$ref: '#/components/schemas/Names'}
 LostGroup:
   description: A shard, the feed or the controller. Its seed keeps the entries through `commit_index`.
   type: object
@@ -103,8 +109,9 @@ RecoveryPlan:
   allOf:
     - $ref: '#/components/schemas/RecoveryConfirmation'
     - type: object
-      required: [groups, consequences, warnings]
+      required: [groups, copied_node_ids, consequences, warnings]
       properties:
         groups: {type: array, items: {$ref: '#/components/schemas/LostGroup'}}
+        copied_node_ids: {$ref: '#/components/schemas/Names'}
         consequences: {type: array, items: {type: string}}
         warnings: {type: array, items: {type: string}}

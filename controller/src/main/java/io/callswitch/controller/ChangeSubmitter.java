@@ -3,8 +3,8 @@ package io.callswitch.controller;
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.controller.recovery.ClusterRecovery;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
@@ -73,7 +73,6 @@ final class ChangeSubmitter {
                                     + settings.changeTimeoutMicros() / 1_000 + " ms"));
         }
         sendAttempt();
-        proposeRecoveredState();
     }
 
     /** Proposes any node's change, if this node leads the controller. */
@@ -81,25 +80,10 @@ final class ChangeSubmitter {
         ReplicatedLog log = replication.getLog(Groups.CONTROLLER);
         if (log != null
                 && log.canPropose()
-                && change.getBaseVersion() >= getFirstVersion(log)
+                && change.getBaseVersion() >= ClusterRecovery.getFirstVersion(log)
                 && change.getBaseVersion() == replica.getState().getVersion()) {
             log.propose(change.toByteString());
         }
-    }
-
-    /** Nodes keep the state with the highest version, so a recovered state must outrank every state that was lost. */
-    private void proposeRecoveredState() {
-        ReplicatedLog log = replication.getLog(Groups.CONTROLLER);
-        if (log != null && log.canPropose() && replica.getState().getVersion() < getFirstVersion(log)) {
-            log.propose(ControllerChange.newBuilder()
-                    .setRecoveredState(replica.getState().toBuilder().setVersion(getFirstVersion(log)))
-                    .build()
-                    .toByteString());
-        }
-    }
-
-    private static long getFirstVersion(ReplicatedLog log) {
-        return Generations.getFirstTerm(Generations.getGeneration(log.getTerm()));
     }
 
     private void onStateChanged() {

@@ -5,6 +5,7 @@ import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
+import io.callswitch.controller.recovery.ClusterRecovery;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Groups;
@@ -80,7 +81,11 @@ public final class Controller implements ClusterView {
                 settings,
                 queryId -> ControllerMessage.newBuilder().setReportQueryId(queryId));
         clusterSettings = new SettingsRegistry(settingSeeds, replica, submitter, collector);
-        recovery = new ClusterRecovery(environment, replication, replica, settings);
+        recovery = new ClusterRecovery(
+                environment.scheduler(),
+                replication,
+                replica::getState,
+                queryFactory -> new ReportCollector(environment, replication, replica, settings, queryFactory));
         speed = new NodeSpeed(storage, replication, settings.tickMicros());
         peers = new PeerAvailability(environment, replication, settings);
         reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
@@ -255,6 +260,7 @@ public final class Controller implements ClusterView {
                 .setRecoveringShardCount(activity.getRecoveringShardCount())
                 .setConsumerCount(activity.getConsumerCount())
                 .setFeedOffset(activity.getFeedOffset())
+                .addAllWarnings(recovery.getWarnings())
                 .addAllWarnings(activity.getWarnings());
     }
 
@@ -306,10 +312,15 @@ public final class Controller implements ClusterView {
 
     private void runTick() {
         long nowMicros = environment.scheduler().getMonotonicMicros();
+        if (replication.getRecovery().isWaitingAsCopy() && replica.getState().getVersion() == 0) {
+            // The recovery API needs the members and tokens.
+            replica.publishStoredState();
+        }
         speed.onTick(nowMicros);
         updateAvailability(nowMicros);
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);
+        recovery.onTick(nowMicros);
         monitor.onTick(nowMicros, isOnline());
         if (environment.nodeId().equals(replication.getLeaderId(Groups.CONTROLLER))) {
             clusterSettings.seedMissingValues();

@@ -73,13 +73,17 @@ final class ControllerReplica {
                 ControllerState.parser(), storage.getValues().getOrDefault(STORAGE_KEY, ByteString.EMPTY));
     }
 
+    void publishStoredState() {
+        publishState(readStoredState(), 0);
+    }
+
     void addListener(Runnable listener) {
         listeners.add(listener);
     }
 
     StateMachine createStateMachine() {
         removed = false;
-        publishState(readStoredState(), 0);
+        publishStoredState();
         return new ControllerStateMachine();
     }
 

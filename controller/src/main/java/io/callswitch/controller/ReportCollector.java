@@ -16,7 +16,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Queries every reachable node for its report. One query runs at a time, and callers that wait share the next one. */
-final class ReportCollector {
+public final class ReportCollector {
     private final Environment environment;
     private final Replication replication;
     private final ControllerReplica replica;
@@ -39,12 +39,12 @@ final class ReportCollector {
     }
 
     /** Passes reports that were created after this call, by node id. A node that does not answer is absent. */
-    void collectReports(Consumer<Map<String, NodeReport>> callback) {
+    public void collectReports(Consumer<Map<String, NodeReport>> callback) {
         waitingCallbacks.add(callback);
         startQuery();
     }
 
-    void onReport(String senderId, NodeReport report) {
+    public void onReport(String senderId, NodeReport report) {
         Query current = query;
         if (current != null && current.id == report.getQueryId() && current.pendingNodeIds.remove(senderId)) {
             current.reports.put(senderId, report);
@@ -54,7 +54,7 @@ final class ReportCollector {
         }
     }
 
-    void onTick(long nowMicros) {
+    public void onTick(long nowMicros) {
         Query current = query;
         if (current == null) {
             return;

@@ -6,11 +6,11 @@ import io.callswitch.protocol.proto.Role;
 import java.util.function.Predicate;
 
 /** Decides whether a node is on the majority side of the cluster's switch nodes. */
-final class SwitchMajority {
+public final class SwitchMajority {
     private SwitchMajority() {}
 
     /** A drained node counts only while it is reachable. In an even split, the half with the lowest node id wins. */
-    static boolean isMajorityReachable(Topology topology, Predicate<String> isReachable) {
+    public static boolean isMajorityReachable(Topology topology, Predicate<String> isReachable) {
         int nodeCount = 0;
         int reachableCount = 0;
         boolean lowestReachable = false;

@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Queries and edits of a {@link Topology}. */
-final class Topologies {
+public final class Topologies {
     /** Orders {@code switch-2} before {@code switch-10}. */
     static final Comparator<Member> MEMBER_ORDER = Comparator.comparing(
             Topologies::getId,
@@ -21,11 +21,11 @@ final class Topologies {
 
     private Topologies() {}
 
-    static String getId(Member member) {
+    public static String getId(Member member) {
         return member.getNode().getId();
     }
 
-    static boolean hasRole(Member member, Role role) {
+    public static boolean hasRole(Member member, Role role) {
         return member.getNode().getRolesList().contains(role);
     }
 
@@ -36,15 +36,15 @@ final class Topologies {
     }
 
     /** Returns the role whose nodes can be voters of a group. */
-    static Role getVoterRole(int groupId) {
+    public static Role getVoterRole(int groupId) {
         return groupId == Groups.FEED ? Role.SEQUENCER : Role.SWITCH;
     }
 
-    static int getMajority(int voterCount) {
+    public static int getMajority(int voterCount) {
         return voterCount / 2 + 1;
     }
 
-    static String describeGroup(int groupId) {
+    public static String describeGroup(int groupId) {
         return switch (groupId) {
             case Groups.FEED -> "the feed";
             case Groups.CONTROLLER -> "the controller";
@@ -52,7 +52,7 @@ final class Topologies {
         };
     }
 
-    static @Nullable Member findMember(Topology topology, String nodeId) {
+    public static @Nullable Member findMember(Topology topology, String nodeId) {
         for (Member member : topology.getMembersList()) {
             if (getId(member).equals(nodeId)) {
                 return member;

@@ -19,12 +19,13 @@ public interface Feed {
     /** Returns the last offset that this replica has applied. */
     long getEndOffset();
 
-    /** Returns the last offset that retention has removed, or 0. An {@code after_offset} below it has expired. */
+    /** Returns the offset before the first retained event. An {@code after_offset} below it has expired. */
     long getFloorOffset();
 
     /**
-     * Returns the current value of an offset from before a recovery of the feed. Any other offset is returned unchanged,
-     * and so is one from which a consumer cannot resume without a loss or a repeat; that one is below the floor.
+     * Returns the current value of an offset from before a recovery of the feed, or of 0 for the beginning. Any other
+     * offset is returned unchanged, and so is one from which a consumer cannot resume without a loss or a repeat; that
+     * one is below the floor.
      */
     default long translateOffset(long offset) {
         return offset;

@@ -28,13 +28,19 @@ final class FeedHealth {
     void registerMetrics(Metrics metrics) {
         metrics.registerGauge(
                 "feed_available", "1 if this replica serves consumers.", () -> availability.isAvailable() ? 1 : 0);
+        metrics.registerCounter(
+                "feed_events",
+                "Events so far.",
+                () -> machine.getState()
+                        .getOffsets()
+                        .toStored(machine.getState().getEndOffset()));
         metrics.registerGauge(
                 "feed_end_offset",
                 "The last applied offset.",
                 () -> machine.getState().getEndOffset());
         metrics.registerGauge(
                 "feed_floor_offset",
-                "The last offset that retention has removed.",
+                "The offset before the first retained event.",
                 () -> machine.getState().getFloorOffset());
         metrics.registerGauge(
                 "feed_holdback_events",

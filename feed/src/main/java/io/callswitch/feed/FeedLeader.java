@@ -1,7 +1,6 @@
 package io.callswitch.feed;
 
 import io.callswitch.feed.proto.OperationBatch;
-import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.Retention;
 import io.callswitch.feed.recovery.Reconciliation;
 import io.callswitch.feed.sequencer.EntryProposer;
@@ -54,9 +53,12 @@ final class FeedLeader {
                 store::canAcceptEvents);
         reconciliation = new Reconciliation(
                 environment, replication, state.getSequencer(), store, proposer, cluster::getShardCount);
-        if (state.isBehindGenerationOf(log.getTerm())) {
-            // Any entry of this term starts its generation.
-            proposer.addRecoveryStep(RecoveryStep.newBuilder());
+        if (state.getOffsets().needsBase(log.getTerm())) {
+            proposer.addRecoveryStep(state.getOffsets()
+                    .planBase(
+                            state.getEndOffset(),
+                            replication,
+                            environment.scheduler().getRandom()));
         }
     }
 

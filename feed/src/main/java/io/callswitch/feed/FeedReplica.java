@@ -183,9 +183,7 @@ public final class FeedReplica implements Feed {
     }
 
     private void handleMessage(String senderId, FeedMessage message) {
-        // Until a replica has applied a recovery, its store may hold events that the recovery has replaced.
-        int generationLead = message.getGeneration() - getOffsets().getGeneration();
-        if ((message.hasCopyRequest() && generationLead > 0) || (message.hasCopyReply() && generationLead < 0)) {
+        if (getOffsets().wouldCopySupersededEvents(message)) {
             return;
         }
         switch (message.getContentCase()) {
@@ -201,7 +199,7 @@ public final class FeedReplica implements Feed {
                 runIfLeader(_ -> space.handleReport(
                         senderId, message.getSpaceReport(), getOffsets().toStored(getFloorOffset())));
             case SPACE_LIMIT -> {
-                if (generationLead == 0) {
+                if (message.getGeneration() == getOffsets().getGeneration().number()) {
                     space.handleLimit(message.getSpaceLimit(), getOffsets().toStored(getEndOffset()));
                 }
             }
@@ -217,9 +215,7 @@ public final class FeedReplica implements Feed {
                 availability.reset();
             }
             availability.update(
-                    log.isCaughtUp()
-                            && !machine.getState().isBehindGenerationOf(log.getTerm())
-                            && machine.canAcceptEntries(),
+                    log.isCaughtUp() && !getOffsets().needsBase(log.getTerm()) && machine.canAcceptEntries(),
                     store.isComplete());
             machine.onProposalsResumed();
             copier.copyMissingEvents();
@@ -265,7 +261,7 @@ public final class FeedReplica implements Feed {
                         nodeId,
                         CHANNEL,
                         message.toBuilder()
-                                .setGeneration(getOffsets().getGeneration())
+                                .setGeneration(getOffsets().getGeneration().number())
                                 .build());
     }
 }

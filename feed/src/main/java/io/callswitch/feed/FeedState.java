@@ -1,6 +1,7 @@
 package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.feed.proto.FeedEntry;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
@@ -9,8 +10,8 @@ import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.sequencer.Sequencer;
 import io.callswitch.feed.subscription.SubscriptionTable;
 import io.callswitch.protocol.EventBlockBuilder;
-import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongImmutableList;
@@ -94,19 +95,21 @@ final class FeedState {
         return offsets;
     }
 
-    /** Returns whether the feed was recovered before {@code term}, and this state is from before that recovery. */
-    boolean isBehindGenerationOf(long term) {
-        return offsets.getGeneration() < Generations.getGeneration(term);
+    /**
+     * Moves the events and cursors if {@code entry} starts a cluster or a generation, and returns whether it starts a
+     * generation.
+     */
+    boolean applyOffsetBase(long term, FeedEntry entry) {
+        Generation previousGeneration = offsets.getGeneration();
+        OffsetMap newOffsets = offsets.applyEntry(term, entry, floorOffset, endOffset);
+        if (!newOffsets.equals(offsets)) {
+            subscriptionTable.moveCursors(
+                    moveEvents(newOffsets), newOffsets.getGeneration().getFirstTerm());
+        }
+        return previousGeneration.isBefore(offsets.getGeneration());
     }
 
-    /** Moves the events and cursors to offsets, and the subscriptions to epochs, that no lost replica has used. */
-    void startGeneration(int generation) {
-        long distance = moveEvents(offsets.addRestart(generation, endOffset));
-        subscriptionTable.startGeneration(generation, distance);
-        sequencer.startGeneration();
-    }
-
-    /** Moves the retained events past every offset that a consumer can hold, so that none skips a loss unawares. */
+    /** Moves the retained events past every offset that a consumer can hold, so that each gets {@code cursor_expired}. */
     void expireAllOffsets() {
         moveEvents(offsets.addLoss(endOffset - floorOffset + 1));
     }

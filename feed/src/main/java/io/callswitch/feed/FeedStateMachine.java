@@ -5,7 +5,7 @@ import io.callswitch.feed.codec.BlockRuns;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.codec.FeedEntries;
 import io.callswitch.feed.proto.FeedEntry;
-import io.callswitch.feed.proto.FeedRestart;
+import io.callswitch.feed.proto.FeedGeneration;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
@@ -13,7 +13,6 @@ import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.EventBlockBuilder;
-import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
@@ -97,8 +96,8 @@ final class FeedStateMachine implements StateMachine {
         FeedEntry entry = FeedEntries.decodeEntry(
                 payload, leader == null ? null : leader.getProposer().takePlainEvents(payload));
         state.setClock(entry.getTimeMicros());
-        if (state.isBehindGenerationOf(term)) {
-            state.startGeneration(Generations.getGeneration(term));
+        if (state.applyOffsetBase(term, entry)) {
+            state.getSequencer().startGeneration();
             discardSupersededEvents();
         }
         applyPublications(entry);
@@ -117,9 +116,9 @@ final class FeedStateMachine implements StateMachine {
     }
 
     private void discardSupersededEvents() {
-        List<FeedRestart> restarts = state.getOffsets().history().getRestartsList();
-        if (!restarts.isEmpty()) {
-            store.applyRestarts(restarts);
+        List<FeedGeneration> generations = state.getOffsets().history().getGenerationsList();
+        if (!generations.isEmpty()) {
+            store.discardSupersededEvents(generations);
         }
     }
 

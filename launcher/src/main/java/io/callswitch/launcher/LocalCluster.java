@@ -2,7 +2,9 @@ package io.callswitch.launcher;
 
 import io.callswitch.server.config.ConfigFiles;
 import io.callswitch.server.config.NodeConfig;
+import io.callswitch.storage.FileBinding;
 import io.callswitch.transport.HostPort;
+import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -16,6 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -23,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  * faults block until the fault has taken effect, and may be called from any thread.
  */
 public final class LocalCluster implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalCluster.class);
     /** A node sizes its thread pools for this many times its equal share of the cores. */
     private static final long CORE_OVERSUBSCRIPTION = 3;
 
@@ -202,6 +207,7 @@ public final class LocalCluster implements AutoCloseable {
         cluster.write(directory.getBackupClusterFile());
         PrivateFiles.deleteFile(directory.getClusterFile());
 
+        boolean copied = dataDirectories.values().stream().anyMatch(LocalCluster::isCopy);
         cluster.nodes().forEach(node -> startProcess(node.id(), createNodeCommand(node)));
         if (options.runPhones()) {
             writeOverrides(ClusterDirectory.PHONES, Map.of("switch_nodes", trunkRelayAddresses), Map.of());
@@ -209,8 +215,21 @@ public final class LocalCluster implements AutoCloseable {
                     List.of(directory.getPhonesConfigFile(), directory.getOverridesFile(ClusterDirectory.PHONES));
             startProcess(ClusterDirectory.PHONES, JvmCommands.createPhonesCommand(configFiles));
         }
+        if (copied) {
+            // The recover command needs cluster.json.
+            cluster.withNodes(describeNodes().toList()).write(directory.getClusterFile());
+            LOGGER.warn(
+                    "Data directories are copies. If the cluster waits, run: callswitch recover --cluster {}",
+                    directory.getClusterFile());
+        }
         cluster.nodes().forEach(node -> probe.waitUntilReady(node, getChild(node.id()), processes.values()));
         cluster.withNodes(describeNodes().toList()).write(directory.getClusterFile());
+    }
+
+    private static boolean isCopy(Path dataDirectory) {
+        try (FileDisk disk = FileDisk.open(dataDirectory)) {
+            return FileBinding.isCopy(disk);
+        }
     }
 
     private synchronized void startProcess(String name, List<String> command) {

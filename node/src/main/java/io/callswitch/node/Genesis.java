@@ -3,6 +3,7 @@ package io.callswitch.node;
 import com.google.protobuf.ByteString;
 import io.callswitch.controller.ControllerGenesis;
 import io.callswitch.controller.ControllerGenesis.InitialGroup;
+import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.TokenRecord;
@@ -50,7 +51,11 @@ public final class Genesis {
         List<GroupGenesis.Member> members = new ArrayList<>();
         group.voterIds().forEach(id -> members.add(new GroupGenesis.Member(id, getStorageId(id), true)));
         group.learnerIds().forEach(id -> members.add(new GroupGenesis.Member(id, getStorageId(id), false)));
-        ByteString firstPayload = group.groupId() == Groups.CONTROLLER ? controller.getFirstPayload() : null;
+        ByteString firstPayload = switch (group.groupId()) {
+            case Groups.CONTROLLER -> controller.getFirstPayload();
+            case Groups.FEED -> OffsetMap.createGenesisPayload();
+            default -> null;
+        };
         GroupGenesis.writeGroup(storage, group.groupId(), members, firstPayload);
     }
 

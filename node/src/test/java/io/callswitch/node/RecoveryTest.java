@@ -5,8 +5,8 @@ import static io.callswitch.node.TestCluster.getErrorCode;
 import static io.callswitch.node.TestCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.controller.RecoveryPlan;
 import io.callswitch.controller.TokenRegistry;
+import io.callswitch.controller.recovery.RecoveryPlan;
 import io.callswitch.delivery.StreamRequest;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
@@ -48,7 +48,7 @@ class RecoveryTest {
         Command originate = traffic.createOriginate().build();
         CommandResult call = getValue(cluster.sendCommand("", originate));
         simulation.runFor(SECOND);
-        assertThat(cluster.readPlan()).isEqualTo(new RecoveryPlan(List.of(), List.of()));
+        assertThat(cluster.readPlan()).isEqualTo(new RecoveryPlan(List.of(), List.of(), List.of()));
         cluster.loseDisks(SWITCH_MAJORITY);
         simulation.runFor(10 * SECOND);
 
@@ -162,8 +162,10 @@ class RecoveryTest {
         simulation.runFor(5 * SECOND);
         String planId = cluster.readPlan().getId();
         List<Result<RecoveryPlan>> results = new ArrayList<>();
-        FEED_MAJORITY.forEach(
-                nodeId -> cluster.getNode(nodeId).getController().getRecovery().executePlan(planId, results::add));
+        FEED_MAJORITY.forEach(nodeId -> cluster.getNode(nodeId)
+                .getController()
+                .getRecovery()
+                .executePlan(planId, /* forced= */ false, results::add));
         cluster.waitUntilServing();
 
         assertThat(results)
@@ -195,6 +197,7 @@ class RecoveryTest {
         traffic.runActions(100);
         simulation.runFor(SECOND);
         long seedOffset = cluster.getFeed("gateway-3").getEndOffset();
+        int seedEventCount = cluster.readFeed("gateway-3").size();
         isolateNodes("gateway-3");
         long lostEpoch = openSubscription().consumerEpoch;
         traffic.runActions(300);
@@ -208,7 +211,7 @@ class RecoveryTest {
         List<Event> events = cluster.readFeed("gateway-4");
         assertThat(events).containsExactlyInAnyOrderElementsOf(deliveredEvents).isNotEqualTo(deliveredEvents);
         assertThat(TestStream.openAfter(cluster, seedOffset).events)
-                .isEqualTo(events.subList((int) seedOffset, events.size()));
+                .isEqualTo(events.subList(seedEventCount, events.size()));
         assertThat(TestStream.openAfter(cluster, seedOffset + 1).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
         TestStream subscription = openSubscription();
         assertThat(subscription.events).isEqualTo(events);
@@ -234,6 +237,7 @@ class RecoveryTest {
         CommandResult ended = traffic.createCall();
         simulation.runFor(SECOND);
         long seedOffset = cluster.getFeed("gateway-3").getEndOffset();
+        int seedEventCount = cluster.readFeed("gateway-3").size();
         isolateNodes("gateway-3");
         getValue(cluster.sendCommand(
                 ended.getCallId(), traffic.createCommand(Command.Type.HANGUP).build()));
@@ -245,7 +249,7 @@ class RecoveryTest {
         loseDisksAndRecover(List.of("gateway-1", "gateway-2", "gateway-4"));
 
         assertThat(TestStream.openAfter(cluster, seedOffset).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
-        assertThat(cluster.readFeed("gateway-1").stream().skip(seedOffset))
+        assertThat(cluster.readFeed("gateway-1").stream().skip(seedEventCount))
                 .allMatch(event -> event.getType() == EventType.CALL_RESYNCHRONIZED)
                 .extracting(event -> Map.entry(event.getCallId(), event.hasCall()))
                 .containsExactly(Map.entry(live.getCallId(), true), Map.entry(ended.getCallId(), false));

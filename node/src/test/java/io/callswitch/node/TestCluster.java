@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.calls.LiveCall;
 import io.callswitch.controller.ClusterStatus;
 import io.callswitch.controller.ControllerSettings;
-import io.callswitch.controller.RecoveryPlan;
+import io.callswitch.controller.recovery.RecoveryPlan;
 import io.callswitch.delivery.DeliverySettings;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.Feed;
@@ -160,12 +160,13 @@ final class TestCluster {
     }
 
     RecoveryPlan readPlan() {
-        return waitForCallback(getEntryNode().getController().getRecovery()::readPlan);
+        return waitForCallback(
+                callback -> getEntryNode().getController().getRecovery().readPlan(/* forced= */ false, callback));
     }
 
     Result<RecoveryPlan> executePlan(String planId) {
-        return waitForCallback(
-                callback -> getEntryNode().getController().getRecovery().executePlan(planId, callback));
+        return waitForCallback(callback ->
+                getEntryNode().getController().getRecovery().executePlan(planId, /* forced= */ false, callback));
     }
 
     /** Recovers the lost groups, of which there must be some, and returns them. */

@@ -15,11 +15,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
-/** Restarts the groups that have lost a majority of their disks. */
+/** Recovers the groups whose majority of disks is lost or restored. */
 @Command(
         name = "recover",
         description = {
-            "Restart the shards, feed or controller that have lost a majority of their disks.",
+            "Recover the shards, feed or controller whose majority of disks is lost, or restored from copies.",
             "First start every node, with an empty data directory if its disk is lost.",
             "Without --yes it prints what may be lost, changes nothing, and exits with 1 if there is anything to do."
         })
@@ -36,6 +36,17 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--plan", paramLabel = "PLAN_ID", description = "Recover only if the plan still has this id.")
     private @Nullable String planId;
 
+    @Option(
+            names = "--force",
+            description = "Recover every group, also one that serves. Use it after a rollback of disk snapshots.")
+    private boolean forced;
+
+    @Option(
+            names = "--moved",
+            description =
+                    "Confirm that each copied data directory was copied after its node's last run. Nothing is lost then.")
+    private boolean moved;
+
     @Mixin
     private ConnectionOptions connection;
 
@@ -44,24 +55,49 @@ public final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        if (moved && (forced || planId != null)) {
+            throw new CommandException("--moved cannot be combined with --force or --plan.");
+        }
         try (CallswitchClient client = connection.createClient()) {
-            JsonNode plan = client.sendRequest("GET", PATH, null).join();
+            if (moved) {
+                confirmMove(client);
+                return 0;
+            }
+            JsonNode plan =
+                    client.sendRequest("GET", PATH + "?force=" + forced, null).join();
             printPlan(plan);
             if (plan.path("groups").isEmpty()) {
-                return plan.path("warnings").isEmpty() ? 0 : 1;
+                return plan.path("warnings").isEmpty()
+                                && plan.path("copied_node_ids").isEmpty()
+                        ? 0
+                        : 1;
             }
             String currentPlanId = plan.path("plan_id").asString();
             if (!confirmed) {
-                output.printProgress(
-                        "Nothing was changed. To accept this loss: callswitch recover --yes --plan " + currentPlanId);
+                output.printProgress("Nothing was changed. To accept this loss: callswitch recover --yes --plan "
+                        + currentPlanId + (forced ? " --force" : ""));
                 return 1;
             }
-            client.sendRequest("POST", PATH, Map.of("plan_id", Objects.requireNonNullElse(planId, currentPlanId)))
+            client.sendRequest(
+                            "POST",
+                            PATH,
+                            Map.of("force", forced, "plan_id", Objects.requireNonNullElse(planId, currentPlanId)))
                     .join();
             waitUntilServing(client);
             output.printProgress(
                     "Recovered. Every replica is rebuilt once 'callswitch status' shows every node as online.");
             return 0;
+        }
+    }
+
+    private void confirmMove(CallswitchClient client) {
+        JsonNode result = client.sendRequest("POST", PATH + "/moved", null).join();
+        if (output.isJson()) {
+            output.printLine(result.toString());
+        } else if (result.path("node_ids").isEmpty()) {
+            output.printLine("No running node waits with a copied data directory.");
+        } else {
+            output.printLine("Confirmed the move of " + Output.formatValue(result.path("node_ids")) + ".");
         }
     }
 
@@ -74,13 +110,18 @@ public final class RecoverCommand implements Callable<Integer> {
             output.printLine("No group is known to have lost a majority of its disks.");
         } else {
             output.printTable(
-                    List.of("GROUP", "LOST DISKS", "SEED", "KEPT THROUGH INDEX"),
+                    List.of("GROUP", "LOST OR COPIED", "SEED", "KEPT THROUGH INDEX"),
                     List.of("name", "lost_node_ids", "seed_node_id", "commit_index"),
                     plan.path("groups"));
             output.printLine("");
             output.printLine(
-                    "Each group restarts from its seed, the most advanced surviving replica. Later entries are lost:");
+                    "Each group continues from its seed, the most advanced surviving replica. Later entries are lost:");
             plan.path("consequences").forEach(consequence -> output.printLine("- " + consequence.asString()));
+        }
+        if (!plan.path("copied_node_ids").isEmpty()) {
+            output.printLine("The data directories of " + Output.formatValue(plan.path("copied_node_ids"))
+                    + " are copies. If no original has run since it was copied, run 'callswitch recover --moved',"
+                    + " which loses nothing.");
         }
         plan.path("warnings").forEach(warning -> output.printLine("Warning: " + warning.asString()));
     }

@@ -1,23 +1,78 @@
 package io.callswitch.feed.recovery;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
-import io.callswitch.feed.proto.FeedRestart;
+import io.callswitch.feed.codec.FeedEntries;
+import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.feed.proto.FeedGeneration;
+import io.callswitch.feed.proto.FeedMessage;
+import io.callswitch.feed.proto.OffsetBase;
 import io.callswitch.feed.proto.OffsetHistory;
-import io.callswitch.protocol.Generations;
+import io.callswitch.feed.proto.RecoveryStep;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.recovery.CounterRange;
+import io.callswitch.protocol.recovery.Generation;
+import io.callswitch.replication.Replication;
+import io.callswitch.replication.proto.RecoveryCause;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
- * The relation between public offsets and those of the event store, which are equal until the feed is recovered. The
- * lost replicas may have delivered other events under the offsets beyond the seed's end. So a recovery moves the
- * retained events to a range that was never used, and an old offset is valid only if it names one of those events.
+ * The relation between public offsets and those of the event store, which count from 1. A new cluster starts its
+ * public offsets in a range that no earlier cluster has used. After a recovery, the lost replicas may have delivered
+ * other events under the offsets beyond the seed's end. So a recovery moves the retained events to such a range too, and
+ * an old offset is valid only if it names one of those events.
  */
 public record OffsetMap(OffsetHistory history) {
-    public int getGeneration() {
-        return history.getRestartsCount() == 0
-                ? 0
-                : history.getRestartsList().getLast().getGeneration();
+    /** Release 0.1.0 shifted the offsets by this distance times the generation's number. */
+    private static final long LEGACY_SHIFT_PER_GENERATION = 10_000_000_000_000L;
+
+    /** Returns the first payload of a new cluster's feed. It has no base, because one genesis can be deployed twice. */
+    public static ByteString createGenesisPayload() {
+        return FeedEntries.encodeEntry(FeedEntry.newBuilder()
+                .addRecoverySteps(RecoveryStep.newBuilder().setNewCluster(true)));
+    }
+
+    public Generation getGeneration() {
+        return history.getGenerationsCount() == 0
+                ? Generation.INITIAL
+                : new Generation(history.getGenerationsList().getLast().getGeneration());
+    }
+
+    /** Returns whether the next entry of {@code term} moves the offsets. Until then, no client may see them. */
+    public boolean needsBase(long term) {
+        return history.getBasePending() || getGeneration().isBefore(Generation.ofTerm(term));
+    }
+
+    /** Returns the step with which the leader starts its term if {@link #needsBase}. */
+    public RecoveryStep.Builder planBase(long endOffset, Replication replication, RandomGenerator random) {
+        long wallMicros = replication.getClusterTimeMicros();
+        return RecoveryStep.newBuilder()
+                .setOffsetBase(OffsetBase.newBuilder()
+                        .setFloorOffset(
+                                CounterRange.OFFSETS.chooseBase(endOffset, history.getLead(), wallMicros, random))
+                        .setWallMicros(wallMicros)
+                        .setEarlierOffsetsAmbiguous(
+                                replication.getRecovery().getCause(Groups.FEED) == RecoveryCause.FORCED));
+    }
+
+    /** Returns the map in which the events of {@code entry} get their offsets. For most entries that is this map. */
+    public OffsetMap applyEntry(long term, FeedEntry entry, long floorOffset, long endOffset) {
+        if (needsBase(term)) {
+            return applyBase(Generation.ofTerm(term), entry, toStored(floorOffset), toStored(endOffset));
+        }
+        return entry.getRecoveryStepsCount() > 0 && entry.getRecoverySteps(0).getNewCluster()
+                ? new OffsetMap(history.toBuilder().setBasePending(true).build())
+                : this;
+    }
+
+    /** Until a replica has applied a recovery, its store may hold events that the recovery has replaced. */
+    public boolean wouldCopySupersededEvents(FeedMessage message) {
+        var senderGeneration = new Generation(message.getGeneration());
+        return (message.hasCopyRequest() && getGeneration().isBefore(senderGeneration))
+                || (message.hasCopyReply() && senderGeneration.isBefore(getGeneration()));
     }
 
     public long toStored(long publicOffset) {
@@ -47,35 +102,53 @@ public record OffsetMap(OffsetHistory history) {
         return new LiveCallsSnapshot(toPublic(snapshot.offset()), snapshot.calls(), snapshot.descendants());
     }
 
-    /** Returns the current offset of an earlier generation's {@code offset}, if nothing after it is lost, or else {@code offset}. */
+    /**
+     * Returns the current value of an earlier generation's {@code offset}, or of 0 for the beginning, if nothing after it
+     * is lost. Any other {@code offset} is returned unchanged.
+     */
     public long translateOffset(long offset) {
-        for (FeedRestart restart : history.getRestartsList()) {
-            long storedOffset = offset - restart.getPreviousShift();
-            if (restart.getGeneration() > history.getLossGeneration()
+        if (offset == 0 && history.getLossGeneration() == 0) {
+            return toPublic(0);
+        }
+        for (FeedGeneration start : history.getGenerationsList()) {
+            long storedOffset = offset - start.getPreviousShift();
+            if (start.getGeneration() > Math.max(history.getLossGeneration(), history.getForcedGeneration())
                     && storedOffset >= 0
-                    && storedOffset <= restart.getStoredEndOffset()) {
+                    && storedOffset <= start.getStoredEndOffset()) {
                 return toPublic(storedOffset);
             }
         }
         return offset;
     }
 
-    /** Returns the map of a generation that starts after the public {@code endOffset}. */
-    public OffsetMap addRestart(int generation, long endOffset) {
-        return new OffsetMap(history.toBuilder()
-                .addRestarts(FeedRestart.newBuilder()
-                        .setGeneration(generation)
-                        .setPreviousShift(history.getShift())
-                        .setStoredEndOffset(toStored(endOffset)))
-                .setShift(Generations.getOffsetBase(generation))
-                .build());
-    }
-
     /** Returns a map whose offsets are higher by {@code distance}, and which translates no earlier offset. */
     public OffsetMap addLoss(long distance) {
         return new OffsetMap(history.toBuilder()
                 .setShift(history.getShift() + distance)
-                .setLossGeneration(getGeneration())
+                .setLead(history.getLead() + distance)
+                .setLossGeneration(getGeneration().number())
+                .build());
+    }
+
+    private OffsetMap applyBase(Generation generation, FeedEntry entry, long storedFloorOffset, long storedEndOffset) {
+        OffsetHistory.Builder next = history.toBuilder().clearBasePending();
+        if (getGeneration().isBefore(generation)) {
+            next.addGenerations(FeedGeneration.newBuilder()
+                    .setGeneration(generation.number())
+                    .setPreviousShift(history.getShift())
+                    .setStoredEndOffset(storedEndOffset));
+        }
+        if (entry.getRecoveryStepsCount() == 0 || !entry.getRecoverySteps(0).hasOffsetBase()) {
+            return new OffsetMap(next.setShift(generation.number() * LEGACY_SHIFT_PER_GENERATION)
+                    .build());
+        }
+        OffsetBase base = entry.getRecoverySteps(0).getOffsetBase();
+        if (base.getEarlierOffsetsAmbiguous()) {
+            next.setForcedGeneration(generation.number());
+        }
+        long shift = base.getFloorOffset() - storedFloorOffset;
+        return new OffsetMap(next.setShift(shift)
+                .setLead(CounterRange.OFFSETS.computeLead(storedEndOffset + shift, base.getWallMicros()))
                 .build());
     }
 }

@@ -1,21 +1,19 @@
 package io.callswitch.feed.segment;
 
 import io.callswitch.feed.proto.SegmentRecord;
+import io.callswitch.feed.recovery.GenerationMarkers;
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Names the segment files by their first offset, and keeps suspect data in a quarantine directory. */
 final class SegmentDirectory {
     private static final String PATH = "events";
     private static final String QUARANTINE_PATH = PATH + "/quarantine";
     private static final String NEW_SEGMENT_NAME = "segment";
-    private static final String RESTART_PREFIX = "restart-";
     private static final int NAME_DIGITS = 18;
     private static final Pattern NAME = Pattern.compile("[0-9]{" + NAME_DIGITS + "}\\.segment");
 
@@ -46,23 +44,8 @@ final class SegmentDirectory {
                 .toList();
     }
 
-    /** Returns the recoveries that the segments have been adjusted to, as the stored end offset by generation. */
-    Map<Integer, Long> listRestarts() {
-        return disk.listDirectory(PATH).stream()
-                .filter(name -> name.startsWith(RESTART_PREFIX))
-                .map(name -> name.split("-", -1))
-                .collect(Collectors.toMap(parts -> Integer.parseInt(parts[1]), parts -> Long.parseLong(parts[2])));
-    }
-
-    /** Durably adds a recovery to {@link #listRestarts}, or removes it. */
-    void setRestart(int generation, long endOffset, boolean present) {
-        String path = PATH + "/" + RESTART_PREFIX + generation + "-" + endOffset;
-        if (present) {
-            disk.openFile(path).close();
-        } else {
-            disk.delete(path);
-        }
-        sync();
+    GenerationMarkers getGenerationMarkers() {
+        return new GenerationMarkers(disk, PATH);
     }
 
     SegmentFile openSegment(long firstOffset) {

@@ -5,14 +5,13 @@ import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.CopyReply.SegmentChunk;
-import io.callswitch.feed.proto.FeedRestart;
+import io.callswitch.feed.proto.FeedGeneration;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,20 +197,9 @@ public final class SegmentLog {
         }
     }
 
-    /** Quarantines the events after the first recovery that only one of the disk and {@code restarts} has. */
-    public void applyRestarts(List<FeedRestart> restarts) {
-        // While the log is replayed, the disk has recoveries that the applied state has not reached yet.
-        var stored = new TreeMap<>(directory.listRestarts())
-                .headMap(restarts.getLast().getGeneration(), true);
-        var differences = new TreeMap<>(stored);
-        for (FeedRestart restart : restarts) {
-            if (differences.remove(restart.getGeneration()) == null) {
-                differences.put(restart.getGeneration(), restart.getStoredEndOffset());
-            }
-        }
-        differences.values().stream().min(Long::compare).ifPresent(this::truncateAfter);
-        differences.forEach((generation, endOffset) ->
-                directory.setRestart(generation, endOffset, !stored.containsKey(generation)));
+    /** Quarantines the events that are not part of the history with these {@code generations}. */
+    public void discardSupersededEvents(List<FeedGeneration> generations) {
+        directory.getGenerationMarkers().updateMarkers(generations, this::truncateAfter);
     }
 
     private void truncateAfter(long offset) {

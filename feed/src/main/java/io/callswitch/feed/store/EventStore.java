@@ -7,7 +7,7 @@ import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.CopyReply;
 import io.callswitch.feed.proto.CopyRequest;
-import io.callswitch.feed.proto.FeedRestart;
+import io.callswitch.feed.proto.FeedGeneration;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.segment.CallQueries;
 import io.callswitch.feed.segment.CorruptSegmentException;
@@ -64,7 +64,7 @@ public final class EventStore {
     private long syncTargetOffset;
     private long unsubmittedBytes;
     private int queuedTaskCount;
-    private int queuedRestartCount;
+    private int queuedDiscardCount;
     private long maxStoredBytes = Long.MAX_VALUE;
     private boolean spaceLow;
 
@@ -166,11 +166,11 @@ public final class EventStore {
         syncThrough(offset);
     }
 
-    /** Quarantines the stored events that are not part of the history with these {@code restarts}. */
-    public void applyRestarts(List<FeedRestart> restarts) {
+    /** Quarantines the stored events that are not part of the history with these {@code generations}. */
+    public void discardSupersededEvents(List<FeedGeneration> generations) {
         opened = false;
-        queuedRestartCount++;
-        update(log -> log.applyRestarts(restarts), () -> opened = --queuedRestartCount == 0);
+        queuedDiscardCount++;
+        update(log -> log.discardSupersededEvents(generations), () -> opened = --queuedDiscardCount == 0);
     }
 
     /** Starts to make the events through {@code offset} durable. */
@@ -323,7 +323,7 @@ public final class EventStore {
         queuedTaskCount++;
         worker.submit(() -> runTask(batches, syncOffset, task), outcome -> {
             queuedTaskCount--;
-            opened = queuedRestartCount == 0;
+            opened = queuedDiscardCount == 0;
             status = outcome.status();
             cache.evictBatches(status.lastOffset(), settings.cacheBytes() / CACHE_TO_WRITTEN_RATIO);
             updateContiguousOffset();

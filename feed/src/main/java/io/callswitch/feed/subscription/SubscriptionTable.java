@@ -8,7 +8,6 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.Generations;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.SharedBudget;
@@ -84,9 +83,9 @@ public final class SubscriptionTable {
         return subscriptions.get(key);
     }
 
-    /** Moves every cursor by {@code distance}, and skips the epochs that earlier generations may have used. */
-    public void startGeneration(int generation, long distance) {
-        lastConsumerEpoch = Math.max(lastConsumerEpoch, Generations.getFirstTerm(generation));
+    /** Moves every cursor by {@code distance}, and skips the consumer epochs through {@code lastSkippedEpoch}. */
+    public void moveCursors(long distance, long lastSkippedEpoch) {
+        lastConsumerEpoch = Math.max(lastConsumerEpoch, lastSkippedEpoch);
         subscriptions.replaceAll((_, subscription) -> subscription.toBuilder()
                 .setAckedOffset(subscription.getAckedOffset() + distance)
                 .clearAckedOffsetsAboveCursor()

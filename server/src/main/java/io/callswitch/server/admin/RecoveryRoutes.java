@@ -1,7 +1,7 @@
 package io.callswitch.server.admin;
 
-import io.callswitch.controller.ClusterRecovery;
-import io.callswitch.controller.RecoveryPlan;
+import io.callswitch.controller.recovery.ClusterRecovery;
+import io.callswitch.controller.recovery.RecoveryPlan;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.http.Exchange;
@@ -9,25 +9,39 @@ import io.callswitch.server.http.Json;
 import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Objects;
 
-/** The recovery of groups that have lost a majority of their disks. Every node serves it. */
+/** The recovery of groups whose majority of disks is lost or restored. Every node serves it. */
 public record RecoveryRoutes(Scheduler core, ClusterRecovery recovery) {
     private static final String PLAN_ID = "plan_id";
+    private static final String FORCE = "force";
 
     public void register(Router router) {
         router.addRoute(HttpMethod.GET, "/v1/recovery", Scope.ADMIN, this::readPlan);
         router.addRoute(HttpMethod.POST, "/v1/recovery", Scope.ADMIN, this::executePlan);
+        router.addRoute(HttpMethod.POST, "/v1/recovery/moved", Scope.ADMIN, this::confirmMove);
     }
 
     private void readPlan(Exchange exchange) {
-        core.execute(() -> recovery.readPlan(plan -> exchange.respondJson(200, renderPlan(plan))));
+        String force = Objects.requireNonNullElse(exchange.getQueryParameter(FORCE), "false");
+        if (!force.matches("true|false")) {
+            throw RequestFields.createProblem(FORCE, "must be true or false");
+        }
+        core.execute(() ->
+                recovery.readPlan(Boolean.parseBoolean(force), plan -> exchange.respondJson(200, renderPlan(plan))));
     }
 
     private void executePlan(Exchange exchange) {
-        String planId = new RequestFields(exchange.readJsonObject(), List.of(PLAN_ID))
-                .requireString(PLAN_ID, "[0-9a-f]{16}", "the plan_id of GET /v1/recovery");
-        core.execute(
-                () -> recovery.executePlan(planId, result -> exchange.respond(result.map(RecoveryRoutes::renderPlan))));
+        var fields = new RequestFields(exchange.readJsonObject(), List.of(PLAN_ID, FORCE));
+        String planId = fields.requireString(PLAN_ID, "[0-9a-f]{16}", "the plan_id of GET /v1/recovery");
+        boolean forced = fields.readFlag(FORCE);
+        core.execute(() -> recovery.executePlan(
+                planId, forced, result -> exchange.respond(result.map(RecoveryRoutes::renderPlan))));
+    }
+
+    private void confirmMove(Exchange exchange) {
+        core.execute(() -> recovery.confirmMove(result -> exchange.respond(result.map(
+                nodeIds -> Json.writeObject(generator -> Json.writeStrings(generator, "node_ids", nodeIds))))));
     }
 
     private static byte[] renderPlan(RecoveryPlan plan) {
@@ -43,6 +57,7 @@ public record RecoveryRoutes(Scheduler core, ClusterRecovery recovery) {
                 generator.writeEndObject();
             }
             generator.writeEndArray();
+            Json.writeStrings(generator, "copied_node_ids", plan.copiedNodeIds());
             Json.writeStrings(generator, "consequences", plan.describeConsequences());
             Json.writeStrings(generator, "warnings", plan.warnings());
         });

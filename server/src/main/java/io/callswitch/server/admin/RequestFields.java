@@ -32,6 +32,14 @@ final class RequestFields {
         return value.stringValue();
     }
 
+    /** Returns false for an absent field. */
+    boolean readFlag(String name) {
+        if (hasField(name) && !body.path(name).isBoolean()) {
+            throw createProblem(name, "must be true or false");
+        }
+        return hasField(name) && body.path(name).booleanValue();
+    }
+
     int requirePositiveInteger(String name, int max) {
         JsonNode value = body.path(name);
         if (!value.isInt() || value.intValue() < 1 || value.intValue() > max) {

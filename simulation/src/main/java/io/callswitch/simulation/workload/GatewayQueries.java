@@ -45,7 +45,7 @@ final class GatewayQueries {
                         return;
                     }
                     var expected = new LiveCalls();
-                    history.getEvents().subList(0, (int) snapshot.offset()).forEach(expected::applyEvent);
+                    history.getEventsThrough(snapshot.offset()).forEach(expected::applyEvent);
                     if (snapshot.offset() < minOffset || !snapshot.calls().equals(expected.copyCalls())) {
                         throw new AssertionError("The snapshot at offset " + snapshot.offset()
                                 + ", requested after offset " + minOffset + ", is stale or differs from the events");

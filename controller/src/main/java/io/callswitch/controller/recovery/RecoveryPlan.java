@@ -1,6 +1,8 @@
-package io.callswitch.controller;
+package io.callswitch.controller.recovery;
 
+import io.callswitch.controller.Topologies;
 import io.callswitch.protocol.Groups;
+import io.callswitch.replication.proto.RecoveryCause;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -8,15 +10,19 @@ import java.util.List;
 /**
  * What a recovery would do now.
  *
- * @param groups the groups that have provably lost a majority of their disks
+ * @param groups the groups that have a majority of lost or copied disks, or all groups if the recovery is forced
+ * @param copiedNodeIds the nodes that keep their replicas closed, because their data directories are copies
  * @param warnings what the operator should know or do first
  */
-public record RecoveryPlan(List<LostGroup> groups, List<String> warnings) {
-    /** Returns an id that changes with the groups, their seeds or the seeds' content. */
+public record RecoveryPlan(List<LostGroup> groups, List<String> copiedNodeIds, List<String> warnings) {
+    /** Returns an id that changes with the groups, their seeds or the seeds' content. A group that may be serving counts only with its id. */
     public String getId() {
         long hash = 0;
         for (LostGroup group : groups) {
-            hash = 31 * (31 * (31 * hash + group.groupId()) + group.seedStorageId()) + group.commitIndex();
+            hash = 31 * (31 * hash + group.groupId()) + group.cause().getNumber();
+            if (group.cause() != RecoveryCause.FORCED) {
+                hash = 31 * (31 * hash + group.seedStorageId()) + group.commitIndex();
+            }
         }
         return HexFormat.of().toHexDigits(hash);
     }
@@ -31,12 +37,17 @@ public record RecoveryPlan(List<LostGroup> groups, List<String> warnings) {
     }
 
     /**
-     * One group, and the replica from which it restarts.
+     * One group, and the replica from which it continues.
      *
      * @param commitIndex the last entry that is kept, or 0 if no replica has survived
      */
     public record LostGroup(
-            int groupId, List<String> lostNodeIds, String seedNodeId, long seedStorageId, long commitIndex) {
+            int groupId,
+            RecoveryCause cause,
+            List<String> lostNodeIds,
+            String seedNodeId,
+            long seedStorageId,
+            long commitIndex) {
         public String getName() {
             return Topologies.describeGroup(groupId);
         }
@@ -51,12 +62,16 @@ public record RecoveryPlan(List<LostGroup> groups, List<String> warnings) {
                             commitIndex == 0
                                     ? "Feed: every subscription is lost, and so is every event that the shards have compacted."
                                     : "Feed: later changes of subscriptions are undone, so acknowledged events may be delivered again.",
-                            "Feed: offsets jump to a new range. A consumer that is ahead of the seed gets cursor_expired,"
-                                    + " and so does every consumer if the shards cannot publish the missing events again.");
+                            cause == RecoveryCause.FORCED
+                                    ? "Feed: offsets jump to a new range. A consumer that names any earlier offset gets cursor_expired."
+                                    : "Feed: offsets jump to a new range. A consumer that is ahead of the seed gets cursor_expired,"
+                                            + " and so does every consumer if the shards cannot publish the missing events again.");
                 default ->
                     List.of(
                             "Shards: a confirmed action is lost if it reached neither the seed nor the feed.",
-                            "Shards: a call whose latest state the seed lacks is ended, with the reason data_loss.",
+                            cause == RecoveryCause.LOST_DISKS
+                                    ? "Shards: a call whose latest state the seed lacks is ended, with the reason data_loss."
+                                    : "Shards: every live call is ended, with the reason data_loss.",
                             "Shards: a retry whose outcome may be lost gets request_expired, but a creation runs again unless its id is a UUIDv7.");
             };
         }

@@ -1,10 +1,13 @@
-package io.callswitch.controller;
+package io.callswitch.controller.recovery;
 
+import io.callswitch.controller.Topologies;
 import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
 import io.callswitch.replication.proto.GroupMember;
+import io.callswitch.replication.proto.RecoveryCause;
+import io.callswitch.replication.proto.StorageReport;
 import io.callswitch.replication.proto.StoredReplica;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,10 +15,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Finds the groups that can never elect a leader again. A node that does not answer may still have its disk, so a disk
- * counts as lost only if its node answers with another storage id, or is being removed.
+ * counts as lost only if its node answers with another storage id or an unconfirmed copy, or is being removed.
  */
 final class RecoveryPlanner {
     private static final Comparator<Survivor> PROGRESS_ORDER = Comparator.<Survivor>comparingLong(
@@ -23,14 +27,16 @@ final class RecoveryPlanner {
             .thenComparingLong(survivor -> survivor.replica().getCommitIndex());
 
     private final Topology topology;
+    private final boolean forced;
     private final Map<String, NodeReport> reports;
     private final Map<Integer, List<Survivor>> survivorsByGroup = new HashMap<>();
 
     private record Survivor(String nodeId, StoredReplica replica) {}
 
-    private RecoveryPlanner(Topology topology, Map<String, NodeReport> reports) {
+    private RecoveryPlanner(Topology topology, Map<String, NodeReport> reports, boolean forced) {
         this.topology = topology;
         this.reports = reports;
+        this.forced = forced;
         reports.forEach((nodeId, report) -> report.getStorage()
                 .getReplicasList()
                 .forEach(replica -> survivorsByGroup
@@ -38,13 +44,12 @@ final class RecoveryPlanner {
                         .add(new Survivor(nodeId, replica))));
     }
 
-    static RecoveryPlan createPlan(Topology topology, Map<String, NodeReport> reports) {
-        var planner = new RecoveryPlanner(topology, reports);
-        Map<Integer, String> leaders = NodeReports.findLeaders(reports);
-        List<GroupPlacement> leaderless = topology.getPlacementsList().stream()
-                .filter(placement -> !leaders.containsKey(placement.getGroupId()))
+    static RecoveryPlan createPlan(Topology topology, Map<String, NodeReport> reports, boolean forced) {
+        var planner = new RecoveryPlanner(topology, reports, forced);
+        List<GroupPlacement> candidates = topology.getPlacementsList().stream()
+                .filter(placement -> forced || !planner.hasLeader(placement.getGroupId()))
                 .toList();
-        List<RecoveryPlan.LostGroup> groups = leaderless.stream()
+        List<RecoveryPlan.LostGroup> groups = candidates.stream()
                 .flatMap(placement -> planner.planGroup(placement).stream())
                 .toList();
         List<String> silentNodeIds = topology.getMembersList().stream()
@@ -53,25 +58,41 @@ final class RecoveryPlanner {
                 .toList();
         return new RecoveryPlan(
                 groups,
-                leaderless.isEmpty() || silentNodeIds.isEmpty()
+                findNodeIds(reports, StorageReport::getUnconfirmedCopy),
+                candidates.isEmpty() || silentNodeIds.isEmpty()
                         ? List.of()
                         : List.of(
                                 ("%s did not answer. Start every node first, with an empty data directory if its disk is lost."
-                                                + " %d leaderless groups are left out, because they may still have a majority of their disks;"
+                                                + " %d groups are left out, because they may still have a majority of their disks;"
                                                 + " of a recovered group, whatever a silent node holds is discarded.")
                                         .formatted(
-                                                String.join(", ", silentNodeIds), leaderless.size() - groups.size())));
+                                                String.join(", ", silentNodeIds), candidates.size() - groups.size())));
+    }
+
+    static List<String> findNodeIds(Map<String, NodeReport> reports, Predicate<StorageReport> condition) {
+        return reports.entrySet().stream()
+                .filter(entry -> condition.test(entry.getValue().getStorage()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private boolean hasLeader(int groupId) {
+        return reports.values().stream()
+                .anyMatch(report -> report.getLedGroupIdsList().contains(groupId));
     }
 
     private Optional<RecoveryPlan.LostGroup> planGroup(GroupPlacement placement) {
         int groupId = placement.getGroupId();
         List<Survivor> survivors = survivorsByGroup.getOrDefault(groupId, List.of());
-        List<String> lostNodeIds = survivors.stream()
+        Optional<List<GroupMember>> voters = survivors.stream()
                 .filter(survivor -> !survivor.replica().getSuperseded())
                 .max(PROGRESS_ORDER)
-                .map(survivor -> findLostMajority(survivor.replica().getVotersList()))
+                .map(survivor -> survivor.replica().getVotersList());
+        List<String> lostNodeIds = voters.map(members -> findMajority(members, this::isLost))
                 .orElseGet(() -> hasSilentHolder(groupId) ? List.of() : placement.getVoterIdsList());
-        if (lostNodeIds.isEmpty()) {
+        // Even a forced recovery hears from a voter of every majority, so that it discards no more than it must.
+        if (lostNodeIds.isEmpty()
+                && (!forced || findMajority(voters.orElse(List.of()), _ -> true).isEmpty())) {
             return Optional.empty();
         }
         return survivors.stream()
@@ -82,21 +103,33 @@ final class RecoveryPlanner {
                         .map(nodeId -> new Survivor(nodeId, StoredReplica.getDefaultInstance())))
                 .map(seed -> new RecoveryPlan.LostGroup(
                         groupId,
+                        findCause(lostNodeIds),
                         lostNodeIds,
                         seed.nodeId(),
-                        getStorageId(seed.nodeId()),
+                        getStorage(seed.nodeId()).getStorageId(),
                         seed.replica().getCommitIndex()));
     }
 
-    /** Returns the voters whose disks are lost, or none if the others are still a majority. */
-    private List<String> findLostMajority(List<GroupMember> voters) {
-        List<String> lostNodeIds = voters.stream()
-                .filter(voter ->
-                        !isSilent(voter.getNodeId()) && getStorageId(voter.getNodeId()) != voter.getStorageId())
+    private RecoveryCause findCause(List<String> lostNodeIds) {
+        if (lostNodeIds.stream().anyMatch(nodeId -> getStorage(nodeId).getUnconfirmedCopy())) {
+            return RecoveryCause.COPIED_DIRECTORIES;
+        }
+        return forced ? RecoveryCause.FORCED : RecoveryCause.LOST_DISKS;
+    }
+
+    /** Returns the voters that are not silent and meet {@code condition}, or none if the others are still a majority. */
+    private List<String> findMajority(List<GroupMember> voters, Predicate<GroupMember> condition) {
+        List<String> nodeIds = voters.stream()
+                .filter(voter -> !isSilent(voter.getNodeId()) && condition.test(voter))
                 .map(GroupMember::getNodeId)
                 .sorted()
                 .toList();
-        return voters.size() - lostNodeIds.size() < Topologies.getMajority(voters.size()) ? lostNodeIds : List.of();
+        return voters.size() - nodeIds.size() < Topologies.getMajority(voters.size()) ? nodeIds : List.of();
+    }
+
+    private boolean isLost(GroupMember voter) {
+        StorageReport storage = getStorage(voter.getNodeId());
+        return storage.getStorageId() != voter.getStorageId() || storage.getUnconfirmedCopy();
     }
 
     /** The placement may be ahead of the members, so any node with a suitable role may hold a replica. */
@@ -111,9 +144,7 @@ final class RecoveryPlanner {
         return member != null && !member.getRemoving();
     }
 
-    private long getStorageId(String nodeId) {
-        return reports.getOrDefault(nodeId, NodeReport.getDefaultInstance())
-                .getStorage()
-                .getStorageId();
+    private StorageReport getStorage(String nodeId) {
+        return reports.getOrDefault(nodeId, NodeReport.getDefaultInstance()).getStorage();
     }
 }

@@ -1,0 +1,215 @@
+package io.callswitch.controller.recovery;
+
+import io.callswitch.controller.ReportCollector;
+import io.callswitch.controller.SwitchMajority;
+import io.callswitch.controller.proto.ControllerChange;
+import io.callswitch.controller.proto.ControllerMessage;
+import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.controller.proto.NodeReport;
+import io.callswitch.controller.proto.RecoveryQuery;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.recovery.Generation;
+import io.callswitch.replication.GroupRecovery;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.Replication;
+import io.callswitch.replication.proto.GroupSeed;
+import io.callswitch.replication.proto.Reservation;
+import io.callswitch.replication.proto.StorageReport;
+import io.callswitch.runtime.Scheduler;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Plans and starts recoveries. It needs no leader of any group, since the controller itself may be the lost one. */
+public final class ClusterRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterRecovery.class);
+
+    private final Scheduler scheduler;
+    private final GroupRecovery groups;
+    private final Replication replication;
+    private final Supplier<ControllerState> state;
+    private final ReportCollector collector;
+
+    /** What the running recovery asks every node to reserve. */
+    private @Nullable Reservation reservation;
+
+    /** The copies that the running confirmation opens. */
+    private List<Long> movedStorageIds = List.of();
+
+    public ClusterRecovery(
+            Scheduler scheduler,
+            Replication replication,
+            Supplier<ControllerState> state,
+            Function<LongFunction<ControllerMessage.Builder>, ReportCollector> collectorFactory) {
+        this.scheduler = scheduler;
+        this.replication = replication;
+        this.groups = replication.getRecovery();
+        this.state = state;
+        this.collector = collectorFactory.apply(this::createQuery);
+    }
+
+    /** Returns the lowest version that the controller's state may have in the generation of {@code log}. */
+    public static long getFirstVersion(ReplicatedLog log) {
+        return Generation.ofTerm(log.getTerm()).getFirstTerm();
+    }
+
+    /** Inspects every reachable node, and changes nothing. A {@code forced} plan also has the groups that seem intact. */
+    public void readPlan(boolean forced, Consumer<RecoveryPlan> callback) {
+        collector.collectReports(reports -> callback.accept(createPlan(reports, forced)));
+    }
+
+    /** Recovers the groups of the plan {@code planId}, unless the plan has changed. Succeeds too if no group is lost. */
+    public void executePlan(String planId, boolean forced, Consumer<Result<RecoveryPlan>> callback) {
+        collector.collectReports(reports -> {
+            RecoveryPlan plan = createPlan(reports, forced);
+            var lastGeneration = new Generation(reports.values().stream()
+                    .mapToInt(report -> report.getStorage().getReservation().getGeneration())
+                    .max()
+                    .orElse(0));
+            if (plan.groups().isEmpty()) {
+                callback.accept(Result.of(plan));
+            } else if (!plan.getId().equals(planId)) {
+                callback.accept(describeChangedPlan(planId));
+            } else if (reservation != null) {
+                callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another recovery is starting"));
+            } else if (!SwitchMajority.isMajorityReachable(state.get().getTopology(), reports::containsKey)) {
+                callback.accept(Result.ofError(
+                        ErrorCode.INVALID_STATE, "a recovery needs a majority of the switch nodes to be running"));
+            } else if (!lastGeneration.hasNext()) {
+                callback.accept(Result.ofError(
+                        ErrorCode.INVALID_STATE,
+                        "the cluster has reached its limit of " + Generation.MAX_RECOVERY_COUNT + " recoveries"));
+            } else {
+                var requested = Reservation.newBuilder()
+                        .setGeneration(lastGeneration.getNext().number())
+                        .setOwnerId(scheduler.getRandom().nextLong())
+                        .build();
+                reservation = requested;
+                collector.collectReports(votes -> {
+                    reservation = null;
+                    callback.accept(seedGroups(planId, createPlan(votes, forced), requested, votes));
+                });
+            }
+        });
+    }
+
+    /** Opens the copied data directories as they are, and passes the ids of their nodes. No data is discarded. */
+    public void confirmMove(Consumer<Result<List<String>>> callback) {
+        collector.collectReports(reports -> {
+            List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
+            List<String> outdatedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getOutdatedCopy);
+            if (!outdatedNodeIds.isEmpty()) {
+                callback.accept(Result.ofError(
+                        ErrorCode.INVALID_STATE,
+                        "another node has seen a later state of " + String.join(", ", outdatedNodeIds)
+                                + ", so the copies need a recovery"));
+            } else if (!movedStorageIds.isEmpty()) {
+                callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another move is being confirmed"));
+            } else {
+                movedStorageIds = reports.values().stream()
+                        .map(NodeReport::getStorage)
+                        .filter(StorageReport::getUnconfirmedCopy)
+                        .map(StorageReport::getStorageId)
+                        .toList();
+                collector.collectReports(answers -> {
+                    movedStorageIds = List.of();
+                    callback.accept(Result.of(
+                            RecoveryPlanner.findNodeIds(answers, storage -> !storage.getUnconfirmedCopy()).stream()
+                                    .filter(copiedNodeIds::contains)
+                                    .toList()));
+                });
+            }
+        });
+    }
+
+    /** Returns the conditions of this node that an operator should act on. */
+    public List<String> getWarnings() {
+        return groups.isWaitingAsCopy()
+                ? List.of(
+                        "A node keeps its replicas closed, because its data directory is a copy. Run 'callswitch recover'.")
+                : List.of();
+    }
+
+    public void onTick(long nowMicros) {
+        collector.onTick(nowMicros);
+        proposeRecoveredState();
+    }
+
+    public void onReport(String senderId, NodeReport report) {
+        collector.onReport(senderId, report);
+    }
+
+    public void answerQuery(RecoveryQuery query, Consumer<StorageReport> callback) {
+        if (query.getMovedStorageIdsList().contains(groups.inspectStorage().getStorageId())) {
+            groups.confirmMove();
+        }
+        if (query.hasReservation()) {
+            groups.reserveGeneration(query.getReservation(), () -> callback.accept(groups.inspectStorage()));
+        } else {
+            callback.accept(groups.inspectStorage());
+        }
+    }
+
+    /** Two majorities intersect, so two concurrent recoveries never use one generation with different seeds. */
+    private Result<RecoveryPlan> seedGroups(
+            String planId, RecoveryPlan plan, Reservation requested, Map<String, NodeReport> reports) {
+        if (!plan.getId().equals(planId)) {
+            return describeChangedPlan(planId);
+        }
+        Predicate<String> hasReserved = nodeId -> reports.getOrDefault(nodeId, NodeReport.getDefaultInstance())
+                .getStorage()
+                .getReservation()
+                .equals(requested);
+        if (!SwitchMajority.isMajorityReachable(state.get().getTopology(), hasReserved)) {
+            return Result.ofError(
+                    ErrorCode.UNAVAILABLE,
+                    "no majority of the switch nodes reserved generation " + requested.getGeneration());
+        }
+        LOG.warn("Recovering {} groups in generation {}", plan.groups().size(), requested.getGeneration());
+        groups.seedGroups(plan.groups().stream()
+                .map(group -> GroupSeed.newBuilder()
+                        .setGroupId(group.groupId())
+                        .setGeneration(requested.getGeneration())
+                        .setStorageId(group.seedStorageId())
+                        .setCommitIndex(group.commitIndex())
+                        .setCause(group.cause())
+                        .build())
+                .toList());
+        return Result.of(plan);
+    }
+
+    /** Nodes keep the state with the highest version, so a recovered state must outrank every state that was lost. */
+    private void proposeRecoveredState() {
+        ReplicatedLog log = replication.getLog(Groups.CONTROLLER);
+        if (log != null && state.get().getVersion() < getFirstVersion(log) && log.canPropose()) {
+            log.propose(ControllerChange.newBuilder()
+                    .setRecoveredState(state.get().toBuilder().setVersion(getFirstVersion(log)))
+                    .build()
+                    .toByteString());
+        }
+    }
+
+    private RecoveryPlan createPlan(Map<String, NodeReport> reports, boolean forced) {
+        return RecoveryPlanner.createPlan(state.get().getTopology(), reports, forced);
+    }
+
+    private ControllerMessage.Builder createQuery(long queryId) {
+        var query = RecoveryQuery.newBuilder().setQueryId(queryId).addAllMovedStorageIds(movedStorageIds);
+        return ControllerMessage.newBuilder()
+                .setRecoveryQuery(reservation == null ? query : query.setReservation(reservation));
+    }
+
+    private static Result<RecoveryPlan> describeChangedPlan(String planId) {
+        return Result.ofError(
+                ErrorCode.INVALID_STATE, "plan_id " + planId + " is not the current plan; read the plan again");
+    }
+}
