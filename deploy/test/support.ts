@@ -7,6 +7,10 @@ export function readRepositoryFile(path: string): string {
   return readFileSync(join(ROOT_DIRECTORY, path), "utf8");
 }
 
+export function readCodeBlock(path: string, language: string): string {
+  return new RegExp("```" + language + "\n(.*?)```", "s").exec(readRepositoryFile(path))![1]!;
+}
+
 /** Returns the standard output, or throws if the exit status is not 0. */
 export function runCommand(
   [executable, ...commandArguments]: [string, ...string[]],
