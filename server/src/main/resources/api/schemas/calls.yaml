@@ -7,6 +7,7 @@ LegDetails:
     from: {$ref: '#/components/schemas/Name'}
     to: {$ref: '#/components/schemas/Name'}
     agent_id: {$ref: '#/components/schemas/Name'}
+    keep_alone: {type: boolean}
     created_at: {$ref: '#/components/schemas/Time'}
     ringing_at: {$ref: '#/components/schemas/Time'}
     answered_at: {$ref: '#/components/schemas/Time'}

@@ -20,6 +20,7 @@ final class CallLedger {
     private final Findings findings;
     private final EventWindow window;
     private final CallContentRules contentRules;
+    private final CallResultRules resultRules;
     private final Map<String, CallModel> liveCalls = new HashMap<>();
     private final FinishedIds closedCalls;
 
@@ -27,6 +28,7 @@ final class CallLedger {
         this.findings = findings;
         this.window = window;
         this.contentRules = contentRules;
+        resultRules = new CallResultRules(findings);
         closedCalls = new FinishedIds(settings.finishedIdWindow());
     }
 
@@ -43,6 +45,7 @@ final class CallLedger {
             subjects.addFirst(new Subject(call.lineage, event.agentIds(), event.queue()));
             advanceCall(call, event);
             contentRules.applyEvent(call, event);
+            resultRules.applyEvent(call, event);
             if (event.type().equals("call.split")) {
                 splitCall(call, event, subjects);
             } else if (event.type().equals("call.ended")) {

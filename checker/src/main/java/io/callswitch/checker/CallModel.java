@@ -20,6 +20,18 @@ final class CallModel {
     long sequence;
     long epoch;
     String owner = "";
+    String queue = "";
+    boolean conference;
+
+    /** The leg of the latest queue stay, and whether another leg has answered it in this call. */
+    @Nullable
+    String waitingLegId;
+
+    boolean stayAnswered;
+
+    /** The time of an action that must end the call. */
+    @Nullable
+    String requiredEndTime;
 
     /** Set from a split until this target's first event. */
     @Nullable

@@ -47,6 +47,42 @@ class CallRulesTest extends CheckerFixture {
         assertViolatedRules(Rule.ACTIVITY_NOT_CLOSED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"dtmf.received,digit", "speech.transcribed,text"})
+    void detectsSensitiveInputAfterTimeout(String type, String field) {
+        history.addEvent("F 2 gather.started {'leg_id':'f','data':{'gather_id':'g','sensitive':true,'max_digits':2}}");
+        history.addEvent("F 3 dtmf.received {'leg_id':'f','data':{'digit':'X'}}");
+        history.addEvent("F 4 gather.finished {'leg_id':'f','data':{'gather_id':'g','reason':'timeout'}}");
+        history.addEvent("F 5 " + type + " {'leg_id':'f','data':{'" + field + "':'4'}}");
+        assertViolatedRules(Rule.SENSITIVE_INPUT_SAVED);
+    }
+
+    @Test
+    void detectsDialedLegThatOutlivesItsCaller() {
+        history.addEvent("F 2 leg.answered {'leg_id':'f','data':{}}");
+        history.addEvent("F 3 leg.created {'leg_id':'g','data':{}}");
+        history.addEvent(
+                "F 4 leg.hangup {'leg_id':'f','data':{'reason':'hangup','answered_at':'START','ended_at':'START'}}");
+        history.addEvent("F 5 leg.ringing {'leg_id':'g','time':'END','data':{}}");
+        assertViolatedRules(Rule.LEG_NOT_RELEASED);
+    }
+
+    @Test
+    void detectsAbandonmentOfAnsweredStay() {
+        history.addEvent("F 2 call.enqueued {'data':{'stay_id':'s','leg_id':'f'}}");
+        history.addEvent("F 3 leg.created {'leg_id':'g','data':{}}");
+        history.addEvent("F 4 leg.answered {'leg_id':'g','data':{}}");
+        history.addEvent("F 5 call.dequeued {'data':{'stay_id':'s','abandoned':true}}");
+        assertViolatedRules(Rule.ANSWERED_STAY_ABANDONED);
+    }
+
+    @Test
+    void detectsEnqueueThatPreviousQueueCannotSee() {
+        history.addEvent("F 2 call.enqueued {'queue':'ivr','data':{'stay_id':'s','call':{}}}");
+        history.addEvent("F 3 call.enqueued {'queue':'sales','data':{'stay_id':'t','call':{}}}");
+        assertViolatedRules(Rule.QUEUE_CHANGE_INCOMPLETE);
+    }
+
     @Test
     void acceptsNewOwnerInHigherEpoch() {
         history.addEvent("F 2 leg.muted {'leg_id':'f','epoch':3,'owner':'switch-2','data':{}}");

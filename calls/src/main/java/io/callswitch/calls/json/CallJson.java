@@ -88,6 +88,9 @@ public final class CallJson {
         output.writeOptionalString("from", leg, Leg.FROM_FIELD_NUMBER);
         output.writeString("to", leg, Leg.TO_FIELD_NUMBER);
         output.writeOptionalString("agent_id", leg, Leg.AGENT_ID_FIELD_NUMBER);
+        if (leg.hasField(Leg.KEEP_ALONE_FIELD_NUMBER)) {
+            output.writeBoolean("keep_alone", true);
+        }
         output.writeOptionalTime("created_at", leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalTime("ringing_at", leg.getLong(Leg.RINGING_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalTime("answered_at", leg.getLong(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER));

@@ -1,0 +1,134 @@
+package io.callswitch.checker;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Checks masking, release, abandonment and queue changes, in the cases that the events alone make certain. */
+final class CallResultRules {
+    private static final String MASK = "X";
+
+    private final Findings findings;
+    private final Map<String, Party> parties = new HashMap<>();
+
+    CallResultRules(Findings findings) {
+        this.findings = findings;
+    }
+
+    /** {@code call} already has the legs that remain after {@code event}. */
+    void applyEvent(CallModel call, Event event) {
+        // All events of one action have the same time.
+        if (call.requiredEndTime != null && !call.requiredEndTime.equals(event.time())) {
+            findings.report(Rule.LEG_NOT_RELEASED, event + " follows a hangup that left a dialed leg alone");
+            call.requiredEndTime = null;
+        }
+        switch (event.type()) {
+            case "call.created", "call.joined" -> startCall(call, event);
+            case "leg.created" ->
+                getParty(event.legId()).releasedIfAlone = !event.data().keepAlone();
+            case "call.split" -> getParty(event.legId()).releasedIfAlone = false;
+            case "leg.answered" -> answerOthers(call, event.legId());
+            case "leg.hangup" -> removeParty(call, event);
+            case "call.enqueued" -> startStay(call, event);
+            case "call.dequeued" -> checkStay(call, event);
+            case "gather.started" -> {
+                getParty(event.legId()).maskedDigitCount =
+                        event.data().sensitive() ? event.data().maxDigits() : 0;
+                getParty(event.legId()).terminator = event.data().terminator();
+            }
+            case "gather.finished", "masking.stopped" -> {
+                if (!event.requestId().isEmpty()) {
+                    getParty(event.legId()).maskedDigitCount = 0;
+                }
+            }
+            case "dtmf.received", "speech.transcribed" -> checkMasking(event);
+            default -> {}
+        }
+    }
+
+    private void startCall(CallModel call, Event event) {
+        call.queue = event.queue();
+        call.conference = event.data().conferenceId() != null;
+        Event.Data stay = event.data().queueStay();
+        startWait(call, stay == null ? null : stay.legId());
+        if (stay != null && event.data().reason().equals("bridge") && call.legIds.size() == 2) {
+            event.data().legs().stream()
+                    .filter(leg -> leg.answeredAt() != null)
+                    .map(leg -> Objects.requireNonNull(leg.legId()))
+                    .filter(legId -> !getParty(legId).everEnqueued)
+                    .forEach(legId -> answerOthers(call, legId));
+        }
+    }
+
+    /** In a conference, the leg may be a monitor, who answers nobody. */
+    private static void answerOthers(CallModel call, String legId) {
+        if (!call.conference && call.waitingLegId != null && !call.waitingLegId.equals(legId)) {
+            call.stayAnswered = true;
+        }
+    }
+
+    private void removeParty(CallModel call, Event event) {
+        parties.remove(event.legId());
+        boolean talked =
+                event.data().answeredAt() != null && event.data().reason().equals("hangup");
+        if (talked && call.legIds.size() == 1 && getParty(call.legIds.iterator().next()).releasedIfAlone) {
+            call.requiredEndTime = event.time();
+        }
+    }
+
+    private void startStay(CallModel call, Event event) {
+        if (call.complete
+                && !event.queue().equals(call.queue)
+                && (!event.otherQueue().equals(call.queue) || event.data().call() == null)) {
+            findings.report(
+                    Rule.QUEUE_CHANGE_INCOMPLETE, event + " lacks data.call or other_queue \"" + call.queue + "\"");
+        }
+        call.queue = event.queue();
+        startWait(call, event.data().legId());
+    }
+
+    private void startWait(CallModel call, @Nullable String legId) {
+        call.waitingLegId = legId;
+        call.stayAnswered = false;
+        if (call.waitingLegId != null) {
+            getParty(call.waitingLegId).everEnqueued = true;
+        }
+    }
+
+    private void checkStay(CallModel call, Event event) {
+        if (event.data().abandoned() && call.stayAnswered) {
+            findings.report(Rule.ANSWERED_STAY_ABANDONED, event + " abandons a stay that another party had answered");
+        }
+    }
+
+    private void checkMasking(Event event) {
+        Party party = parties.get(event.legId());
+        if (party == null || party.maskedDigitCount == 0) {
+            return;
+        }
+        String digit = event.data().digit();
+        if (digit != null && digit.equals(party.terminator)) {
+            party.maskedDigitCount = 0;
+            return;
+        }
+        party.maskedDigitCount -= digit == null ? 0 : 1;
+        if (!MASK.equals(digit == null ? event.data().text() : digit)) {
+            findings.report(Rule.SENSITIVE_INPUT_SAVED, event + " is not masked");
+        }
+    }
+
+    private Party getParty(String legId) {
+        return parties.computeIfAbsent(legId, _ -> new Party());
+    }
+
+    /** What these rules know of one live leg. */
+    private static final class Party {
+        boolean releasedIfAlone;
+        boolean everEnqueued;
+        int maskedDigitCount;
+
+        @Nullable
+        String terminator;
+    }
+}
