@@ -1,4 +1,5 @@
 import { after, before, describe } from "node:test";
+import { registerCallResultTests } from "./contract/call-results.js";
 import { registerCommandTests } from "./contract/commands.js";
 import { registerCompressionTests } from "./contract/compression.js";
 import { registerCredentialTests } from "./contract/credentials.js";
@@ -16,6 +17,7 @@ describe("the public contract of a local cluster", () => {
   after(() => cluster.remove());
 
   registerCommandTests(api);
+  registerCallResultTests(api);
   registerRequestTests(api);
   registerSubscriptionTests(api);
   registerCompressionTests(api);

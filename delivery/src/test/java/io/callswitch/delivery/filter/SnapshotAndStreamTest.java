@@ -24,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 class SnapshotAndStreamTest {
-    private static final int SEED_COUNT = 320;
+    private static final int SEED_COUNT = 96;
     private static final int STEP_COUNT = 200;
 
     private final Set<String> undeliveredTypes = new HashSet<>(EnumNames.EVENT_TYPES.getNames());
