@@ -116,6 +116,7 @@ paths:
         - $ref: '#/components/parameters/heartbeat_ms'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/compression'
+        - $ref: '#/components/parameters/start'
         - $ref: '#/components/parameters/types'
         - $ref: '#/components/parameters/agent_ids'
         - $ref: '#/components/parameters/queues'
@@ -516,6 +517,11 @@ components:
       in: query
       description: Start after this offset. The default is a subscription's cursor, or else the newest offset.
       schema: {$ref: '#/components/schemas/Offset'}
+    start:
+      name: start
+      in: query
+      description: Where a request with no offset starts. `earliest` is the oldest retained event.
+      schema: {$ref: '#/components/schemas/StartPosition'}
     last_event_id:
       name: Last-Event-ID
       in: header
