@@ -13,6 +13,9 @@ import type { RequestOptions } from "./transport/retries.js";
 /** An unfiltered snapshot can have tens of megabytes. */
 const SNAPSHOT_ATTEMPT_TIMEOUT_MS = 5000;
 
+/** The events of one call. If `truncated`, some are missing, as they are after retention has removed them. */
+export type Journal = api.CallEvent[] & { readonly truncated: boolean };
+
 export interface ClientOptions {
   /** The URLs of gateways. List several, or one of a load balancer, so that the client can fail over. */
   urls: readonly string[];
@@ -82,16 +85,18 @@ export class CallswitchClient {
   }
 
   /** Returns every retained event of one call. `options` applies to each page. */
-  async getJournal(callId: string, options?: RequestOptions & { afterSequence?: number }): Promise<api.CallEvent[]> {
+  async getJournal(callId: string, options?: RequestOptions & { afterSequence?: number }): Promise<Journal> {
     const events: api.CallEvent[] = [];
+    let truncated = false;
     let page: api.JournalPage;
     do {
       const query = { after_sequence: events.at(-1)?.sequence ?? options?.afterSequence };
       const path = appendQuery(`${formatResourcePath("calls", callId)}/events`, query);
       page = await this.sendRequest("GET", path, undefined, options);
       events.push(...page.events);
+      truncated ||= page.truncated;
     } while (page.has_more);
-    return events;
+    return Object.defineProperty(events, "truncated", { value: truncated }) as Journal;
   }
 
   /** Returns the matching live calls, and the offset after which to consume their changes. */
@@ -149,9 +154,13 @@ export class CallswitchClient {
     );
   }
 
-  /** Passes each matching event to `handler`, with no stored cursor. */
-  consumeEvents(handler: EventHandler, options: ConsumerOptions & { filter?: api.Filter } = {}): EventConsumer {
-    return this.#startConsumer(appendFilter("/v1/events", options.filter ?? {}), handler, options);
+  /** Passes each matching event to `handler`, with no stored cursor. `afterOffset` overrides `start`. */
+  consumeEvents(
+    handler: EventHandler,
+    options: ConsumerOptions & { filter?: api.Filter; start?: api.StartPosition } = {},
+  ): EventConsumer {
+    const path = appendQuery(appendFilter("/v1/events", options.filter ?? {}), { start: options.start });
+    return this.#startConsumer(path, handler, options);
   }
 
   /** Sends any other JSON request to a gateway, with failover. By default, only a `GET` counts as idempotent. */

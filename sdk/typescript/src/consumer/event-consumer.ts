@@ -7,7 +7,7 @@ import { type Connection, ResumingStream, type StreamSink, type StreamSource } f
 import { SerialDispatcher } from "./serial-dispatcher.js";
 
 export interface ConsumerOptions {
-  /** Start after this offset; 0 is the beginning. The default is a subscription's cursor, or else the newest offset. */
+  /** Start after this offset. The default is a subscription's cursor, or else the newest offset. */
   afterOffset?: number;
   /** The number of handlers that may run at once, on causally unrelated events. The default, 1, keeps offset order. */
   concurrency?: number;

@@ -33,6 +33,7 @@ export function createCallView(callId) {
   const state = createElement("div", { class: "columns" });
   const graph = createElement("div");
   const timeline = renderTable(EVENT_COLUMNS, []);
+  const truncationNotice = createElement("p", { class: "notice" });
   const moreButton = createElement("button", { hidden: "" }, "Load more events");
   moreButton.addEventListener("click", () => lineage.raiseEventLimit());
   /** @type {Set<number>} */
@@ -57,7 +58,7 @@ export function createCallView(callId) {
       createElement("h1", {}, `Call ${callId}`),
       state,
       renderPanel("Joins and splits", graph),
-      renderPanel("Timeline", timeline, moreButton),
+      renderPanel("Timeline", truncationNotice, timeline, moreButton),
     ),
     async refreshContent() {
       await lineage.loadNewEvents();
@@ -71,6 +72,9 @@ export function createCallView(callId) {
         createElement("p", { class: "notice muted" }, notice),
       );
       showTimeline(journals.flatMap(({ events }) => events).sort((first, second) => first.offset - second.offset));
+      const truncatedIds = journals.filter(({ truncated }) => truncated).map((journal) => journal.callId);
+      truncationNotice.textContent =
+        truncatedIds.length > 0 ? `Incomplete: some events of ${truncatedIds.join(", ")} are no longer retained.` : "";
       moreButton.hidden = !lineage.omitsEvents;
 
       /** @type {Call | undefined} */

@@ -7,6 +7,7 @@ import { ignoreNotFound, sendRequest } from "./api.js";
  * @property {CallEvent[]} events
  * @property {string[]} predecessorIds
  * @property {string[]} successorIds
+ * @property {boolean} truncated whether retention has removed some of the events
  * @property {boolean} closed whether `events` ends with the call's last event
  */
 
@@ -57,7 +58,10 @@ export class Lineage {
    */
   async #loadPage(journal) {
     const page = await fetchJournalPage(journal.callId, journal.events.at(-1)?.sequence ?? 0);
+    // The feed has recorded a join or split of every call but the first, so their events have existed.
+    if (!page) journal.truncated ||= this.journals.size > 1 && journal.events.length === 0;
     if (!page) return false;
+    journal.truncated = page.truncated || (journal.truncated && journal.events.length > 0);
     this.#remainingEventCount -= page.events.length;
     journal.events.push(...page.events);
     journal.predecessorIds.push(...page.events.flatMap(getPredecessorIds));
@@ -71,7 +75,15 @@ export class Lineage {
   #addCall(callId) {
     if (this.journals.has(callId)) return;
     if (this.journals.size === MAX_CALL_COUNT) this.omitsCalls = true;
-    else this.journals.set(callId, { callId, events: [], predecessorIds: [], successorIds: [], closed: false });
+    else
+      this.journals.set(callId, {
+        callId,
+        events: [],
+        predecessorIds: [],
+        successorIds: [],
+        truncated: false,
+        closed: false,
+      });
   }
 }
 

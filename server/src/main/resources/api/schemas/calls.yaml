@@ -105,9 +105,12 @@ Snapshot:
     calls: {type: array, items: {$ref: '#/components/schemas/Call'}}
 JournalPage:
   type: object
-  required: [events, has_more, successors]
+  required: [events, has_more, truncated, successors]
   properties:
     events: {type: array, items: {$ref: '#/components/schemas/CallEvent'}}
     has_more: {type: boolean}
     next_after_sequence: {$ref: '#/components/schemas/Sequence'}
+    truncated:
+      description: Whether events between `after_sequence` and the end of this page are missing, as they are after retention.
+      type: boolean
     successors: {$ref: '#/components/schemas/Names'}
