@@ -14,10 +14,11 @@ import io.callswitch.protocol.Result;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
-import it.unimi.dsi.fastutil.longs.LongImmutableList;
+import it.unimi.dsi.fastutil.longs.AbstractLongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.RandomAccess;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -187,9 +188,28 @@ final class FeedState {
                 state.getFilter(),
                 state.getConsumerEpoch(),
                 cursor,
-                new LongImmutableList(state.getAckedOffsetsAboveCursorList()),
+                new OffsetsAboveCursor(state),
                 endOffset - cursor,
                 cursor == endOffset ? 0 : timeline.getAgeMicros(cursor + 1, getNowMicros()),
                 cursor < floorOffset);
+    }
+
+    /** A view, so that describing a subscription takes constant time. */
+    private static final class OffsetsAboveCursor extends AbstractLongList implements RandomAccess {
+        private final SubscriptionState state;
+
+        OffsetsAboveCursor(SubscriptionState state) {
+            this.state = state;
+        }
+
+        @Override
+        public long getLong(int index) {
+            return state.getAckedOffsetsAboveCursor(index);
+        }
+
+        @Override
+        public int size() {
+            return state.getAckedOffsetsAboveCursorCount();
+        }
     }
 }

@@ -219,9 +219,9 @@ final class ActiveSegment implements Segment {
     }
 
     @Override
-    public IntSortedSet findBlocks(Collection<String> callIds) {
+    public IntSortedSet findBlocks(Collection<String> callIds, int firstBlockNumber) {
         IntSortedSet blockNumbers = new IntAVLTreeSet();
-        callIndex.collectBlocks(callIds, blockNumbers);
+        callIndex.collectBlocks(callIds, firstBlockNumber, blockNumbers);
         return blockNumbers;
     }
 

@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Collection;
 
 /**
- * The active segment's index from the hash of a call id to the blocks that mention the call. It is an unsorted list, so
- * that an append touches no cold memory, and a query scans it.
+ * The active segment's index from the hash of a call id to the blocks that mention the call. It is a list in block order, so
+ * that an append touches no cold memory, and a query scans it from the end.
  */
 final class CallIndex {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -35,10 +35,10 @@ final class CallIndex {
         entries.add(encodeEntry(hashCallId(callId), blockNumber));
     }
 
-    void collectBlocks(Collection<String> callIds, IntSet blockNumbers) {
+    void collectBlocks(Collection<String> callIds, int firstBlockNumber, IntSet blockNumbers) {
         var hashes = new IntOpenHashSet(callIds.size(), QUERY_LOAD_FACTOR);
         callIds.forEach(callId -> hashes.add(hashCallId(callId)));
-        for (int index = 0; index < entries.size(); index++) {
+        for (int index = entries.size() - 1; index >= 0 && (int) entries.getLong(index) >= firstBlockNumber; index--) {
             long entry = entries.getLong(index);
             if (hashes.contains((int) (entry >>> Integer.SIZE))) {
                 blockNumbers.add((int) entry);

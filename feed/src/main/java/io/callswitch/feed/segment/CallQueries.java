@@ -72,7 +72,7 @@ public final class CallQueries {
     private List<BlockAddress> findJournalBlocks(String callId, long afterSequence) {
         List<BlockAddress> blocks = new ArrayList<>();
         for (Segment segment : segments.reversed()) {
-            List<BlockAddress> segmentBlocks = segment.findBlocks(List.of(callId))
+            List<BlockAddress> segmentBlocks = segment.findBlocks(List.of(callId), 0)
                     .intStream()
                     .mapToObj(number -> new BlockAddress(segment, number))
                     .toList();

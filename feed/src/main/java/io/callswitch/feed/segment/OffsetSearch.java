@@ -72,8 +72,8 @@ public final class OffsetSearch {
         searchedOffset = segment.getLastOffset();
         reachedEnd = searchedOffset == log.getLastOffset();
         if (afterOffset < searchedOffset) {
-            for (int number : segment.findBlocks(sequences.keySet())
-                    .tailSet(Segment.findFloorIndex(firstOffsets, afterOffset + 1))) {
+            for (int number :
+                    segment.findBlocks(sequences.keySet(), Segment.findFloorIndex(firstOffsets, afterOffset + 1))) {
                 unreadBlocks.add(new OffsetRange(
                         Math.max(afterOffset, firstOffsets.get(number) - 1),
                         number + 1 < firstOffsets.size() ? firstOffsets.get(number + 1) - 1 : searchedOffset));

@@ -76,12 +76,12 @@ final class SealedSegment implements Segment {
     }
 
     @Override
-    public IntSortedSet findBlocks(Collection<String> callIds) {
+    public IntSortedSet findBlocks(Collection<String> callIds, int firstBlockNumber) {
         IntSortedSet blockNumbers = new IntAVLTreeSet();
         try (SegmentFile file = directory.openSegment(firstOffset)) {
             callIds.forEach(callId -> collectBlocks(file, CallIndex.hashCallId(callId), blockNumbers));
         }
-        return blockNumbers;
+        return blockNumbers.tailSet(firstBlockNumber);
     }
 
     @Override

@@ -25,8 +25,10 @@ sealed interface Segment permits ActiveSegment, SealedSegment {
     /** Returns a function for any thread that takes this segment's open file, and returns the calls closed so far. */
     Function<SegmentFile, ClosedCalls> captureClosedCalls();
 
-    /** Returns the numbers of the blocks that may hold an event of one of the calls, or the join that ends it. */
-    IntSortedSet findBlocks(Collection<String> callIds);
+    /**
+     * Returns the numbers of the blocks from {@code firstBlockNumber} on that may hold an event of one of the calls, or the join that ends it.
+     */
+    IntSortedSet findBlocks(Collection<String> callIds, int firstBlockNumber);
 
     /** Returns this segment's joins and splits, after the earlier ones that lead to a call that is live at its start. */
     List<LineageState.Edge> readLineage();
