@@ -48,6 +48,10 @@ public final class NodeBudget {
         return status;
     }
 
+    boolean isDiskExhausted() {
+        return disk.isExhausted();
+    }
+
     /** Recomputes the status. While that refuses anything, the owner of each replica's shard is told. */
     public void updateStatus(Collection<ShardReplica> replicas, JoinChannel channel) {
         var bytesByApplication = new Int2LongOpenHashMap();

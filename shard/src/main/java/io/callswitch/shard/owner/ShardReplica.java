@@ -103,6 +103,11 @@ public final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public boolean canAcceptEntries() {
+        return !node.budget().isDiskExhausted();
+    }
+
+    @Override
     public boolean canCompactThrough(long index) {
         return capturedEventIndex <= getState().getBacklog().getPublishedIndex();
     }

@@ -7,6 +7,7 @@ import io.callswitch.calls.json.CommandJson;
 import io.callswitch.calls.json.EnumNames;
 import io.callswitch.calls.json.RequestJson;
 import io.callswitch.checker.Checker;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
@@ -17,9 +18,14 @@ import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.shard.CallView;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulatedNode;
+import io.callswitch.testkit.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -29,12 +35,17 @@ public final class ApiClient {
     static final String APPLICATION = "simulation";
 
     private static final int SUCCESS_STATUS = 200;
+    private static final int UUID_VERSION_BITS = 0x7000;
+
+    /** A lineage drops no outcome until it has this many later ones. */
+    private static final int INHERITED_OUTCOME_COUNT = 128;
 
     private final SimulatedCluster cluster;
     private final ClientNetwork network;
     private final Checker checker;
     private final ReadVerifier reads;
     private final List<String> pendingRequests = new ArrayList<>();
+    private final Map<String, String> firstTargetsByRequestId = new HashMap<>();
     private long commandCount;
 
     public ApiClient(SimulatedCluster cluster, ClientNetwork network) {
@@ -47,9 +58,13 @@ public final class ApiClient {
     /** Parses a command under a new request id. In {@code json}, an apostrophe stands for a quote. */
     public Command parseCommand(String json) {
         JsonNode body = RequestJson.parseObject(json.replace('\'', '"').getBytes(UTF_8));
-        String requestId = "request-" + ++commandCount;
+
         boolean creation =
                 List.of("originate", "incoming").contains(body.path("type").asString());
+        long timeMillis =
+                (SimulatedMachine.WALL_ORIGIN_MICROS + cluster.getSimulation().getNowMicros()) / 1000;
+        String requestId =
+                new UUID((timeMillis << Short.SIZE) | UUID_VERSION_BITS, Long.MIN_VALUE + ++commandCount).toString();
         return creation ? CommandJson.parseCreation(body, requestId) : CommandJson.parseCommand(body, requestId);
     }
 
@@ -66,7 +81,15 @@ public final class ApiClient {
     public void submitCommand(String targetId, Command command, Consumer<Result<CommandResult>> callback) {
         String description =
                 command.getRequestId() + " " + command.getType() + " " + targetId + " " + command.getOtherCallId();
-        submitRequest(description, (node, onResult) -> sendCommandOnce(node, targetId, command, onResult), callback);
+        String firstTargetId = firstTargetsByRequestId.computeIfAbsent(command.getRequestId(), _ -> targetId);
+        long number = UUID.fromString(command.getRequestId()).getLeastSignificantBits() - Long.MIN_VALUE;
+        submitRequest(
+                description,
+                () -> !Commands.isCreation(command)
+                        && commandCount - number >= INHERITED_OUTCOME_COUNT
+                        && (CallIds.isConferenceId(targetId) || !targetId.equals(firstTargetId)),
+                (node, onResult) -> sendCommandOnce(node, targetId, command, onResult),
+                callback);
     }
 
     public void sendCommandOnce(
@@ -107,24 +130,29 @@ public final class ApiClient {
 
     private <T> void submitOperation(
             String description, ClientNetwork.Operation<T> operation, Consumer<Result<T>> callback) {
-        submitRequest(description, (node, onResult) -> network.sendAttempt(node, operation, onResult), callback);
+        submitRequest(
+                description, () -> false, (node, onResult) -> network.sendAttempt(node, operation, onResult), callback);
     }
 
-    private <T> void submitRequest(String description, ClientNetwork.Attempt<T> attempt, Consumer<Result<T>> callback) {
+    private <T> void submitRequest(
+            String description,
+            BooleanSupplier mayBeDropped,
+            ClientNetwork.Attempt<T> attempt,
+            Consumer<Result<T>> callback) {
         pendingRequests.add(description);
         network.retryUntilFinal(cluster::getNodes, attempt, result -> {
             pendingRequests.remove(description);
-            if (result instanceof Result.Failure<T>(Problem problem) && !isPossible(problem.code())) {
+            if (result instanceof Result.Failure<T>(Problem problem) && !isPossible(problem.code(), mayBeDropped)) {
                 throw new AssertionError(description + " got the impossible error " + problem);
             }
             callback.accept(result);
         });
     }
 
-    private boolean isPossible(ErrorCode code) {
+    private boolean isPossible(ErrorCode code, BooleanSupplier mayBeDropped) {
         return switch (code) {
             case CALL_NOT_FOUND, REQUEST_ID_CONFLICT -> false;
-            case REQUEST_EXPIRED -> cluster.getSettings().hasShortOutcomeRetention();
+            case REQUEST_EXPIRED -> cluster.getSettings().hasShortOutcomeRetention() || mayBeDropped.getAsBoolean();
             default -> true;
         };
     }

@@ -3,6 +3,7 @@ package io.callswitch.simulation.workload;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.Commands;
 import io.callswitch.phones.TrunkLeg;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.Trunks;
@@ -42,7 +43,7 @@ public final class RandomTraffic {
     private final long meanIntervalMicros;
     private final Map<String, CallState> activeCalls = new LinkedHashMap<>();
     private final Set<String> closedCallIds = new HashSet<>();
-    private final Map<String, Command> lastSuccessesByCallId = new HashMap<>();
+    private final Map<String, Command> lastCommandsByCallId = new HashMap<>();
     private final Map<String, Long> signalCountsByManualLegId = new HashMap<>();
     private boolean stopped;
 
@@ -118,7 +119,7 @@ public final class RandomTraffic {
 
     private void submitCommand(String targetId, String json) {
         Command command = client.parseCommand(json);
-        client.submitCommand(targetId, command, result -> observeResult(command, result));
+        client.submitCommand(targetId, command, result -> observeResult(targetId, command, result));
         if (random.nextInt(8) == 0) {
             scheduleRepeat(targetId, command);
         }
@@ -161,17 +162,21 @@ public final class RandomTraffic {
         });
     }
 
-    private void observeResult(Command command, Result<CommandResult> result) {
+    private void observeResult(String targetId, Command command, Result<CommandResult> result) {
         switch (result) {
             case Result.Success<CommandResult>(CommandResult value) -> {
                 // A creation's request id has another scope, and so does not pass to successors.
                 if (!Commands.isCreation(command)) {
-                    lastSuccessesByCallId.put(value.getCallId(), command);
+                    lastCommandsByCallId.put(value.getCallId(), command);
                 }
                 readIfUnknown(value.getCallId());
             }
-            case Result.Failure<CommandResult>(Problem problem) ->
+            case Result.Failure<CommandResult>(Problem problem) -> {
+                if (problem.code() == ErrorCode.INVALID_STATE || problem.code() == ErrorCode.CALL_ENDED) {
+                    lastCommandsByCallId.put(targetId, command);
+                }
                 problem.successors().forEach(this::readIfUnknown);
+            }
         }
     }
 
@@ -191,11 +196,11 @@ public final class RandomTraffic {
         }
         for (RelatedCall source : event.getSourcesList()) {
             closeCall(source.getCallId());
-            Command success = lastSuccessesByCallId.remove(source.getCallId());
-            if (success != null && !cluster.getSettings().hasShortOutcomeRetention()) {
+            Command inherited = lastCommandsByCallId.remove(source.getCallId());
+            if (inherited != null && !cluster.getSettings().hasShortOutcomeRetention()) {
                 String successorId = cluster.pickRandom(event.getTargetsList()).getCallId();
-                lastSuccessesByCallId.put(successorId, success);
-                scheduleRepeat(successorId, success);
+                lastCommandsByCallId.put(successorId, inherited);
+                scheduleRepeat(successorId, inherited);
             }
         }
     }

@@ -1,0 +1,23 @@
+# Memory and backlog budgets of a switch node
+
+## Problem
+
+All limits were per shard, and none counted the calls' states. 50,000 calls with 32 KiB of attributes crashed nodes with a 2 GiB heap.
+699,000 rejections on one call filled its shard's limit for every other call. The backlog limits of 192 shards added up to 24 GiB.
+
+| Option | Result |
+| --- | --- |
+| Divide the node's budget equally between its replicas | Needs no message, but leaves 4 MiB to each of 192 shards, which one busy conference exceeds |
+| A fixed share for each application | Wastes the budget with one application, and protects nothing with many |
+| **A limit that is a multiple of the free budget** | The largest application is refused first, and some memory always stays free. Switches share packet buffers this way. |
+
+A follower cannot refuse a committed entry. While a node would refuse anything, it therefore tells the owner of each of its shards every
+tick. Usage is sampled once a tick, and a follower applies late, so an application can overshoot its limit by that much traffic.
+
+Charging a call to its creator would refuse the router when another application fills the attributes. A counter for each application
+in each call costs too much, so a call holds one weighted majority vote, in 8 bytes.
+
+The figure is an estimate from encoded sizes. An active call's state counts twice, since a captured snapshot copies it and waits for the
+feed. An outcome log over 64 KiB counts four times, for its index and its encoded snapshot.
+
+The limit on outcomes now applies to one call or conference. 32 MiB holds a million successes with UUIDv7s.
