@@ -6,7 +6,7 @@ import { basename, dirname, join } from "node:path";
 import { after, test } from "node:test";
 import { CallswitchClient } from "@callswitch/sdk";
 import { reservePorts, startCluster, waitUntil } from "@callswitch/testing";
-import { readRepositoryFile, runCommand } from "./support.js";
+import { readCodeBlock, readRepositoryFile, runCommand } from "./support.js";
 
 const DOCUMENTED_DIRECTORY = "/opt/callswitch";
 
@@ -15,10 +15,6 @@ after(() => rmSync(directory, { recursive: true }));
 const archiveFile = runCommand(["scripts/package"]);
 runCommand(["tar", "--extract", "--file", archiveFile], { cwd: directory });
 const installDirectory = join(directory, basename(archiveFile, ".tar.gz"));
-
-function readCodeBlock(path: string, language: string): string {
-  return new RegExp("```" + language + "\n(.*?)```", "s").exec(readRepositoryFile(path))![1]!;
-}
 
 test("the archive runs the demo outside the checkout", async () => {
   const { basePort } = await reservePorts();
@@ -72,26 +68,53 @@ test("the systemd unit is valid", () => {
   assert.equal(runCommand(["systemd-analyze", "verify", "--recursive-errors=no", unitFile]), "");
 });
 
-test("the README's Java snippet runs in an empty Java 17 project with the archive's SDK", async (context) => {
-  const cluster = await startCluster({ switchCount: 1, gatewayCount: 1 });
-  context.after(() => cluster.stop());
-  mkdirSync(join(directory, "src/main/java"), { recursive: true });
+/** Writes a Maven project with one class and the manual's dependency on the SDK, and returns its directory. */
+function createJavaProject(className: string, source: string, parentXml = "", dependencyXml = ""): string {
+  const projectDirectory = join(directory, className);
+  mkdirSync(join(projectDirectory, "src/main/java"), { recursive: true });
+  writeFileSync(join(projectDirectory, `src/main/java/${className}.java`), source);
+  const sdkXml = readCodeBlock("docs/installation.md", "xml").replace(DOCUMENTED_DIRECTORY, installDirectory);
   writeFileSync(
-    join(directory, "src/main/java/Greeter.java"),
-    readCodeBlock("README.md", "java").replace("http://127.0.0.1:7407", cluster.gatewayUrls[0]!),
-  );
-  writeFileSync(
-    join(directory, "pom.xml"),
+    join(projectDirectory, "pom.xml"),
     `<project>
-      <modelVersion>4.0.0</modelVersion>
-      <groupId>example</groupId><artifactId>greeter</artifactId><version>1</version>
-      ${readCodeBlock("docs/installation.md", "xml").replace(DOCUMENTED_DIRECTORY, installDirectory)}
+      <modelVersion>4.0.0</modelVersion>${parentXml}
+      <groupId>example</groupId><artifactId>example</artifactId><version>1</version>
+      ${sdkXml.replace("</dependencies>", `${dependencyXml}</dependencies>`)}
     </project>`,
   );
+  return projectDirectory;
+}
 
-  const output = runCommand(["deploy/test/run-java-project", directory], {
-    env: { ...process.env, CALLSWITCH_TOKEN: cluster.token },
+test("the archive's Java SDK runs on Java 17", async (context) => {
+  const cluster = await startCluster({ switchCount: 1, gatewayCount: 1 });
+  context.after(() => cluster.stop());
+  const env = { ...process.env, CALLSWITCH_URL: cluster.gatewayUrls[0]!, CALLSWITCH_TOKEN: cluster.token };
+
+  await context.test("with the README's snippet in an empty project", () => {
+    const source = readCodeBlock("README.md", "java").replace("http://127.0.0.1:7407", env.CALLSWITCH_URL);
+
+    const output = runCommand(["deploy/test/run-java-project", createJavaProject("Greeter", source), "Greeter"], {
+      env,
+    });
+
+    assert.deepEqual(output.split("\n"), ["call.created", "leg.ringing", "leg.answered", "leg.hangup", "call.ended"]);
   });
 
-  assert.deepEqual(output.split("\n"), ["call.created", "leg.ringing", "leg.answered", "leg.hangup", "call.ended"]);
+  await context.test("in Spring Boot 3, with compression, no temporary directory and a number of 1,007 digits", () => {
+    const group = "<groupId>org.springframework.boot</groupId>";
+    const projectDirectory = createJavaProject(
+      "BootApplication",
+      readRepositoryFile("deploy/test/BootApplication.java"),
+      `<parent>${group}<artifactId>spring-boot-starter-parent</artifactId><version>3.5.7</version></parent>`,
+      `<dependency>${group}<artifactId>spring-boot-starter-webflux</artifactId></dependency>`,
+    );
+
+    const output = runCommand(
+      ["deploy/test/run-java-project", projectDirectory, "-Djava.io.tmpdir=pom.xml", "example.BootApplication"],
+      { env },
+    );
+
+    assert.match(output, /WARN.*Streams are not compressed/);
+    assert.equal(output.split("\n").at(-1), `{"attributes":{"number":9.${"9".repeat(997)}E+1006}}`);
+  });
 });
