@@ -14,6 +14,7 @@ public final class ActionStatistics {
     private final List<String> failureExamples = new ArrayList<>();
     private long transferCount;
     private long failureCount;
+    private long redundantHangupCount;
     private long skippedActivityCount;
 
     void recordAction(long schedulingDelayMicros, boolean transfer) {
@@ -23,6 +24,10 @@ public final class ActionStatistics {
 
     void recordCommandLatency(long micros) {
         commandLatencies.recordValue(micros);
+    }
+
+    void recordRedundantHangup() {
+        redundantHangupCount++;
     }
 
     void recordSkippedActivity() {
@@ -40,12 +45,14 @@ public final class ActionStatistics {
         commandLatencies.add(other.commandLatencies);
         failureExamples.addAll(other.failureExamples);
         transferCount += other.transferCount;
+        redundantHangupCount += other.redundantHangupCount;
         failureCount += other.failureCount;
         skippedActivityCount += other.skippedActivityCount;
     }
 
+    /** Counts the actions that must have an event, which the hangup of an ended call does not. */
     public long getActionCount() {
-        return schedulingDelays.getTotalCount();
+        return schedulingDelays.getTotalCount() - redundantHangupCount;
     }
 
     public long getTransferCount() {

@@ -77,6 +77,9 @@ record StepRunner(
             if (failure.getCode().equals("call_ended")
                     && step.isHangup()
                     && steps.subList(0, index).stream().anyMatch(Step::isHangup)) {
+                if (clock.isMeasured(scheduledMicros)) {
+                    statistics.recordRedundantHangup();
+                }
                 finishStep();
             } else {
                 fail(step.getType() + (callId == null ? "" : " on " + callId) + ": " + failure.getMessage());
