@@ -55,6 +55,7 @@ final class NodeServer implements AutoCloseable {
     private static final long HANDOFF_MARGIN_MICROS = 1_000_000;
 
     private final NodeConfig config;
+    private final int maxConnections;
     private final EventLoopScheduler core;
     private final List<EventLoopScheduler> deliverySchedulers = new ArrayList<>();
     private final PrometheusMetrics metrics = new PrometheusMetrics("callswitch_");
@@ -74,6 +75,11 @@ final class NodeServer implements AutoCloseable {
             }
         };
         this.config = config;
+        maxConnections = DescriptorBudget.readProcessLimit()
+                .limitConnections(config.http().maxConnections());
+        if (maxConnections < config.http().maxConnections()) {
+            LOGGER.warn("The file descriptor limit lowers http.max_connections to {}", maxConnections);
+        }
         disk = FileDisk.open(config.dataDir());
         NodeConfig.Threads threads = config.threads();
         // Without the switch role, the core thread gets only input that another thread has already batched.
@@ -160,13 +166,16 @@ final class NodeServer implements AutoCloseable {
                 tokens,
                 new Tickets(config.cluster().secret(), tokens, InstantSource.system()),
                 new ApplicationQuotas(
-                        config.quotas().maxConnections(), config.quotas().maxRequestsPerSecond(), System::nanoTime));
+                        maxConnections,
+                        config.quotas().maxConnections(),
+                        config.quotas().maxRequestsPerSecond(),
+                        System::nanoTime));
         TlsFiles tls = config.tls();
         var options = new HttpServer.Options(
                 tls == null ? null : tls.createServerContext(ClientAuth.NONE),
                 config.http().corsOrigins(),
                 config.http().requestTimeout(),
-                config.http().maxConnections());
+                maxConnections);
         List<EventLoopScheduler> schedulers = deliverySchedulers.isEmpty() ? List.of(core) : deliverySchedulers;
         var server = new HttpServer(options, schedulers, createRouter(access), access);
         core.execute(() -> registerMetrics(server));
@@ -201,6 +210,7 @@ final class NodeServer implements AutoCloseable {
                 commandLatency);
         metrics.registerGauge(
                 "http_connections", "Open client connections, including streams.", server::getConnectionCount);
+        metrics.registerGauge("http_max_connections", "The limit on client connections.", () -> maxConnections);
         metrics.register(Metrics.Type.COUNTER, "scheduler_cycles", "Event loop cycles.", List.of("thread"), samples -> {
             samples.add((double) core.getCycleCount(), core.getName());
             deliverySchedulers.forEach(

@@ -5,18 +5,27 @@ import io.callswitch.protocol.ProblemException;
 import io.callswitch.runtime.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /** Limits each application's connections and request rate on this node. Thread-safe. */
 public final class ApplicationQuotas {
+    /** An application may hold this many times the connections that remain free, so that others always find some. */
+    private static final long HELD_TO_FREE_RATIO = 4;
+
+    /** One in this many of the node's connections is kept for clients that have not authenticated yet. */
+    private static final int UNAUTHENTICATED_DIVISOR = 8;
+
     private final int maxConnections;
     private final int maxRequestsPerSecond;
     private final LongSupplier nanoClock;
     private final Map<String, Usage> usageByApplication = new ConcurrentHashMap<>();
 
-    public ApplicationQuotas(int maxConnections, int maxRequestsPerSecond, LongSupplier nanoClock) {
+    private int freeConnectionCount;
+
+    public ApplicationQuotas(
+            int maxNodeConnections, int maxConnections, int maxRequestsPerSecond, LongSupplier nanoClock) {
+        this.freeConnectionCount = maxNodeConnections - maxNodeConnections / UNAUTHENTICATED_DIVISOR;
         this.maxConnections = maxConnections;
         this.maxRequestsPerSecond = maxRequestsPerSecond;
         this.nanoClock = nanoClock;
@@ -30,15 +39,24 @@ public final class ApplicationQuotas {
     }
 
     /** Counts one connection and returns the action that releases it, or throws a {@link ProblemException}. */
-    public Runnable acquireConnection(Principal principal) {
-        if (!principal.hasQuota()) {
-            return () -> {};
-        }
-        Semaphore permits = getUsage(principal).connectionPermits;
-        if (!permits.tryAcquire()) {
+    public synchronized Runnable acquireConnection(Principal principal) {
+        Usage usage = getUsage(principal);
+        if (principal.hasQuota() && usage.connectionCount >= maxConnections) {
             throw createRefusal(principal, maxConnections + " connections");
         }
-        return permits::release;
+        if (usage.connectionCount >= HELD_TO_FREE_RATIO * freeConnectionCount) {
+            throw createRefusal(
+                    principal,
+                    usage.connectionCount
+                            + " connections, its share of http.max_connections and of the file descriptors");
+        }
+        countConnections(usage, 1);
+        return () -> countConnections(usage, -1);
+    }
+
+    private synchronized void countConnections(Usage usage, int addedCount) {
+        usage.connectionCount += addedCount;
+        freeConnectionCount -= addedCount;
     }
 
     private Usage getUsage(Principal principal) {
@@ -52,7 +70,7 @@ public final class ApplicationQuotas {
     }
 
     private final class Usage {
-        final Semaphore connectionPermits = new Semaphore(maxConnections);
+        int connectionCount;
         private final TokenBucket requestTokens =
                 new TokenBucket(maxRequestsPerSecond, TimeUnit.SECONDS.toNanos(1) / maxRequestsPerSecond);
 

@@ -5,6 +5,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.TokenAuthenticator;
+import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -47,6 +48,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private @Nullable String application;
     private Runnable releaseQuota = () -> {};
+
+    /** Whether the connection closes after its next response, to free its descriptor. */
+    private boolean overQuota;
 
     HttpConnection(
             Channel channel, EventLoopScheduler scheduler, RequestDispatcher dispatcher, RequestTimeouts timeouts) {
@@ -103,11 +107,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     /** Counts this connection against the application of its latest request. */
     void assignToApplication(Principal principal) {
-        if (principal.hasQuota() && !principal.application().equals(application)) {
-            Runnable release = dispatcher.access().quotas().acquireConnection(principal);
+        if (!principal.application().equals(application)) {
+            Runnable release;
+            try {
+                release = dispatcher.access().quotas().acquireConnection(principal);
+            } catch (ProblemException refusal) {
+                overQuota = true;
+                throw refusal;
+            }
             releaseQuota.run();
             releaseQuota = release;
             application = principal.application();
+            ConnectionLimiter.markAuthenticated(channel);
         }
     }
 
@@ -128,13 +139,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     void sendResponse(Request request, FullHttpResponse response) {
+        boolean keepAlive = request.keepAlive() && !overQuota;
         response.headers()
-                .set(
-                        HttpHeaderNames.CONNECTION,
-                        request.keepAlive() ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+                .set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
         // The next request starts only once this response is written, so a client that does not read buffers one.
         channel.writeAndFlush(response).addListener(written -> {
-            if (written.isSuccess() && request.keepAlive()) {
+            if (written.isSuccess() && keepAlive) {
                 finishRequest();
             } else {
                 channel.close();

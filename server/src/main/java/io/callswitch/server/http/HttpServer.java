@@ -2,6 +2,7 @@ package io.callswitch.server.http;
 
 import io.callswitch.calls.CallLimits;
 import io.callswitch.server.auth.AccessControl;
+import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.Sockets;
@@ -21,7 +22,6 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts client connections and spreads them over schedulers. Closing a scheduler closes its connections. */
@@ -30,6 +30,7 @@ public final class HttpServer {
 
     private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
     private static final int MAX_HEADER_BYTES = 16 * 1024;
+    private static final Duration AUTHENTICATION_TIMEOUT_AT_LIMIT = Duration.ofMillis(300);
     private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS = new WriteBufferWaterMark(64 * 1024, 128 * 1024);
 
     /** More than fit in one read, after which reading stops. At Netty's default of 128, it closes the connection. */
@@ -42,7 +43,7 @@ public final class HttpServer {
     private final List<EventLoopScheduler> schedulers;
     private final RequestDispatcher dispatcher;
     private final CorsConfig corsConfig;
-    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final ConnectionLimiter limiter;
 
     /**
      * The listener's settings.
@@ -57,26 +58,24 @@ public final class HttpServer {
         this.options = options;
         this.schedulers = schedulers;
         this.dispatcher = new RequestDispatcher(router, access);
+        this.limiter =
+                new ConnectionLimiter(options.maxConnections(), Integer.MAX_VALUE, AUTHENTICATION_TIMEOUT_AT_LIMIT);
         this.corsConfig = createCorsConfig(options.corsOrigins());
     }
 
     /** Starts listening and returns the bound port. Call it from a thread that is not one of the schedulers. */
     public int listen(HostPort address) {
-        var bootstrap =
-                Sockets.createServerBootstrap(schedulers.getFirst(), _ -> {}).handler(new Acceptor());
+        var bootstrap = Sockets.createServerBootstrap(schedulers.getFirst(), _ -> {})
+                .handler(Sockets.createInitializer(
+                        listener -> listener.pipeline().addLast(limiter, new Acceptor())));
         return ((InetSocketAddress) Sockets.bindListener(bootstrap, address).localAddress()).getPort();
     }
 
     public int getConnectionCount() {
-        return connectionCount.get();
+        return limiter.getConnectionCount();
     }
 
     private void initializeConnection(Channel channel, EventLoopScheduler scheduler) {
-        channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-        if (connectionCount.incrementAndGet() > options.maxConnections()) {
-            channel.close();
-            return;
-        }
         channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS).setOption(ChannelOption.SO_KEEPALIVE, true);
         Sockets.limitReadsPerCycle(channel);
         Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);

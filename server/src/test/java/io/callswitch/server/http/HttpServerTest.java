@@ -30,6 +30,7 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -58,13 +59,16 @@ class HttpServerTest {
     private static final int MAX_UNREAD_BYTES = 64 << 20;
 
     private static final int MAX_REQUESTS_PER_SECOND = 1000;
+    private static final int MAX_CONNECTIONS = 100;
 
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final EventLoopScheduler scheduler = EventLoopScheduler.start("http", 0, fatalErrors::add);
     private final TokenRegistry registry = new TokenRegistry();
     private final AtomicLong clockOffsetNanos = new AtomicLong();
-    private final ApplicationQuotas quotas = new ApplicationQuotas(1, MAX_REQUESTS_PER_SECOND, clockOffsetNanos::get);
+    private final ApplicationQuotas quotas =
+            new ApplicationQuotas(MAX_CONNECTIONS, 1, MAX_REQUESTS_PER_SECOND, clockOffsetNanos::get);
     private final AtomicInteger openStreamCount = new AtomicInteger();
+    private HttpServer server;
     private int port;
 
     @BeforeEach
@@ -95,9 +99,10 @@ class HttpServerTest {
                 "/v1/paused",
                 Scope.EVENTS,
                 exchange -> new EchoStream(exchange).pauseAfterNextMessage());
-        var options = new HttpServer.Options(null, List.of("https://crm.example"), Duration.ofSeconds(1), 100);
-        port = new HttpServer(options, List.of(scheduler), router, new AccessControl(tokens, tickets, quotas))
-                .listen(new HostPort("127.0.0.1", 0));
+        var options =
+                new HttpServer.Options(null, List.of("https://crm.example"), Duration.ofSeconds(1), MAX_CONNECTIONS);
+        server = new HttpServer(options, List.of(scheduler), router, new AccessControl(tokens, tickets, quotas));
+        port = server.listen(new HostPort("127.0.0.1", 0));
     }
 
     @AfterEach
@@ -228,6 +233,31 @@ class HttpServerTest {
     }
 
     @Test
+    void refusesAndClosesTheConnectionsAboveOneApplicationsShare() throws IOException {
+        List<Socket> sockets = openSockets(71, formatRequest("GET /v1/stream", ADMIN, ""));
+        await().until(() -> openStreamCount.get() == sockets.size());
+
+        assertThat(readResponse(openSocket(formatRequest("GET /v1/names/a", ADMIN, ""))))
+                .startsWith("HTTP/1.1 429");
+        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 200");
+        closeSockets(sockets);
+        assertThat(sendRequest("GET /v1/names/a", ADMIN, "")).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void closesUnauthenticatedConnectionsToAdmitAnApplication() throws IOException {
+        List<Socket> sockets = openSockets(1, formatRequest("GET /v1/stream", ADMIN, ""));
+        await().until(() -> openStreamCount.get() == 1);
+        // Each of these gets 401, and then stays idle.
+        sockets.addAll(openSockets(3 * MAX_CONNECTIONS, formatRequest("GET /v1/names/a", "", "")));
+
+        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 200");
+        assertThat(server.getConnectionCount()).isLessThan(MAX_CONNECTIONS * 3 / 2);
+        assertThat(openStreamCount).hasValue(1);
+        closeSockets(sockets);
+    }
+
+    @Test
     void closesAStreamWhenItsTokenIsRevoked() throws IOException {
         Socket socket = openSocket(formatRequest("GET /v1/stream", READER + "Origin: https://crm.example\r\n", ""));
         await().until(() -> openStreamCount.get() == 1);
@@ -348,6 +378,21 @@ class HttpServerTest {
                 .socket();
         socket.getOutputStream().write(request.getBytes(UTF_8));
         return socket;
+    }
+
+    private List<Socket> openSockets(int socketCount, String request) throws IOException {
+        List<Socket> sockets = new ArrayList<>();
+        while (sockets.size() < socketCount) {
+            sockets.add(openSocket(request));
+        }
+        return sockets;
+    }
+
+    private void closeSockets(List<Socket> sockets) throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        await().until(() -> server.getConnectionCount() == 0);
     }
 
     private static String readResponse(Socket socket) throws IOException {

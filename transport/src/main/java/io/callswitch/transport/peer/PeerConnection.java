@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Release;
+import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.ReadPacer;
 import io.callswitch.transport.Sockets;
@@ -153,6 +154,7 @@ final class PeerConnection extends ByteToMessageDecoder {
             authenticated = handshake.handleFrame(payload.nioBuffer(), this::sendControlFrame);
             if (authenticated) {
                 silentIntervals = 0;
+                ConnectionLimiter.markAuthenticated(socket);
                 if (Trunks.isTrunk(getPeerId())) {
                     Sockets.limitReadsPerCycle(socket);
                     new ReadPacer(socket, scheduler).startPacing();

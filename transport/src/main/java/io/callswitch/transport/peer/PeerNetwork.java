@@ -6,6 +6,7 @@ import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Network;
 import io.callswitch.runtime.PeerFormats;
+import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.Failures;
 import io.callswitch.transport.HostPort;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.SocketException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,8 @@ public final class PeerNetwork implements Network {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
     private static final int PARSE_BUFFER_BYTES = 256 * 1024;
     private static final long FAILURE_LOG_INTERVAL_MICROS = 1_000_000;
+    private static final int MAX_HANDSHAKE_COUNT = 128;
+    private static final Duration HANDSHAKE_TIMEOUT_AT_LIMIT = Duration.ofSeconds(1);
 
     private final EventLoopScheduler scheduler;
     private final PeerCredentials credentials;
@@ -80,6 +84,8 @@ public final class PeerNetwork implements Network {
             }
             addConnectionHandler(socket, null);
         });
+        // Each authenticated peer has one connection, so only handshakes need a limit.
+        bootstrap.handler(new ConnectionLimiter(Integer.MAX_VALUE, MAX_HANDSHAKE_COUNT, HANDSHAKE_TIMEOUT_AT_LIMIT));
         return ((InetSocketAddress) Sockets.bindListener(bootstrap, address).localAddress()).getPort();
     }
 
