@@ -60,7 +60,9 @@ export function registerRequestTests(api: Application): void {
     const request_id = randomUUID();
     const call = await api.createCall({ request_id, attributes: { a: 1, b: { x: 1, y: 2 } } });
     const body = { attributes: { b: { y: 2, x: 1 }, a: 1 }, ...CREATION };
-    assert.deepEqual((await api.sendRequest("POST", "/v1/calls", body, { "idempotency-key": request_id })).body, call);
+    for (const key of [request_id, `"${request_id}"`]) {
+      assert.deepEqual((await api.sendRequest("POST", "/v1/calls", body, { "idempotency-key": key })).body, call);
+    }
     const other = await api.createApplication(["commands"]);
     assert.notEqual((await other.createCall({ request_id })).call_id, call.call_id);
   });

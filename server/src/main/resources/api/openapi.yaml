@@ -39,7 +39,7 @@ paths:
       operationId: getCall
       summary: Read a call
       tags: [calls]
-      security: [{token: []}]
+      security: [{token: [events]}, {token: [commands]}, {token: [trunk]}, {token: [admin]}]
       responses:
         '200':
           description: The current state of the call.
@@ -510,8 +510,8 @@ components:
     idempotency_key:
       name: Idempotency-Key
       in: header
-      description: Replaces `request_id`.
-      schema: {type: string, minLength: 1, maxLength: 128}
+      description: Replaces `request_id`. The id may be quoted as an RFC 8941 string, so `"k1"` is the same as `k1`.
+      schema: {type: string, minLength: 1}
     after_offset:
       name: after_offset
       in: query

@@ -55,7 +55,7 @@ record ReportedReleases(SortedMap<String, Release> releasesByPeerId) {
         return Stream.concat(
                         topology.getMembersList().stream().map(Topologies::getId),
                         releasesByPeerId.keySet().stream().filter(Trunks::isTrunk))
-                .filter(peerId -> !(findRelease(peerId) instanceof Release release && release.supportsFormat(format)))
+                .filter(peerId -> !isKnownToSupport(peerId, format))
                 .toList();
     }
 
@@ -74,5 +74,10 @@ record ReportedReleases(SortedMap<String, Release> releasesByPeerId) {
             warnings.add("The upgrade to format %d waits for %s.".formatted(nextFormat, String.join(", ", awaitedIds)));
         }
         return warnings;
+    }
+
+    private boolean isKnownToSupport(String peerId, int format) {
+        Release release = findRelease(peerId);
+        return release != null && release.supportsFormat(format);
     }
 }

@@ -5,7 +5,6 @@ import io.callswitch.controller.ClusterStatus;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Scope;
-import io.callswitch.runtime.Release;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
@@ -114,8 +113,8 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
                 "roles",
                 node.getRolesList().stream().map(Json::formatEnum).toList());
         generator.writeStringProperty("status", Json.formatEnum(status.state()));
-        if (status.release() instanceof Release release) {
-            generator.writeStringProperty("version", release.version());
+        if (status.release() != null) {
+            generator.writeStringProperty("version", status.release().version());
         }
         generator.writeStringProperty("url", node.getUrl());
         generator.writeStringProperty("peer_address", node.getPeerAddress());

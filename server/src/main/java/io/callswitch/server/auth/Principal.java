@@ -3,18 +3,31 @@ package io.callswitch.server.auth;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Scope;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The authenticated sender of a request. */
-public record Principal(String application, String tokenId, Set<Scope> scopes) {
+/** The authenticated sender of a request. {@code ticketLifetime} is what remains of its ticket, or null for a token. */
+public record Principal(
+        String application,
+        String tokenId,
+        Set<Scope> scopes,
+        @Nullable Duration ticketLifetime) {
     public static final List<Scope> ALL_SCOPES =
             List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN, Scope.METRICS);
 
     /** Returns false for a token with the {@code admin} scope, which could issue itself more applications anyway. */
     public boolean hasQuota() {
         return !scopes.contains(Scope.ADMIN);
+    }
+
+    public void requireAnyScope(List<Scope> acceptedScopes) {
+        if (Collections.disjoint(scopes, acceptedScopes)) {
+            requireScope(acceptedScopes.getFirst());
+        }
     }
 
     public void requireScope(Scope scope) {

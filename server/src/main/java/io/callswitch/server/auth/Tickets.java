@@ -6,6 +6,7 @@ import io.callswitch.protocol.proto.Scope;
 import io.callswitch.transport.Hmac;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -70,6 +71,10 @@ public final class Tickets {
             throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket expired at " + expiry + ".");
         }
         Principal issuer = tokens.getPrincipal(matcher.group(2));
-        return new Principal(issuer.application(), issuer.tokenId(), Set.of(Scope.EVENTS));
+        return new Principal(
+                issuer.application(),
+                issuer.tokenId(),
+                Set.of(Scope.EVENTS),
+                Duration.between(clock.instant(), expiry));
     }
 }

@@ -82,6 +82,10 @@ public final class TokenAuthenticator {
         if (token == null) {
             throw new ProblemException(ErrorCode.UNAUTHORIZED, "The token is unknown or revoked.");
         }
-        return new Principal(token.getApplication(), token.getTokenId(), Set.copyOf(token.getScopesList()));
+        return new Principal(
+                token.getApplication(),
+                token.getTokenId(),
+                Set.copyOf(token.getScopesList()),
+                /* ticketLifetime= */ null);
     }
 }

@@ -13,6 +13,7 @@ import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.shard.CallRequests;
 import io.callswitch.shard.CallView;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -51,8 +52,8 @@ record CallApi(Scheduler core, CallRequests requests, LatencyHistogram commandLa
                 signal, result -> reply.accept(result.map(_ -> SignalJson.renderConfirmation(signal)))));
     }
 
-    /** Needs no particular scope, since every kind of application works with calls. */
-    void readCall(String callId, Consumer<Result<byte[]>> reply) {
+    void readCall(Principal principal, String callId, Consumer<Result<byte[]>> reply) {
+        principal.requireAnyScope(List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN));
         core.execute(() -> requests.readCall(callId, result -> reply.accept(result.map(CallApi::renderCall))));
     }
 

@@ -2,6 +2,7 @@ package io.callswitch.server.commands;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.Scope;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.ApplicationQuotas;
@@ -9,11 +10,11 @@ import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Router;
 import io.callswitch.shard.CallRequests;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
 
 /** The routes that control calls. Every node serves them. */
 public final class CommandRoutes {
     private static final String CALL_ID = "call_id";
-    private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
     private final CallApi api;
     private final ApplicationQuotas quotas;
@@ -36,7 +37,7 @@ public final class CommandRoutes {
         api.createCall(
                 exchange.getPrincipal(),
                 exchange.readJsonObject(),
-                exchange.getHeader(IDEMPOTENCY_KEY),
+                IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
                 exchange::respond);
     }
 
@@ -45,7 +46,7 @@ public final class CommandRoutes {
                 exchange.getPrincipal(),
                 exchange.getPathParameter(CALL_ID),
                 exchange.readJsonObject(),
-                exchange.getHeader(IDEMPOTENCY_KEY),
+                IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
                 exchange::respond);
     }
 
@@ -58,10 +59,11 @@ public final class CommandRoutes {
     }
 
     private void readCall(Exchange exchange) {
-        api.readCall(exchange.getPathParameter(CALL_ID), exchange::respond);
+        api.readCall(exchange.getPrincipal(), exchange.getPathParameter(CALL_ID), exchange::respond);
     }
 
     private void openCommandSocket(Exchange exchange) {
+        exchange.getPrincipal().requireAnyScope(List.of(Scope.COMMANDS, Scope.TRUNK));
         if (!exchange.isWebSocketUpgrade()) {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "/v1/commands accepts only WebSocket connections.");
         }
