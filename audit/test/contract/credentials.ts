@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { CommandSocket } from "../../src/client/command-socket.js";
+import { openStream, type Transport } from "../../src/client/event-stream.js";
 import { sendRequest } from "../../src/client/http.js";
+import type { Control } from "../../src/client/model.js";
 import { waitUntil } from "../../src/wait.js";
 import { Application } from "../support/application.js";
 
@@ -30,6 +32,46 @@ export function registerCredentialTests(api: Application): void {
     assert.equal((await api.sendRequest("POST", "/v1/tickets", { path: "/v1/events", ttl_seconds: 3601 })).status, 400);
     const expiring = await createTicket(api, "/v1/snapshot", { ttl_seconds: 1 });
     await waitUntil("the ticket's expiry", async () => (await getAnonymousStatus(expiring.path)) === 401, 30_000);
+  });
+
+  test("a stream ends when its ticket expires", async () => {
+    const readControls = async (transport: Transport) => {
+      const { path } = await createTicket(api, "/v1/events", { ttl_seconds: 2 });
+      const controls: Control[] = [];
+      let closed = false;
+      const listener = { onEvent() {}, onControl: (control: Control) => controls.push(control) };
+      const stream = await openStream(transport, api.url + path, {}, listener);
+      void stream.closed.then(() => (closed = true));
+      await waitUntil(`the end of the ${transport} stream`, () => closed, 30_000).finally(() => stream.close());
+      return controls;
+    };
+    for (const controls of await Promise.all([readControls("sse"), readControls("websocket")])) {
+      assert.deepEqual(
+        [controls[0]?.type, controls.at(-1)?.type, controls.at(-1)?.code],
+        ["ready", "closing", "unauthorized"],
+      );
+    }
+  });
+
+  test("a token reaches no operation of the OpenAPI document that needs another scope", async () => {
+    type Operation = { security?: { token?: string[] }[] };
+    const { paths } = await api.requireSuccess<{ paths: Record<string, Record<string, Operation>> }>(
+      "GET",
+      "/openapi.json",
+    );
+    const { call_id } = await api.createCall();
+    for (const scope of ["metrics", "events", "commands", "trunk", "admin"]) {
+      const application = await api.createApplication([scope]);
+      for (const [template, operations] of Object.entries(paths)) {
+        if (!template.startsWith("/v1/") || template === "/v1/cluster") continue;
+        const path = template.replace("{call_id}", call_id).replace(/{\w+}/, "absent");
+        for (const [method, { security = [] }] of Object.entries(operations)) {
+          if (method === "parameters" || security.some(({ token }) => token?.includes(scope))) continue;
+          const { status } = await application.sendRequest(method.toUpperCase(), path);
+          assert.equal(status, 403, `${scope}: ${method} ${path}`);
+        }
+      }
+    }
   });
 
   test("revocation ends a token's streams, sockets and tickets on every node, and not its successor's", async (context) => {

@@ -93,7 +93,7 @@ HeartbeatMessage:
     type: {type: string, const: heartbeat}
     scanned_offset: {$ref: '#/components/schemas/Offset'}
 ClosingMessage:
-  description: The gateway ends the stream. Reconnect, unless `code` is `cursor_expired`.
+  description: The gateway ends the stream. Reconnect, unless `code` is `cursor_expired`. After `unauthorized`, use a new ticket.
   type: object
   required: [type, code, reason, retry_ms]
   properties:

@@ -10,9 +10,11 @@ import io.callswitch.delivery.StreamRequest;
 import io.callswitch.delivery.StreamSink;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.Subscription;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Json;
 import io.callswitch.server.http.ProblemJson;
@@ -24,6 +26,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -47,6 +50,8 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private final Consumer<Result<Subscription>> acknowledgmentCallback = this::finishAcknowledgment;
     private @Nullable EventStream stream;
     private @Nullable StreamConnection connection;
+    private long openedAtMicros;
+    private Scheduler.Timer ticketTimer = () -> {};
     private int pendingAcknowledgmentCount;
 
     /** The replies that were written since the socket's buffer became full. */
@@ -68,6 +73,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     }
 
     void open() {
+        openedAtMicros = loop.getScheduler().getMonotonicMicros();
         stream = loop.openStream(request, this);
     }
 
@@ -97,6 +103,18 @@ final class ConsumerConnection implements StreamSink, StreamListener {
             generator.writeNumberProperty("consumer_epoch", consumerEpoch);
             generator.writeNumberProperty("after_offset", afterOffset);
         });
+        Duration lifetime = exchange.getPrincipal().ticketLifetime();
+        if (lifetime != null) {
+            long elapsedMicros = loop.getScheduler().getMonotonicMicros() - openedAtMicros;
+            ticketTimer = loop.getScheduler()
+                    .schedule(
+                            Math.max(0, TimeUnit.MICROSECONDS.convert(lifetime) - elapsedMicros), this::closeAsExpired);
+        }
+    }
+
+    private void closeAsExpired() {
+        Objects.requireNonNull(stream).close();
+        closeWithProblem(new Problem(ErrorCode.UNAUTHORIZED, "The ticket has expired. Reconnect with a new one."));
     }
 
     @Override
@@ -171,6 +189,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void onClosed() {
+        ticketTimer.cancel();
         Objects.requireNonNull(stream).close();
     }
 
