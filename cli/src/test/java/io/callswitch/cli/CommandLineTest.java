@@ -173,6 +173,15 @@ class CommandLineTest {
     }
 
     @Test
+    void showsAndChangesASetting() {
+        runJsonCommand("config", "max_event_storage", "2048MiB");
+
+        assertThat(runCommand("config").output()).containsPattern("max_event_storage +2GiB +unlimited");
+        assertThat(runCommand("config", "max_event_storage", "2").errors()).contains("expected a size");
+        assertThat(runCommand("config", "max_event_storage").output()).isEqualToIgnoringNewLines("2GiB");
+    }
+
+    @Test
     void namesTheCauseOfBadInput() {
         assertThat(runCommand("call", "hangup").errors()).contains("needs a call id");
         assertThat(runCommand("call", "originate", "to:={").errors()).contains("invalid JSON in to:={");

@@ -261,6 +261,7 @@ public final class Controller implements ClusterView {
                 .setConsumerCount(activity.getConsumerCount())
                 .setFeedOffset(activity.getFeedOffset())
                 .addAllWarnings(recovery.getWarnings())
+                .addAllWarnings(clusterSettings.getWarnings())
                 .addAllWarnings(activity.getWarnings());
     }
 
@@ -323,7 +324,7 @@ public final class Controller implements ClusterView {
         recovery.onTick(nowMicros);
         monitor.onTick(nowMicros, isOnline());
         if (environment.nodeId().equals(replication.getLeaderId(Groups.CONTROLLER))) {
-            clusterSettings.seedMissingValues();
+            clusterSettings.seedMissingValues(replication::isReachable);
             activeFormat.raiseIfSupported(nowMicros);
         }
     }

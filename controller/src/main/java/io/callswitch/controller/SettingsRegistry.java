@@ -10,6 +10,7 @@ import io.callswitch.protocol.ClusterSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,19 +72,30 @@ final class SettingsRegistry {
         return encodeValues(localSeeds);
     }
 
-    /** Runs on the controller's leader. It waits for every member that is not lost, whose seed may be the greatest. */
-    void seedMissingValues() {
-        if (seeded || seeding) {
+    /** Runs on the controller's leader. It waits even for a lost member, whose seed may be the greatest. */
+    void seedMissingValues(Predicate<String> isReachable) {
+        if (seeded || seeding || !streamSeedMembers().map(Topologies::getId).allMatch(isReachable)) {
             return;
         }
         seeding = true;
         collector.collectReports(reports -> {
-            seeding = replica.getTopology().getMembersList().stream()
-                    .allMatch(member -> member.getLost() || reports.containsKey(Topologies.getId(member)));
+            seeding = streamSeedMembers().map(Topologies::getId).allMatch(reports::containsKey);
             if (seeding) {
                 submitter.submitChange(state -> computeSeeding(state, reports), _ -> seeding = false);
             }
         });
+    }
+
+    List<String> getWarnings() {
+        return streamSeedMembers()
+                .filter(member -> !seeded && member.getLost())
+                .map(member -> "The cluster settings wait for the file of node " + Topologies.getId(member)
+                        + ", and no event expires meanwhile; start or remove that node")
+                .toList();
+    }
+
+    private Stream<Member> streamSeedMembers() {
+        return replica.getTopology().getMembersList().stream().filter(member -> !member.getRemoving());
     }
 
     private static ControllerChange.Builder computeSeeding(ControllerState state, Map<String, NodeReport> reports) {

@@ -34,16 +34,24 @@ final class ControllerCluster {
     final Map<Integer, RaftReplication> replications = new HashMap<>();
     final Map<Integer, Controller> controllers = new HashMap<>();
 
+    ClusterSettings seeds = ClusterSettings.DEFAULTS.withValue(ClusterSetting.LOST_NODE_TIMEOUT, 20_000_000);
+
     ControllerCluster(int nodeCount) {
+        this(nodeCount, nodeCount);
+        waitForStatus(1, ControllerCluster::isBalanced);
+    }
+
+    ControllerCluster(int nodeCount, int startedNodeCount) {
         var nodes = IntStream.rangeClosed(1, nodeCount)
                 .mapToObj(number -> PlacementPlannerTest.createNode(number, number))
                 .toList();
         var genesis = new ControllerGenesis(nodes, SHARD_COUNT, List.of(ADMIN_TOKEN));
         for (int number = 1; number <= nodeCount; number++) {
             writeGenesis(genesis, number);
-            startNode(number);
+            if (number <= startedNodeCount) {
+                startNode(number);
+            }
         }
-        waitForStatus(1, ControllerCluster::isBalanced);
     }
 
     static boolean isBalanced(ClusterStatus status) {
@@ -63,7 +71,6 @@ final class ControllerCluster {
             var replication = new RaftReplication(environment, storage, ReplicationSettings.createSmall());
             replications.put(number, replication);
             var settings = ControllerSettings.createDefault();
-            var seeds = ClusterSettings.DEFAULTS.withValue(ClusterSetting.LOST_NODE_TIMEOUT, 20_000_000);
             var controller = new Controller(environment, storage, replication, settings, seeds);
             controller.start(new IdleRole());
             replication.start(

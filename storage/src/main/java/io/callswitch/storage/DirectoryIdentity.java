@@ -19,7 +19,8 @@ public record DirectoryIdentity(int layoutVersion, long storageId) {
         ByteBuffer content;
         try (DiskFile file = DataDirectory.openExistingFile(disk, DataDirectory.IDENTITY)) {
             content = DiskIo.readFully(file, 0, ByteBuffer.allocate(FILE_BYTES));
-            // The process that wrote it may have stopped before its own sync.
+            // The process that wrote it may have stopped before its own sync, or that sync may have failed.
+            file.write(0, content.duplicate());
             file.sync();
         }
         if (content.getInt() != MAGIC
