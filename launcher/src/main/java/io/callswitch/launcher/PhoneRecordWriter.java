@@ -25,6 +25,7 @@ final class PhoneRecordWriter implements TrunkClient.Listener {
             generator.writeStringProperty("leg_id", phoneRecord.legId());
             generator.writeNumberProperty("answered_at_micros", phoneRecord.answeredAtMicros());
             generator.writeNumberProperty("hung_up_at_micros", phoneRecord.hungUpAtMicros());
+            generator.writeNumberProperty("released_at_micros", phoneRecord.releasedAtMicros());
             Json.writeStrings(generator, "playback_ids", phoneRecord.playbackIds());
             generator.writeStringProperty("heard_digits", phoneRecord.heardDigits());
         });

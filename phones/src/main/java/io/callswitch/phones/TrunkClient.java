@@ -3,6 +3,8 @@ package io.callswitch.phones;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.DirectiveContext;
+import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
@@ -15,6 +17,8 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,7 @@ public final class TrunkClient {
     private final TrunkSettings settings;
     private final Listener listener;
     private final TrunkLinks links;
+    private final TrunkInstance instance;
 
     /** In the order of their next probes. */
     private final SequencedMap<String, TrunkLeg> legs = new LinkedHashMap<>();
@@ -51,6 +56,7 @@ public final class TrunkClient {
         this.settings = settings;
         this.listener = listener;
         links = new TrunkLinks(scheduler, network, switchNodeIds, settings.ackDelayMicros());
+        instance = new TrunkInstance(scheduler, links.getInstanceId(), unconfirmedLegs);
         network.registerReceiver(TrunkLinks.CHANNEL, this::handleMessage);
         network.addConnectionListener(new Network.ConnectionListener() {
             @Override
@@ -114,12 +120,13 @@ public final class TrunkClient {
         message.getSignalAcksList().forEach(this::handleSignalAck);
         for (ByteString encoded : message.getDirectivesList()) {
             Directive directive = Messages.parseMessage(Directive.parser(), encoded);
-            DirectiveAck ack = createAck(directive);
+            DirectiveAck ack = createAck(directive, message.getDirectiveContext());
             links.sendDirectiveAck(nodeId, ack);
             if (!ack.getLegUnknown()) {
                 handleDirective(directive);
             }
         }
+        message.getProgressRequestsList().forEach(request -> reportProgress(nodeId, request));
         if (message.hasOwnership()) {
             BitSet movedShards = links.updateOwnership(nodeId, message.getOwnership());
             for (TrunkLeg leg : unconfirmedLegs) {
@@ -130,12 +137,22 @@ public final class TrunkClient {
         }
     }
 
-    private DirectiveAck createAck(Directive directive) {
+    private void reportProgress(String nodeId, ProgressRequest request) {
+        List<TrunkLeg> requestedLegs = request.getLegIdsList().stream()
+                .map(legs::get)
+                .filter(Objects::nonNull)
+                .toList();
+        requestedLegs.forEach(leg -> sendUnconfirmedSignals(leg, nodeId));
+        links.getBatch(nodeId).addProgressReports(instance.createReport(request, requestedLegs));
+    }
+
+    private DirectiveAck createAck(Directive directive, DirectiveContext context) {
         var ack = DirectiveAck.newBuilder()
                 .setCallId(directive.getCallId())
                 .setLegId(directive.getLegId())
                 .setVersion(directive.getVersion())
-                .setLegUnknown(isLegUnknown(directive));
+                .setLegUnknown(isLegUnknown(directive, context))
+                .setLegFinished(finishedLegIds.contains(directive.getLegId()));
         TrunkLeg leg = legs.get(directive.getLegId());
         if (leg != null) {
             ack.setAppliedVersion(leg.getAppliedVersion()).setConfirmedSignalSequence(leg.confirmedSignalSequence);
@@ -143,14 +160,11 @@ public final class TrunkClient {
         return ack.build();
     }
 
-    /**
-     * A leg that has sent signals, though not from this process, lost its phone when the trunk restarted. A finished leg
-     * is live in the switch only if a recovery has lost its hangup.
-     */
-    private boolean isLegUnknown(Directive directive) {
+    /** A finished leg is live in the switch only if a recovery has lost its hangup. */
+    private boolean isLegUnknown(Directive directive, DirectiveContext context) {
         return finishedLegIds.contains(directive.getLegId())
                 ? directive.getState() != Directive.State.RELEASE
-                : directive.getLastSignalSequence() > 0 && !legs.containsKey(directive.getLegId());
+                : !legs.containsKey(directive.getLegId()) && instance.isLegOfEarlierInstance(directive, context);
     }
 
     private void handleDirective(Directive directive) {
@@ -159,7 +173,7 @@ public final class TrunkClient {
             return;
         }
         Directive previous = leg.getDirective();
-        if (leg.applyDirective(directive)) {
+        if (leg.applyDirective(directive, scheduler.getWallMicros())) {
             listener.onDirective(leg, previous);
             finishLegIfDone(leg);
         }
@@ -192,12 +206,14 @@ public final class TrunkClient {
     private void releaseUnknownLeg(TrunkLeg leg) {
         Directive previous = leg.getDirective();
         if (!leg.isReleased()) {
-            leg.applyDirective(Directive.newBuilder()
-                    .setLegId(leg.getLegId())
-                    .setCallId(leg.getCallId())
-                    .setState(Directive.State.RELEASE)
-                    .setCause(CAUSE_NORMAL_UNSPECIFIED)
-                    .build());
+            leg.applyDirective(
+                    Directive.newBuilder()
+                            .setLegId(leg.getLegId())
+                            .setCallId(leg.getCallId())
+                            .setState(Directive.State.RELEASE)
+                            .setCause(CAUSE_NORMAL_UNSPECIFIED)
+                            .build(),
+                    scheduler.getWallMicros());
             listener.onDirective(leg, previous);
         }
     }

@@ -5,13 +5,17 @@ import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.Signal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The trunk's end of one leg. */
 public final class TrunkLeg {
     private static final String MASKED_DIGIT = "X";
+    private static final Set<Signal.Type> BILLED_TYPES =
+            EnumSet.of(Signal.Type.ANSWER, Signal.Type.HOLD, Signal.Type.UNHOLD, Signal.Type.HANGUP);
 
     final Queue<Signal> unconfirmedSignals = new ArrayDeque<>(2);
     String lastNodeId = "";
@@ -27,6 +31,7 @@ public final class TrunkLeg {
     private long lastSignalSequence;
     private long answeredAtMicros;
     private long hungUpAtMicros;
+    private long releasedAtMicros;
     private String heardDigits = "";
 
     TrunkLeg(String callId, String legId) {
@@ -53,7 +58,8 @@ public final class TrunkLeg {
     }
 
     public PhoneRecord createRecord() {
-        return new PhoneRecord(legId, answeredAtMicros, hungUpAtMicros, List.copyOf(playbackIds), heardDigits);
+        return new PhoneRecord(
+                legId, answeredAtMicros, hungUpAtMicros, releasedAtMicros, List.copyOf(playbackIds), heardDigits);
     }
 
     /** Returns the playbacks of {@code current} that {@code previous} does not have. */
@@ -70,12 +76,22 @@ public final class TrunkLeg {
         return CallIds.parseShard(callId);
     }
 
+    /** Returns the time of the oldest unconfirmed signal that affects the bill, at most {@code wallMicros}. */
+    long getConfirmedThroughMicros(long wallMicros) {
+        for (Signal signal : unconfirmedSignals) {
+            if (BILLED_TYPES.contains(signal.getType())) {
+                return Math.min(wallMicros, signal.getOccurredAtMicros());
+            }
+        }
+        return wallMicros;
+    }
+
     long getAppliedVersion() {
         return directive == null ? 0 : directive.getVersion();
     }
 
     /** Returns false if {@code candidate} is out of date. A release is final, and after a recovery it may have a lower version. */
-    boolean applyDirective(Directive candidate) {
+    boolean applyDirective(Directive candidate, long wallMicros) {
         if (isReleased()
                 || (candidate.getState() != Directive.State.RELEASE && candidate.getVersion() <= getAppliedVersion())) {
             return false;
@@ -89,6 +105,9 @@ public final class TrunkLeg {
             heardDigits += digits.substring((int) Math.max(0, digits.length() - newDigitCount));
         }
         directive = candidate;
+        if (isReleased()) {
+            releasedAtMicros = wallMicros;
+        }
         callId = candidate.getCallId();
         lastSignalSequence = Math.max(lastSignalSequence, candidate.getLastSignalSequence());
         return true;

@@ -47,6 +47,10 @@ final class TrunkLinks {
         flushTask = new CycleEndTask(scheduler, () -> flushBatches(batches));
     }
 
+    long getInstanceId() {
+        return heartbeat.getInstanceId();
+    }
+
     TrunkMessage.Builder getBatch(String nodeId) {
         flushTask.requestRun();
         TrunkMessage.Builder batch = batches.computeIfAbsent(nodeId, _ -> TrunkMessage.newBuilder());

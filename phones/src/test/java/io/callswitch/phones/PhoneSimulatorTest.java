@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.DirectiveContext;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
@@ -13,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PhoneSimulatorTest {
     private static final String LEG_ID = "c0-1-1";
@@ -95,6 +98,21 @@ class PhoneSimulatorTest {
         sendDirective(createDirective(4, Directive.State.CONNECT).setLastSignalSequence(2));
 
         assertThat(acks).extracting(DirectiveAck::getLegUnknown).containsExactly(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60000000,true", "10000,false"})
+    void reportsInboundLegWithoutSignalsAsUnknownOnlyIfItIsOlderThanProcess(long ageMicros, boolean unknown) {
+        long timeMicros = 100_000_000;
+        var directive =
+                createDirective(4, Directive.State.CONNECT).setInbound(true).setCreatedAtMicros(timeMicros - ageMicros);
+
+        sendMessage(TrunkMessage.newBuilder()
+                .addDirectives(directive.build().toByteString())
+                .setDirectiveContext(DirectiveContext.newBuilder().setTimeMicros(timeMicros)));
+
+        assertThat(acks).extracting(DirectiveAck::getLegUnknown).containsExactly(unknown);
+        assertThat(trunk.getLegs()).hasSize(unknown ? 0 : 1);
     }
 
     @Test

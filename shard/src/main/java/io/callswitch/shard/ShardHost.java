@@ -3,6 +3,7 @@ package io.callswitch.shard;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ShardOwnership;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
@@ -19,6 +20,7 @@ import io.callswitch.shard.owner.ShardOwner;
 import io.callswitch.shard.owner.ShardReplica;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.proto.Reply;
+import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.LocalShards;
@@ -226,10 +228,15 @@ public final class ShardHost implements StateMachine.Factory {
         }
 
         @Override
-        public boolean endLegs(String trunk) {
+        public void handleProgress(TrunkProgress progress, ProgressReport report) {
+            owners.values().forEach(owner -> owner.handleTrunkProgress(progress, report));
+        }
+
+        @Override
+        public boolean endLegs(String trunk, boolean includesRinging) {
             boolean complete = true;
             for (ShardOwner owner : owners.values()) {
-                complete &= owner.getTrunkLegs().endLegsOfTrunk(trunk);
+                complete &= owner.getTrunkLegs().endLegsOfTrunk(trunk, includesRinging);
             }
             return complete;
         }

@@ -8,7 +8,6 @@ package io.callswitch.shard;
  * @param offlineTimeoutMicros how long a request waits for an owner before it is refused with {@code call_offline}
  * @param unknownTimeoutMicros how long a request that may have run is retried before {@code outcome_unknown}
  * @param lockTimeoutMicros how long a request waits for a locked call, or a join for its other source
- * @param trunkTimeoutMicros how long a trunk may be silent before its legs are ended
  * @param maintenanceMicros how long bookkeeping waits for another entry before it gets its own
  * @param applyDelayMicros how long a follower may leave a committed entry unapplied, so that it applies many together
  */
@@ -18,7 +17,6 @@ public record ShardSettings(
         long offlineTimeoutMicros,
         long unknownTimeoutMicros,
         long lockTimeoutMicros,
-        long trunkTimeoutMicros,
         long maintenanceMicros,
         long applyDelayMicros,
         Retention retention,
@@ -36,7 +34,6 @@ public record ShardSettings(
                 1_700_000,
                 5_000_000,
                 1_100_000,
-                60_000_000,
                 5_000_000,
                 1_500_000,
                 new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
@@ -51,25 +48,9 @@ public record ShardSettings(
                 offlineTimeoutMicros,
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
-                trunkTimeoutMicros,
                 maintenanceMicros,
                 applyDelayMicros,
                 newRetention,
-                limits,
-                overload);
-    }
-
-    public ShardSettings withTrunkTimeoutMicros(long timeoutMicros) {
-        return new ShardSettings(
-                tickMicros,
-                resendMicros,
-                offlineTimeoutMicros,
-                unknownTimeoutMicros,
-                lockTimeoutMicros,
-                timeoutMicros,
-                maintenanceMicros,
-                applyDelayMicros,
-                retention,
                 limits,
                 overload);
     }
@@ -81,7 +62,6 @@ public record ShardSettings(
                 offlineTimeoutMicros,
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
-                trunkTimeoutMicros,
                 maintenanceMicros,
                 applyDelayMicros,
                 retention,
@@ -96,7 +76,6 @@ public record ShardSettings(
                 offlineTimeoutMicros,
                 unknownTimeoutMicros,
                 lockTimeoutMicros,
-                trunkTimeoutMicros,
                 maintenanceMicros,
                 applyDelayMicros,
                 retention,

@@ -35,8 +35,7 @@ final class TestNode implements ClusterView {
                         ClusterSetting.REQUEST_ID_LIFETIME, settings.retention().outcomeMicros())
                 .withValue(
                         ClusterSetting.CREATION_ID_LIFETIME,
-                        settings.retention().creationMicros())
-                .withValue(ClusterSetting.TRUNK_TIMEOUT, settings.trunkTimeoutMicros());
+                        settings.retention().creationMicros());
         replication = new RaftReplication(
                 environment,
                 WalStorage.open(environment, StorageSettings.createSmall()),

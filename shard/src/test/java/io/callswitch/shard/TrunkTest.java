@@ -126,7 +126,21 @@ class TrunkTest {
     }
 
     @Test
+    void endsRingingLegAfterThreeTimeouts() {
+        machine.losePower();
+        cluster.runFor(175 * SECOND);
+        assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP)).isEmpty();
+        cluster.runFor(10 * SECOND);
+
+        assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getReason)
+                .containsExactly(Event.Reason.TRUNK_LOST);
+    }
+
+    @Test
     void endsOnlyLegsOfTrunkThatTimesOut() {
+        trunk.sendSignal(cluster.getOwnerId(shard), TestCluster.createSignal(call, 1, Signal.Type.ANSWER));
+        cluster.runFor(SECOND);
         cluster.createCallIn(shard);
         machine.losePower();
         cluster.runFor(55 * SECOND);

@@ -106,7 +106,7 @@ final class CheckedPhones implements TrunkClient.Listener {
                 phone.legId(),
                 phone.answeredAtMicros(),
                 phone.hungUpAtMicros(),
-                /* releasedAtMicros= */ 0,
+                phone.releasedAtMicros(),
                 phone.playbackIds()));
     }
 }

@@ -1,6 +1,7 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.OwnerCounters.Name;
@@ -21,16 +22,18 @@ final class CallTimers {
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
+    private final ReleaseWaits releaseWaits;
     private final NavigableSet<Deadline> deadlines = new TreeSet<>(DEADLINE_ORDER);
     private final Long2ObjectMap<Deadline> deadlinesByCall = new Long2ObjectOpenHashMap<>();
     private Scheduler.@Nullable Timer timer;
     private long timerWallMicros;
 
-    CallTimers(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks) {
+    CallTimers(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, ReleaseWaits releaseWaits) {
         this.node = node;
         this.proposer = proposer;
         this.tasks = tasks;
         this.locks = locks;
+        this.releaseWaits = releaseWaits;
     }
 
     void updateDeadline(long callNumber, long wallMicros) {
@@ -55,7 +58,7 @@ final class CallTimers {
             return;
         }
         long nowMicros = node.getWallMicros();
-        for (Deadline deadline : deadlines) {
+        for (Deadline deadline = deadlines.first(); deadline != null; deadline = deadlines.higher(deadline)) {
             if (deadline.wallMicros() > nowMicros) {
                 scheduleIfImminent(deadline.wallMicros(), nowMicros);
                 return;
@@ -64,9 +67,22 @@ final class CallTimers {
                 return;
             }
             WireCall call = Objects.requireNonNull(proposer.findCall(deadline.callNumber()));
-            if (locks.findLock(call) == null && proposer.proposeEvents(CallEngine.expireTimers(call, proposer))) {
-                node.incrementCounter(Name.TIMER_EXPIRIES);
+            if (locks.findLock(call) == null) {
+                expireTimers(call, nowMicros);
             }
+        }
+    }
+
+    /** A phone may have answered or hung up before the deadline, so its release waits until the trunk reports or times out. */
+    private void expireTimers(WireCall call, long nowMicros) {
+        Transition transition = CallEngine.expireTimers(call, proposer);
+        if (transition.unconfirmedLegs().stream().anyMatch(proposer.getLiveness()::mayHavePhone)) {
+            releaseWaits.requestReports(call);
+            updateDeadline(call.getNumber(), nowMicros + node.settings().resendMicros());
+            transition = CallEngine.expireGathers(call, proposer);
+        }
+        if (proposer.proposeEvents(transition)) {
+            node.incrementCounter(Name.TIMER_EXPIRIES);
         }
     }
 

@@ -17,6 +17,7 @@ final class CommandHandler {
     private final Proposer proposer;
     private final Outcomes outcomes;
     private final CallLocks locks;
+    private final ReleaseWaits releaseWaits;
     private final Quotas quotas;
     private final JoinCoordinator coordinator;
 
@@ -26,11 +27,13 @@ final class CommandHandler {
             Outcomes outcomes,
             CallLocks locks,
             Quotas quotas,
-            JoinCoordinator coordinator) {
+            JoinCoordinator coordinator,
+            ReleaseWaits releaseWaits) {
         this.node = node;
         this.proposer = proposer;
         this.outcomes = outcomes;
         this.locks = locks;
+        this.releaseWaits = releaseWaits;
         this.quotas = quotas;
         this.coordinator = coordinator;
     }
@@ -61,7 +64,8 @@ final class CommandHandler {
         }
         if (outcomes.handleKnownCommand(task, call)
                 || coordinator.waitIfRunning(task)
-                || locks.waitIfLocked(call, task)) {
+                || locks.waitIfLocked(call, task)
+                || releaseWaits.waitBeforeCommand(call, task.getRequest().getCommand(), task)) {
             return;
         }
         Command command = task.getRequest().getCommand();
@@ -101,7 +105,7 @@ final class CommandHandler {
         WireCall other = proposer.resolveCall(otherId);
         if (other == null) {
             outcomes.proposeRejection(task, addressed, JoinParticipant.describeMissingSource(proposer, otherId));
-        } else if (!locks.waitIfLocked(other, task)) {
+        } else if (!locks.waitIfLocked(other, task) && !releaseWaits.waitBeforeCommand(other, command, task)) {
             outcomes.proposeSuccess(
                     task,
                     addressed,

@@ -6,6 +6,7 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Control;
@@ -38,6 +39,7 @@ final class JoinCoordinator {
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
+    private final ReleaseWaits releaseWaits;
     private final Outcomes outcomes;
     private final ShardState state;
     private final Map<TransactionId, RunningJoin> runningJoins = new LinkedHashMap<>();
@@ -46,11 +48,18 @@ final class JoinCoordinator {
     private final Map<TransactionId, SentDecision> unacknowledgedDecisions = new LinkedHashMap<>();
     private long transactionCount;
 
-    JoinCoordinator(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, Outcomes outcomes) {
+    JoinCoordinator(
+            NodeContext node,
+            Proposer proposer,
+            TaskQueue tasks,
+            CallLocks locks,
+            Outcomes outcomes,
+            ReleaseWaits releaseWaits) {
         this.node = node;
         this.proposer = proposer;
         this.tasks = tasks;
         this.locks = locks;
+        this.releaseWaits = releaseWaits;
         this.outcomes = outcomes;
         this.state = proposer.getAppliedState();
         state.getDecisions().forEach(this::announceDecision);
@@ -216,7 +225,7 @@ final class JoinCoordinator {
             if (addressed == null || (competitor != null && !isOlderThan(competitor))) {
                 node.incrementCounter(Name.JOINS_RESTARTED);
                 abortJoin(tasks::resumeTask);
-            } else if (!locks.waitIfLocked(addressed, this)) {
+            } else if (!locks.waitIfLocked(addressed, this) && !waitBeforeRelease(addressed, vote)) {
                 removeJoin();
                 decideJoin(addressed, vote);
                 duplicates.forEach(tasks::resumeTask);
@@ -233,13 +242,25 @@ final class JoinCoordinator {
             abortJoin(waiter -> waiter.onRefused(refusal));
         }
 
+        /** If a signal that the join waits for is behind its own lock, the join times out, and its retry follows that signal. */
+        private boolean waitBeforeRelease(WireCall addressed, JoinMessage reply) {
+            Command command = task.getRequest().getCommand();
+            return reply.hasPrepared()
+                    && (releaseWaits.waitBeforeCommand(addressed, command, this)
+                            || releaseWaits.waitBeforeCommand(wrapSource(reply.getPrepared()), command, this));
+        }
+
+        private static WireCall wrapSource(Prepared prepared) {
+            return new WireCall(WireMessage.wrapContent(prepared.getSource(), WireCall.LAST_FIELD));
+        }
+
         private void decideJoin(WireCall addressed, JoinMessage reply) {
             if (reply.hasPrepareFailure()) {
                 rejectJoin(addressed, reply.getPrepareFailure());
                 return;
             }
             Prepared prepared = reply.getPrepared();
-            var source = new WireCall(WireMessage.wrapContent(prepared.getSource(), WireCall.LAST_FIELD));
+            var source = wrapSource(prepared);
             Transition transition;
             try {
                 transition = CallEngine.joinCalls(

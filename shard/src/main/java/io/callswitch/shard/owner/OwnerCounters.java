@@ -33,6 +33,7 @@ public final class OwnerCounters {
         FORWARDED_SIGNALS("Signals that followed their leg to another call."),
         LOCK_WAITS("Tasks that waited for a locked call."),
         LOCK_TIMEOUTS("Tasks that were refused because their call stayed locked."),
+        RELEASE_WAITS("Times that a task waited for a trunk to deliver a leg's earlier signals."),
         JOINS_COMMITTED("Joins across shards that this node decided."),
         JOINS_ABORTED("Runs of a join across shards that ended with no decision."),
         JOINS_RESTARTED("Joins that wait-die restarted."),

@@ -3,9 +3,11 @@ package io.callswitch.shard.owner;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
+import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.recovery.CounterRange;
+import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Cleanup;
@@ -37,6 +39,7 @@ final class Proposer implements CallContext {
     private final long epoch;
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
     private final ProposedCalls proposedCalls;
+    private final LegLiveness liveness;
     private final LongArrayList releasedLegKeys = new LongArrayList();
     private final OwnerClock clock;
     private long lastCallNumber;
@@ -49,6 +52,8 @@ final class Proposer implements CallContext {
         this.state = state;
         this.epoch = epoch;
         this.proposedCalls = new ProposedCalls(state.getCalls());
+        this.liveness = new LegLiveness(
+                node, state.getTrunkProgress(), Generation.ofTerm(epoch).number());
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.clock = new OwnerClock(node, state);
     }
@@ -61,6 +66,15 @@ final class Proposer implements CallContext {
     @Override
     public long getNowMicros() {
         return clock.getWallMicros();
+    }
+
+    @Override
+    public long getLastLiveMicros(WireLeg leg) {
+        return liveness.getLastLiveMicros(leg);
+    }
+
+    LegLiveness getLiveness() {
+        return liveness;
     }
 
     @Override
@@ -178,6 +192,7 @@ final class Proposer implements CallContext {
     /** Returns whether an entry with no action would let the replicas free memory or disk. */
     boolean needsMaintenance() {
         return cleanup != null
+                || (liveness.needsSave() && !state.getCalls().getActiveCalls().isEmpty())
                 || !releasedLegKeys.isEmpty()
                 || proposedPublishedIndex < state.getBacklog().getPublishedIndex()
                 || (state.getClockMicros() != 0 && clock.hasPendingChanges())
@@ -218,6 +233,9 @@ final class Proposer implements CallContext {
         encoder.addReleases(transition.directives(), getClockMicros());
         while (!releasedLegKeys.isEmpty()) {
             encoder.addReleasedLeg(releasedLegKeys.popLong());
+        }
+        if (liveness.needsSave()) {
+            getCleanup().addAllTrunkProgress(liveness.takeUnsavedRecords());
         }
         if (cleanup != null) {
             encoder.addCleanup(cleanup.build());

@@ -5,6 +5,7 @@ import io.callswitch.calls.Commands;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.protocol.recovery.Generation;
@@ -14,6 +15,7 @@ import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.proto.JoinMessage;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
+import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.ShardPublisher;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.state.ShardState;
@@ -30,6 +32,7 @@ public final class ShardOwner {
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
+    private final ReleaseWaits releaseWaits;
     private final Outcomes outcomes;
     private final Quotas quotas;
     private final JoinCoordinator coordinator;
@@ -52,12 +55,13 @@ public final class ShardOwner {
         proposer = new Proposer(node, log, state, epoch);
         tasks = new TaskQueue(node, proposer);
         locks = new CallLocks(node, tasks, state.getLocks());
+        releaseWaits = new ReleaseWaits(node, proposer, tasks);
         outcomes = new Outcomes(node, proposer, tasks, quotas);
-        coordinator = new JoinCoordinator(node, proposer, tasks, locks, outcomes);
+        coordinator = new JoinCoordinator(node, proposer, tasks, locks, outcomes, releaseWaits);
         participant = new JoinParticipant(node, proposer, tasks, locks, quotas);
-        commands = new CommandHandler(node, proposer, outcomes, locks, quotas, coordinator);
-        signals = new SignalHandler(node, proposer, tasks, locks, quotas);
-        timers = new CallTimers(node, proposer, tasks, locks);
+        commands = new CommandHandler(node, proposer, outcomes, locks, quotas, coordinator, releaseWaits);
+        signals = new SignalHandler(node, proposer, tasks, locks, quotas, releaseWaits);
+        timers = new CallTimers(node, proposer, tasks, locks, releaseWaits);
         trunkLegs = new TrunkLegs(node, proposer, tasks, locks);
         legProbes = new LegProbes(node, proposer);
         publisher = new ShardPublisher(
@@ -95,6 +99,14 @@ public final class ShardOwner {
 
     public TrunkLegs getTrunkLegs() {
         return trunkLegs;
+    }
+
+    public void handleTrunkProgress(TrunkProgress progress, ProgressReport report) {
+        proposer.getLiveness().recordProgress(progress);
+        if (report.getSignalAgeMicrosByLegCount() > 0 && report.getRequest().getShard() == state.getShard()) {
+            proposer.getLiveness().recordLegReports(progress.getTrunk(), report);
+            releaseWaits.resumeCall(report.getRequest().getCallId());
+        }
     }
 
     public void handleAttempt(Attempt attempt) {
@@ -145,6 +157,7 @@ public final class ShardOwner {
         tasks.requestRun();
         locks.checkTimeouts(nowMicros);
         quotas.checkTimeouts(nowMicros);
+        releaseWaits.checkTimeouts();
         signals.checkTimeouts(nowMicros);
         coordinator.checkTimeouts(nowMicros);
         participant.sendInquiries(node.settings().tickMicros());
@@ -168,6 +181,7 @@ public final class ShardOwner {
     public void redirectWaitingRequests() {
         coordinator.abortAllJoins();
         locks.resumeAllWaiters();
+        releaseWaits.resumeAllWaiters();
         signals.resumeAllSignals();
         tasks.requestRun();
     }

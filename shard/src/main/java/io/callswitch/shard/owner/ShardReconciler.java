@@ -148,7 +148,8 @@ final class ShardReconciler {
                     || (!continues && request.getEventsLost())) {
                 repairs.add(() -> withdrawCall(published));
             } else if (!continues) {
-                repairs.add(() -> endCall(published));
+                repairs.add(
+                        () -> endCall(published, request.getLastEventMicrosByCallOrDefault(published.getCallId(), 0)));
             }
         }
         for (TransactionId transaction : current.inDoubt) {
@@ -176,13 +177,16 @@ final class ShardReconciler {
     }
 
     /** Hangs up a call from the state that consumers have seen, so its sequence continues and no leg hangs up twice. */
-    private void endCall(CallState published) {
+    private void endCall(CallState published, long lastEventMicros) {
         node.incrementCounter(Name.CALLS_LOST);
         WireCall call = WireCall.encodeState(published);
         removeLock(call);
         proposer.proposeControl(
                 Control.newBuilder().setAdoptedCallNumber(call.getNumber()),
-                CallEngine.endAfterDataLoss(call, proposer::getLastLiveMicros, proposer));
+                CallEngine.endAfterDataLoss(
+                        call,
+                        leg -> Math.max(lastEventMicros, proposer.getLiveness().getLastLiveBeforeRecoveryMicros(leg)),
+                        proposer));
     }
 
     /** Closes a call with no hangup, because lost events may have ended or moved its legs. */

@@ -26,6 +26,7 @@ final class SignalHandler {
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
+    private final ReleaseWaits releaseWaits;
     private final Quotas quotas;
 
     /** Signals that overtook an earlier one, which is usually on its way from the leg's previous call. */
@@ -33,11 +34,18 @@ final class SignalHandler {
 
     private int heldSignalCount;
 
-    SignalHandler(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, Quotas quotas) {
+    SignalHandler(
+            NodeContext node,
+            Proposer proposer,
+            TaskQueue tasks,
+            CallLocks locks,
+            Quotas quotas,
+            ReleaseWaits releaseWaits) {
         this.node = node;
         this.proposer = proposer;
         this.tasks = tasks;
         this.locks = locks;
+        this.releaseWaits = releaseWaits;
         this.quotas = quotas;
     }
 
@@ -109,7 +117,11 @@ final class SignalHandler {
             case SignalResult.Forward(String callId) -> {
                 return callId;
             }
-            case SignalResult.Applied(Transition transition) -> proposeSignal(task, transition);
+            case SignalResult.Applied(Transition transition) -> {
+                if (!releaseWaits.waitForSignals(call, transition.unconfirmedLegs(), task)) {
+                    proposeSignal(task, transition);
+                }
+            }
             case SignalResult.Skipped(Transition transition) -> proposeSignal(task, transition);
             case SignalResult.Duplicate() -> {
                 node.incrementCounter(Name.REPEATED_SIGNALS);

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Keeps the trunks in step with a shard's applied legs: sends directives until acknowledged, and ends lost legs. */
 public final class TrunkLegs {
@@ -27,6 +28,7 @@ public final class TrunkLegs {
     private final TaskQueue tasks;
     private final CallLocks locks;
     private final ShardState state;
+    private final LegLiveness liveness;
 
     /** The newest unacknowledged directive of each leg, least recently sent first. */
     private final LinkedHashMap<String, SentDirective> directivesByLeg = new LinkedHashMap<>();
@@ -43,6 +45,7 @@ public final class TrunkLegs {
         this.tasks = tasks;
         this.locks = locks;
         this.state = proposer.getAppliedState();
+        this.liveness = proposer.getLiveness();
     }
 
     /** Sends the directive of every live leg, and every unacknowledged release, to the trunks that match. */
@@ -83,25 +86,35 @@ public final class TrunkLegs {
         } else if (isTrunkAhead(sent.directive(), ack)) {
             proposeEnd(
                     sent.directive().callNumber(),
-                    call -> CallEngine.endAfterDataLoss(call, proposer::getLastLiveMicros, proposer),
+                    call -> CallEngine.endAfterDataLoss(call, liveness::getLastLiveBeforeRecoveryMicros, proposer),
                     Name.CALLS_LOST);
             return;
         } else if (ack.getLegUnknown()) {
             // The directive stays unacknowledged, so its resend repeats this if the leg cannot be ended now.
-            endLegs(sent.directive().callNumber(), leg -> leg.hasId(ack.getLegId()));
+            endLegs(
+                    sent.directive().callNumber(),
+                    leg -> leg.hasId(ack.getLegId()),
+                    ack.getLegFinished() ? liveness::getLastLiveBeforeRecoveryMicros : liveness::getLastLiveMicros);
             return;
         }
         directivesByLeg.remove(ack.getLegId());
     }
 
-    /** Proposes the end of each leg of {@code trunk}, and returns whether none is left in the applied state. */
-    public boolean endLegsOfTrunk(String trunk) {
+    /**
+     * Proposes the end of each leg of {@code trunk}, and returns whether the applied state has none left to end.
+     *
+     * @param includesRinging whether to end the calls in which a phone of that trunk may have been answered unnoticed
+     */
+    public boolean endLegsOfTrunk(String trunk, boolean includesRinging) {
         Predicate<WireLeg> isLost = leg -> leg.getTrunk().equals(trunk);
+        Predicate<WireLeg> isRinging = isLost.and(leg -> !leg.isAnswered() && liveness.mayHavePhone(leg));
         boolean complete = true;
         for (CallRecord call : state.getCalls().getActiveCalls()) {
-            if (call.wrapState().getLegs().stream().anyMatch(isLost)) {
+            List<WireLeg> legs = call.wrapState().getLegs();
+            if (legs.stream().anyMatch(isLost)
+                    && (includesRinging || legs.stream().noneMatch(isRinging))) {
                 complete = false;
-                endLegs(call.getNumber(), isLost);
+                endLegs(call.getNumber(), isLost, liveness::getLastLiveMicros);
             }
         }
         return complete;
@@ -161,17 +174,20 @@ public final class TrunkLegs {
         if (proposer.isRecovering()) {
             return;
         }
+        if (!node.trunks().sendDirective(directive.trunk(), directive.encoded())) {
+            directivesByLeg.remove(directive.legId());
+            return;
+        }
         directivesByLeg.putLast(
                 directive.legId(),
                 new SentDirective(
                         directive, node.getMonotonicMicros() + node.settings().resendMicros()));
-        node.trunks().sendDirective(directive.trunk(), directive.encoded());
     }
 
-    private void endLegs(long callNumber, Predicate<WireLeg> isLost) {
+    private void endLegs(long callNumber, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros) {
         proposeEnd(
                 callNumber,
-                call -> CallEngine.endLostLegs(call, isLost, proposer::getLastLiveMicros, proposer),
+                call -> CallEngine.endLostLegs(call, isLost, getLastLiveMicros, proposer),
                 Name.LOST_LEG_ENTRIES);
     }
 

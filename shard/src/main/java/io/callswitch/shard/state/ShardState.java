@@ -38,6 +38,7 @@ public final class ShardState {
     private final Long2ObjectMap<Lock> locks = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
     private final PendingReleases releases = new PendingReleases();
+    private final TrunkProgressTable trunkProgress = new TrunkProgressTable();
     private final ShardGenerations generations = new ShardGenerations();
     private Backlog backlog = new Backlog(0);
 
@@ -64,6 +65,7 @@ public final class ShardState {
         snapshot.getLocksList().forEach(lock -> state.locks.put(lock.getCallNumber(), lock));
         snapshot.getDecisionsList().forEach(decision -> state.decisions.put(decision.getTransaction(), decision));
         snapshot.getReleasesList().forEach(state.releases::restoreRelease);
+        snapshot.getTrunkProgressList().forEach(state.trunkProgress::putRecord);
         state.oldestRecordMicros = 0;
         state.expireRecords();
         return state;
@@ -78,6 +80,7 @@ public final class ShardState {
                 .addAllLocks(locks.values())
                 .addAllDecisions(decisions.values())
                 .addAllReleases(releases.encodeReleases())
+                .addAllTrunkProgress(trunkProgress.listRecords())
                 .build();
         var parts = List.of(calls.captureSnapshot(), legLocations.captureSnapshot(), creations.captureSnapshot());
         return () -> {
@@ -146,6 +149,10 @@ public final class ShardState {
         return Collections.unmodifiableCollection(decisions.values());
     }
 
+    public TrunkProgressTable getTrunkProgress() {
+        return trunkProgress;
+    }
+
     public PendingReleases getReleases() {
         return releases;
     }
@@ -186,6 +193,7 @@ public final class ShardState {
             Cleanup cleanup = entry.parseField(ShardEntry.CLEANUP_FIELD_NUMBER, Cleanup.parser());
             cleanup.getFinishedTransactionsList().forEach(decisions::remove);
             cleanup.getExpiredLegsList().forEach(legLocations::removeLeg);
+            cleanup.getTrunkProgressList().forEach(trunkProgress::putRecord);
         }
         backlog.addEntry(index, entry);
     }

@@ -2,10 +2,14 @@ package io.callswitch.shard.trunk;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.DirectiveContext;
+import io.callswitch.protocol.proto.ProgressReport;
+import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.ShardOwnership;
 import io.callswitch.protocol.proto.Signal;
@@ -16,13 +20,16 @@ import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Outbox;
 import io.callswitch.shard.routing.RequestRouter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +39,16 @@ import org.jspecify.annotations.Nullable;
 public final class TrunkEndpoint {
     public static final Channel<TrunkMessage> CHANNEL = new Channel<>(Channel.Id.TRUNK, TrunkMessage.parser());
 
-    /** Two and a half heartbeat intervals. */
-    private static final long LINK_TIMEOUT_MICROS = 2_500_000;
+    /** The link's timeout, plus the time to find a relay. A trunk that is silent for longer gets no directives. */
+    public static final long REACHABILITY_TIMEOUT_MICROS = 3_500_000;
+
+    private static final long PROGRESS_INTERVAL_MICROS = 200_000;
+
+    /** A ringing phone may have been answered during a cut, so its call waits for this many trunk timeouts. */
+    private static final int UNANSWERED_TIMEOUT_COUNT = 3;
 
     private final String nodeId;
+    private final Scheduler scheduler;
     private final Network network;
     private final Replication replication;
     private final ClusterView cluster;
@@ -48,6 +61,10 @@ public final class TrunkEndpoint {
     /** The trunks that have been heard from or have had a directive, until they time out. */
     private final Map<String, Trunk> trunks = new LinkedHashMap<>();
 
+    /** The time online since this node could last reach a trunk that is not in {@link #trunks}. */
+    private long otherTrunksSilentMicros;
+
+    private long progressRequestAgeMicros;
     private long timeoutCount;
     private long reconciliationCount;
     private long relayedDirectiveCount;
@@ -60,6 +77,7 @@ public final class TrunkEndpoint {
             ShardSettings settings,
             Owners owners) {
         this.nodeId = environment.nodeId();
+        this.scheduler = environment.scheduler();
         this.replication = replication;
         this.network = environment.network();
         this.cluster = cluster;
@@ -102,20 +120,71 @@ public final class TrunkEndpoint {
                         () -> relayedDirectiveCount);
     }
 
-    /** Sends an encoded directive, or drops it if its trunk cannot take it now. */
-    public void sendDirective(String trunkName, ByteString directive) {
+    /** Sends an encoded directive, which may be lost. Returns false if the trunk is unreachable, and so is reconciled on its return. */
+    public boolean sendDirective(String trunkName, ByteString directive) {
         Trunk trunk = getTrunk(trunkName);
+        if (!trunk.isReachable()) {
+            trunk.heartbeat = null;
+            return false;
+        }
         if (trunk.relayNodeId != null && !trunk.isLinked()) {
             relayedDirectiveCount++;
             relayMessage(trunk.relayNodeId, trunk, TrunkMessage.newBuilder().addDirectives(directive));
         } else {
             sendOverLink(trunk, directive);
         }
+        return true;
+    }
+
+    /** Asks the trunk for a report, which {@link Owners#handleProgress} receives unless a message is lost. */
+    public void requestProgress(String trunkName, ProgressRequest.Builder builder) {
+        Trunk trunk = getTrunk(trunkName);
+        ProgressRequest request = builder.setNodeId(nodeId)
+                .setTimeMicros(replication.getClusterTimeMicros())
+                .build();
+        if (trunk.isLinked()) {
+            sendOverLink(trunk, request);
+        } else if (trunk.isReachable()) {
+            relayMessage(trunk.relayNodeId, trunk, TrunkMessage.newBuilder().addProgressRequests(request));
+        }
+    }
+
+    public boolean isReachable(String trunkName) {
+        return getTrunk(trunkName).isReachable();
+    }
+
+    /** Returns the cluster time after which no directive can have reached the trunk. */
+    public long getContactEndMicros(String trunkName) {
+        return replication.getClusterTimeMicros() - getTrunk(trunkName).getMicrosSinceContact();
+    }
+
+    /** Returns the latest progress of each trunk. */
+    public List<TrunkProgress> listProgress() {
+        return trunks.values().stream()
+                .map(trunk -> trunk.progress)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private void sendOverLink(Trunk trunk, ByteString directive) {
+        if (!network.isWritable(trunk.peerId)) {
+            return;
+        }
+        TrunkMessage.Builder message =
+                outbox.getBuilder(trunk.peerId, directive.size()).addDirectives(directive);
+        if (!message.hasDirectiveContext()) {
+            long timeMicros = replication.getClusterTimeMicros();
+            message.setDirectiveContext(DirectiveContext.newBuilder()
+                    .setTimeMicros(timeMicros)
+                    .setInstanceId(trunk.instanceId)
+                    .setPreviousContactEndMicros(
+                            timeMicros - (scheduler.getMonotonicMicros() - trunk.previousContactEndMicros)));
+        }
+    }
+
+    private void sendOverLink(Trunk trunk, ProgressRequest request) {
         if (network.isWritable(trunk.peerId)) {
-            outbox.getBuilder(trunk.peerId, directive.size()).addDirectives(directive);
+            outbox.getBuilder(trunk.peerId, request.getSerializedSize()).addProgressRequests(request);
         }
     }
 
@@ -126,16 +195,37 @@ public final class TrunkEndpoint {
 
     /** Runs once a tick. Silence is counted in ticks while online, so that this node's own pause or isolation ends no leg. */
     public void checkTimeouts() {
+        otherTrunksSilentMicros = cluster.isOnline() ? otherTrunksSilentMicros + settings.tickMicros() : 0;
+        progressRequestAgeMicros = (progressRequestAgeMicros + settings.tickMicros()) % PROGRESS_INTERVAL_MICROS;
         for (Trunk trunk : List.copyOf(trunks.values())) {
-            trunk.silentMicros = cluster.isOnline() ? trunk.silentMicros + settings.tickMicros() : 0;
-            if (trunk.silentMicros > settings.trunkTimeoutMicros() && owners.endLegs(trunk.name)) {
-                timeoutCount++;
-                trunks.remove(trunk.name);
+            if (progressRequestAgeMicros < settings.tickMicros()) {
+                requestProgress(trunk.name, ProgressRequest.newBuilder());
+            }
+            if (cluster.isOnline()) {
+                trunk.silentMicros += settings.tickMicros();
+                endLegsIfTimedOut(trunk);
+            } else {
+                trunk.resetSilence();
             }
             trunk.linkSilentMicros += settings.tickMicros();
             if (!trunk.isLinked() && trunk.linkSilentMicros % settings.resendMicros() < settings.tickMicros()) {
                 requestHeartbeat(trunk);
             }
+        }
+    }
+
+    private void endLegsIfTimedOut(Trunk trunk) {
+        int nextCount = trunk.timeoutCount + 1;
+        boolean last = nextCount == UNANSWERED_TIMEOUT_COUNT;
+        if (trunk.silentMicros <= nextCount * cluster.getSettings().getValue(ClusterSetting.TRUNK_TIMEOUT)
+                || !owners.endLegs(trunk.name, last)) {
+            return;
+        }
+        trunk.timeoutCount = nextCount;
+        timeoutCount += nextCount == 1 ? 1 : 0;
+        if (last) {
+            trunks.remove(trunk.name);
+            otherTrunksSilentMicros = Math.clamp(trunk.getMicrosSinceContact(), 0, otherTrunksSilentMicros);
         }
     }
 
@@ -160,12 +250,14 @@ public final class TrunkEndpoint {
             return;
         }
         message.getDirectivesList().forEach(directive -> sendOverLink(trunk, directive));
+        message.getProgressRequestsList().forEach(request -> sendOverLink(trunk, request));
+        message.getProgressReportsList().forEach(report -> handleReport(trunk, report));
         message.getDirectiveAcksList().forEach(ack -> owners.handleAck(trunk.name, ack));
         if (message.getHeartbeatRequested() && trunk.isLinked() && trunk.heartbeat != null) {
             relayMessage(senderId, trunk, TrunkMessage.newBuilder().setHeartbeat(trunk.heartbeat));
         }
         if (message.hasHeartbeat() && !trunk.isLinked()) {
-            trunk.silentMicros = 0;
+            trunk.recordMessage(message.getHeartbeat().getInstanceId(), scheduler.getMonotonicMicros());
             trunk.relayNodeId = senderId;
             reconcileIfRestarted(trunk, message.getHeartbeat());
         }
@@ -177,8 +269,9 @@ public final class TrunkEndpoint {
             return;
         }
         Trunk trunk = getTrunk(Trunks.toTrunkName(senderId));
-        trunk.silentMicros = 0;
+        trunk.recordMessage(message.getHeartbeat().getInstanceId(), scheduler.getMonotonicMicros());
         trunk.linkSilentMicros = 0;
+        message.getProgressReportsList().forEach(report -> handleReport(trunk, report));
         for (Signal signal : message.getSignalsList()) {
             signals.handleSignal(trunk.name, trunk.peerId, signal);
         }
@@ -195,6 +288,21 @@ public final class TrunkEndpoint {
         if (message.hasHeartbeat()) {
             handleHeartbeat(trunk, message.getHeartbeat());
         }
+    }
+
+    private void handleReport(Trunk trunk, ProgressReport report) {
+        ProgressRequest request = report.getRequest();
+        if (!request.getNodeId().equals(nodeId)) {
+            relayMessage(request.getNodeId(), trunk, TrunkMessage.newBuilder().addProgressReports(report));
+            return;
+        }
+        trunk.progress = TrunkProgress.newBuilder()
+                .setTrunk(trunk.name)
+                .setInstanceId(report.getInstanceId())
+                .setStartedAtMicros(request.getTimeMicros() - report.getUptimeMicros())
+                .setConfirmedThroughMicros(request.getTimeMicros() - report.getSignalAgeMicros())
+                .build();
+        owners.handleProgress(trunk.progress, report);
     }
 
     private void reconcileIfRestarted(Trunk trunk, TrunkHeartbeat heartbeat) {
@@ -223,7 +331,7 @@ public final class TrunkEndpoint {
     }
 
     private Trunk getTrunk(String name) {
-        return trunks.computeIfAbsent(name, Trunk::new);
+        return trunks.computeIfAbsent(name, _ -> new Trunk(name, otherTrunksSilentMicros));
     }
 
     /** The node's shard owners. */
@@ -238,37 +346,9 @@ public final class TrunkEndpoint {
         /** Resends every directive of {@code trunk}. */
         void reconcileLegs(String trunk);
 
-        /** Ends the legs of {@code trunk}, and returns whether none is left. */
-        boolean endLegs(String trunk);
-    }
+        void handleProgress(TrunkProgress progress, ProgressReport report);
 
-    private static final class Trunk {
-        final String name;
-        final String peerId;
-
-        /** The time since the last message from the trunk, direct or relayed. */
-        long silentMicros;
-
-        /** The time since the last direct message. */
-        long linkSilentMicros = LINK_TIMEOUT_MICROS;
-
-        /** The last node that relayed a heartbeat. */
-        @Nullable
-        String relayNodeId;
-
-        List<ClusterNode> announcedNodes = List.of();
-
-        /** The last heartbeat on the current connection. */
-        @Nullable
-        TrunkHeartbeat heartbeat;
-
-        Trunk(String name) {
-            this.name = name;
-            this.peerId = Trunks.toPeerId(name);
-        }
-
-        boolean isLinked() {
-            return linkSilentMicros < LINK_TIMEOUT_MICROS;
-        }
+        /** Ends the legs of {@code trunk}, and returns whether that is done. A call that rings is ended only if {@code includesRinging}. */
+        boolean endLegs(String trunk, boolean includesRinging);
     }
 }

@@ -114,7 +114,7 @@ public final class SimulatedPhones {
                         phone.legId(),
                         phone.answeredAtMicros(),
                         phone.hungUpAtMicros(),
-                        /* releasedAtMicros= */ 0,
+                        phone.releasedAtMicros(),
                         phone.playbackIds()));
             }
         }

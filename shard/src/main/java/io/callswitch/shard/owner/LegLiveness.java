@@ -1,0 +1,101 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.WireLeg;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.ProgressReport;
+import io.callswitch.shard.proto.TrunkProgress;
+import io.callswitch.shard.state.TrunkProgressTable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * When each leg of a shard was last known to be live. If its trunk had no unconfirmed hangup at some time, and the shard
+ * has applied none, the phone had not hung up by then.
+ */
+final class LegLiveness {
+    private static final long SAVE_INTERVAL_MICROS = 1_000_000;
+    private static final long LEG_REPORT_LIFETIME_MICROS = 2_000_000;
+
+    private final NodeContext node;
+    private final long generation;
+    private final TrunkProgressTable table = new TrunkProgressTable();
+    private final Map<String, TrunkProgress> unsavedByTrunk = new LinkedHashMap<>();
+
+    /** Oldest first. */
+    private final SequencedMap<LegKey, LegReport> legReports = new LinkedHashMap<>();
+
+    private long saveAtMicros = Long.MIN_VALUE;
+
+    LegLiveness(NodeContext node, TrunkProgressTable saved, long generation) {
+        this.node = node;
+        this.generation = generation;
+        saved.listRecords().forEach(table::putRecord);
+        node.trunks().listProgress().forEach(this::recordProgress);
+    }
+
+    void recordProgress(TrunkProgress reported) {
+        TrunkProgress progress = reported.toBuilder().setGeneration(generation).build();
+        TrunkProgress previous = table.findPrevious(progress);
+        if (previous == null) {
+            saveAtMicros = Long.MIN_VALUE;
+        } else if (progress.getConfirmedThroughMicros() < previous.getConfirmedThroughMicros()
+                && previous.getConfirmedThroughMicros() <= node.getWallMicros()) {
+            // An earlier time replaces a later one only after the cluster's clock has moved back.
+            return;
+        }
+        table.putRecord(progress);
+        unsavedByTrunk.put(progress.getTrunk(), progress);
+    }
+
+    void recordLegReports(String trunk, ProgressReport report) {
+        long nowMicros = node.getMonotonicMicros();
+        while (!legReports.isEmpty() && legReports.firstEntry().getValue().expiresAtMicros() <= nowMicros) {
+            legReports.pollFirstEntry();
+        }
+        report.getSignalAgeMicrosByLegMap()
+                .forEach((legId, ageMicros) -> legReports.putLast(
+                        new LegKey(trunk, legId),
+                        new LegReport(
+                                report.getRequest().getTimeMicros() - ageMicros,
+                                nowMicros + LEG_REPORT_LIFETIME_MICROS)));
+    }
+
+    /** The manual trunk has no phone that could hold a signal back. */
+    long getLastLiveMicros(WireLeg leg) {
+        if (leg.getTrunk().equals(Trunks.MANUAL)) {
+            return Long.MAX_VALUE;
+        }
+        LegReport report = legReports.get(new LegKey(leg.getTrunk(), leg.getLegId()));
+        return Math.max(
+                table.getConfirmedThroughMicros(leg, generation), report == null ? 0 : report.confirmedThroughMicros());
+    }
+
+    /** Ignores the reports since the last recovery, which may have lost a hangup that the trunk counts as confirmed. */
+    long getLastLiveBeforeRecoveryMicros(WireLeg leg) {
+        return table.getConfirmedThroughMicros(leg, generation - 1);
+    }
+
+    /** Returns whether a directive of {@code leg} may have reached its trunk. */
+    boolean mayHavePhone(WireLeg leg) {
+        return leg.getLastSignalSequence() > 0
+                || leg.getLastActivityMicros() <= node.trunks().getContactEndMicros(leg.getTrunk());
+    }
+
+    boolean needsSave() {
+        return !unsavedByTrunk.isEmpty() && node.getMonotonicMicros() >= saveAtMicros;
+    }
+
+    /** Returns the records for the next entry, with which an estimate survives a restart of every node. */
+    List<TrunkProgress> takeUnsavedRecords() {
+        List<TrunkProgress> records = List.copyOf(unsavedByTrunk.values());
+        unsavedByTrunk.clear();
+        saveAtMicros = node.getMonotonicMicros() + SAVE_INTERVAL_MICROS;
+        return records;
+    }
+
+    private record LegKey(String trunk, String legId) {}
+
+    private record LegReport(long confirmedThroughMicros, long expiresAtMicros) {}
+}

@@ -1,0 +1,86 @@
+package io.callswitch.shard.trunk;
+
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.TrunkHeartbeat;
+import io.callswitch.shard.proto.TrunkProgress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one switch node knows of one trunk. Durations are counted in ticks, so they exclude the node's own pauses. */
+final class Trunk {
+    /** Two and a half heartbeat intervals. */
+    private static final long LINK_TIMEOUT_MICROS = 2_500_000;
+
+    final String name;
+    final String peerId;
+
+    /** The time online since the last message from the trunk, direct or relayed, or else since its first directive. */
+    long silentMicros;
+
+    /** The time since the last direct message. */
+    long linkSilentMicros = LINK_TIMEOUT_MICROS;
+
+    /** The time online without contact before {@link #silentMicros} started, or -1 once the trunk has sent a message. */
+    long initialSilentMicros;
+
+    /** The number of timeouts that have ended legs during the current silence. */
+    int timeoutCount;
+
+    /** The last node that relayed a heartbeat. */
+    @Nullable
+    String relayNodeId;
+
+    List<ClusterNode> announcedNodes = List.of();
+
+    /** The last heartbeat, or null if directives may have been dropped since. */
+    @Nullable
+    TrunkHeartbeat heartbeat;
+
+    @Nullable
+    TrunkProgress progress;
+
+    long instanceId;
+
+    /** The monotonic time after which no directive can have reached a process before {@link #instanceId}. */
+    long previousContactEndMicros;
+
+    Trunk(String name, long initialSilentMicros) {
+        this.name = name;
+        this.peerId = Trunks.toPeerId(name);
+        this.initialSilentMicros = initialSilentMicros;
+    }
+
+    boolean isLinked() {
+        return linkSilentMicros < LINK_TIMEOUT_MICROS;
+    }
+
+    boolean hasSentMessage() {
+        return initialSilentMicros < 0;
+    }
+
+    boolean isReachable() {
+        return initialSilentMicros + silentMicros < TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS;
+    }
+
+    /** Returns the time since a directive could last reach the trunk, which is negative while one still can. */
+    long getMicrosSinceContact() {
+        return silentMicros + (hasSentMessage() ? -TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS : initialSilentMicros);
+    }
+
+    /** Records a message at the monotonic time {@code nowMicros}. {@code senderInstanceId} is 0 if it has no heartbeat. */
+    void recordMessage(long senderInstanceId, long nowMicros) {
+        if (senderInstanceId != 0 && senderInstanceId != instanceId) {
+            instanceId = senderInstanceId;
+            previousContactEndMicros = nowMicros - getMicrosSinceContact();
+        }
+        initialSilentMicros = -1;
+        resetSilence();
+    }
+
+    void resetSilence() {
+        initialSilentMicros = Math.min(0, initialSilentMicros);
+        silentMicros = 0;
+        timeoutCount = 0;
+    }
+}

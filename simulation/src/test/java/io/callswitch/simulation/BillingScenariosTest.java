@@ -1,0 +1,202 @@
+package io.callswitch.simulation;
+
+import static io.callswitch.simulation.cluster.SimulationSettings.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Bill;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.simulation.cluster.SimulatedNode;
+import io.callswitch.testkit.MessageInterceptor;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@ValueSource(longs = {1, 2})
+class BillingScenariosTest {
+    private static final String TRUNK_ID = Trunks.toPeerId(Trunks.SIMULATOR);
+
+    @AutoClose
+    private final Scenario scenario;
+
+    BillingScenariosTest(long seed) {
+        scenario = new Scenario(seed);
+        runSeconds(2);
+    }
+
+    @Test
+    void billsSameTimesAfterOutageOfMajority() {
+        CommandResult first = originateCall("talk-5000", "");
+        CommandResult second = originateCall("talk-6000", "");
+        scenario.joinCalls(first.getCallId(), "bridge", second.getCallId());
+        CommandResult early = originateCall("talk-5000", ",'max_duration_ms':15000");
+        CommandResult late = originateCall("talk-30000", ",'max_duration_ms':15000");
+        CommandResult endless = originateCall("100", ",'max_duration_ms':15000");
+        runSeconds(1);
+        List<SimulatedNode> majority = scenario.cluster.getNodes(Role.SWITCH).subList(0, 2);
+
+        majority.forEach(node -> node.getMachine().pause());
+        runSeconds(40);
+        majority.forEach(node -> node.getMachine().resume());
+        runSeconds(5);
+
+        assertBill(first, Reason.HANGUP, 5, false);
+        assertBill(second, Reason.PEER_HANGUP, 5, false);
+        assertBill(early, Reason.HANGUP, 5, false);
+        assertBill(late, Reason.MAX_DURATION, 15, false);
+        assertBill(endless, Reason.MAX_DURATION, 15, false);
+    }
+
+    @Test
+    void appliesEarlierHangupOfPeerFirst() {
+        CommandResult first = originateCall("talk-2000", "");
+        CommandResult second = originateCall("talk-9000", "");
+        scenario.joinCalls(first.getCallId(), "bridge", second.getCallId());
+        runSeconds(1);
+        MessageInterceptor interceptor = envelope -> !(envelope.message() instanceof TrunkMessage message
+                && message.getSignalsList().stream()
+                        .anyMatch(signal -> signal.getLegId().equals(first.getLegId())));
+
+        scenario.simulation.getNetwork().addInterceptor(interceptor);
+        runSeconds(10);
+        scenario.simulation.getNetwork().removeInterceptor(interceptor);
+        runSeconds(2);
+
+        assertBill(first, Reason.HANGUP, 2, false);
+        assertBill(second, Reason.PEER_HANGUP, 2, false);
+    }
+
+    @Test
+    void delaysHangupCommandForEarlierSignalAndEstimatesOnceTrunkIsUnreachable() {
+        CommandResult delayed = originateCall("talk-1200", "");
+        CommandResult estimated = originateCall("talk-7000", "");
+        runSeconds(1);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(2);
+        scenario.client.submitCommand(delayed.getCallId(), scenario.client.parseCommand("{'type':'hangup'}"), _ -> {});
+        runSeconds(0.5);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(2.5);
+
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(20);
+        scenario.sendCommand(estimated.getCallId(), "{'type':'hangup'}");
+
+        assertBill(delayed, Reason.HANGUP, 1.2, false);
+        assertBill(estimated, Reason.HANGUP, 6, true);
+    }
+
+    @Test
+    void billsExactlyWhileSignalOfAnotherLegStaysUnconfirmed() {
+        CommandResult call = originateCall("100", "");
+        CommandResult other = originateCall("100", "");
+        runSeconds(1);
+        var trunk = scenario.phones.getTrunk();
+        scenario.simulation
+                .getNetwork()
+                .addInterceptor(envelope -> !(envelope.message() instanceof TrunkMessage message
+                        && message.getSignalAcksList().stream()
+                                .anyMatch(ack -> ack.getLegId().equals(other.getLegId()))));
+        trunk.sendSignal(
+                Objects.requireNonNull(trunk.getLeg(other.getLegId())),
+                Signal.newBuilder().setType(Signal.Type.HOLD));
+        runSeconds(9);
+
+        scenario.sendCommand(call.getCallId(), "{'type':'hangup'}");
+
+        assertThat(trunk.hasUnconfirmedSignals()).isTrue();
+        assertBill(call, Reason.HANGUP, 10, false);
+    }
+
+    @Test
+    void keepsAnswerAndEstimatesLostLegsThroughLongCutWithoutResends() {
+        CommandResult talking = originateCall("talk-10000", ",'max_duration_ms':30000");
+        CommandResult ringing = originateCall("no-answer", ",'ring_timeout_ms':20000");
+        runSeconds(2);
+        var trunk = scenario.phones.getTrunk();
+        var phone = Objects.requireNonNull(trunk.getLeg(ringing.getLegId()));
+
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(5);
+        trunk.sendSignal(phone, Signal.newBuilder().setType(Signal.Type.ANSWER));
+        runSeconds(30);
+        trunk.sendSignal(phone, Signal.newBuilder().setType(Signal.Type.HANGUP));
+        runSeconds(35);
+        assertThat(scenario.cluster.getNodes(Role.SWITCH))
+                .allMatch(node -> node.getMetric("shard_directive_resends") == 0);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertBill(talking, Reason.TRUNK_LOST, 2, true);
+        assertBill(ringing, Reason.HANGUP, 30, false);
+        assertThat(trunk.getLegs()).isEmpty();
+    }
+
+    @Test
+    void endsQueuedInboundLegOfRestartedTrunkWithoutReplayingDigits() {
+        CommandResult caller = createQueuedCaller();
+        runSeconds(4);
+
+        scenario.phones.restartProcess();
+        runSeconds(2);
+
+        assertBill(caller, Reason.TRUNK_LOST, 4, true);
+        assertThat(scenario.phones.getTrunk().getLegs()).isEmpty();
+    }
+
+    @Test
+    void estimatesEndFromLogAfterRestartOfTrunkAndEveryNode() {
+        CommandResult caller = createQueuedCaller();
+        runSeconds(30);
+
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(10);
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        scenario.cluster.getNodes().forEach(SimulatedNode::startIfStopped);
+        scenario.phones.restartProcess();
+        scenario.simulation.getNetwork().heal();
+        runSeconds(10);
+
+        assertBill(caller, Reason.TRUNK_LOST, 30, true);
+    }
+
+    private CommandResult createQueuedCaller() {
+        CommandResult caller = scenario.sendCommand("", "{'type':'incoming','to':'800'}");
+        scenario.sendLegCommand(caller.getCallId(), "answer", caller.getLegId());
+        scenario.sendCommand(
+                caller.getCallId(), "{'type':'send_dtmf','digits':'42','leg_id':'" + caller.getLegId() + "'}");
+        scenario.sendCommand(caller.getCallId(), "{'type':'enqueue','queue':'sales'}");
+        return caller;
+    }
+
+    private CommandResult originateCall(String number, String fields) {
+        return scenario.sendCommand("", "{'type':'originate','to':'" + number + "'" + fields + "}");
+    }
+
+    private void runSeconds(double seconds) {
+        scenario.simulation.runFor((long) (seconds * SECOND_MICROS));
+    }
+
+    private void assertBill(CommandResult leg, Reason reason, double talkSeconds, boolean estimated) {
+        Event hangup = scenario.getEvents(EventType.LEG_HANGUP).stream()
+                .filter(event -> event.getLegId().equals(leg.getLegId()))
+                .findFirst()
+                .orElseThrow();
+        Bill bill = hangup.getBill();
+        assertThat(hangup.getReason()).isEqualTo(reason);
+        assertThat((bill.getEndedAtMicros() - bill.getLeg().getAnsweredAtMicros()) / 1e6)
+                .isCloseTo(talkSeconds, within(0.5));
+        assertThat(bill.getEstimated()).isEqualTo(estimated);
+    }
+}
