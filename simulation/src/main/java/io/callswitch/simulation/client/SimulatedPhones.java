@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The production phone simulator on a machine of its own, with its signals and phone records passed to the checker. */
 public final class SimulatedPhones {
     private static final TrunkSettings SETTINGS = TrunkSettings.createDefault().withProbeIntervalMicros(10_000_000);
+    private static final long MAX_CLUSTER_TIME_ERROR_MICROS = 300_000;
 
     private final SimulatedCluster cluster;
     private final Checker checker;
@@ -38,12 +39,22 @@ public final class SimulatedPhones {
     private final Set<String> directedLegIds = new HashSet<>();
     private TrunkClient trunk;
 
+    /** Set once so many clocks were wrong that their median was, after which no bill's time is compared with a phone's clock. */
+    private boolean clusterTimeWrong;
+
     /** If the phones are {@code restartable}, a signal is recorded once it is confirmed, and otherwise when it is sent. */
     public SimulatedPhones(SimulatedCluster cluster, boolean restartable) {
         this.cluster = cluster;
         this.checker = cluster.getChecker();
         this.machine = cluster.getSimulation().addMachine(Trunks.toPeerId(Trunks.SIMULATOR));
         this.restartable = restartable;
+        cluster.getSimulation().getNetwork().addInterceptor(envelope -> {
+            if (envelope.message() instanceof TrunkMessage message && message.hasDirectiveContext()) {
+                long errorMicros = message.getDirectiveContext().getTimeMicros() - machine.getWallMicros();
+                clusterTimeWrong |= Math.abs(errorMicros) > MAX_CLUSTER_TIME_ERROR_MICROS;
+            }
+            return true;
+        });
         if (!restartable) {
             cluster.getSimulation().getNetwork().addInterceptor(envelope -> {
                 if (envelope.message() instanceof TrunkMessage message) {
@@ -114,7 +125,7 @@ public final class SimulatedPhones {
                         phone.legId(),
                         phone.answeredAtMicros(),
                         phone.hungUpAtMicros(),
-                        phone.releasedAtMicros(),
+                        clusterTimeWrong ? 0 : phone.releasedAtMicros(),
                         phone.playbackIds()));
             }
         }
