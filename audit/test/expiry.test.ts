@@ -4,12 +4,12 @@ import { waitUntil } from "../src/wait.js";
 import { Application, assertProblem } from "./support/application.js";
 import { Cluster } from "./support/cluster.js";
 
-const RETENTION_SETTINGS = ["settings.feed.retention_micros", "settings.shard.retention.outcome_micros"];
+const RETENTION_SETTINGS = ["cluster_settings.event_retention", "cluster_settings.request_id_lifetime"];
 
 test("expired outcomes and events are 410, and retention waits for a subscription", async (context) => {
   const cluster = new Cluster();
   context.after(() => cluster.remove());
-  await cluster.start(...RETENTION_SETTINGS.map((key) => `--set=${key}=1000000`));
+  await cluster.start(...RETENTION_SETTINGS.map((key) => `--set=${key}=1s`));
   const api = new Application(cluster);
   const path = "/v1/subscriptions/billing";
   await api.requireSuccess("PUT", path, {});

@@ -273,6 +273,16 @@ test("a healthy cluster has nothing to recover", async () => {
   assert.deepEqual(await http.sendRequest("confirmMove"), { node_ids: [] });
 });
 
+test("a setting changes, and an invalid change is refused", async () => {
+  const parameters = { name: "event_retention" };
+  await http.sendRequest("putSetting", { parameters, body: { value: "36h" } });
+  await http.sendRequest("putSetting", { parameters, body: { value: "36" }, expectedStatus: 400 });
+  await http.sendRequest("putSetting", { parameters: { name: "other" }, body: { value: "1h" }, expectedStatus: 404 });
+
+  const { settings } = await http.sendRequest<api.SettingList>("listSettings");
+  assert.equal(settings.find(({ name }) => name === parameters.name)?.value, "36h");
+});
+
 test("each operation requires the documented scopes", async () => {
   for (const scope of ["events", "commands", "trunk", "metrics"]) {
     const body = { application: "crm", scopes: [scope] };

@@ -12,7 +12,7 @@ tags:
   - {name: calls, description: Commands and signals. Any node forwards them to the call's owner.}
   - {name: events, description: Events with no stored cursor.}
   - {name: subscriptions, description: Events with a cursor that the cluster stores.}
-  - {name: administration, description: Nodes and tokens.}
+  - {name: administration, description: "Nodes, settings and tokens."}
   - {name: node, description: One node's health and API descriptions.}
 paths:
   /v1/calls:
@@ -354,6 +354,33 @@ paths:
         '200':
           description: The nodes that have opened their copies. A copy that is known to be outdated is 409.
           content: {application/json: {schema: {$ref: '#/components/schemas/MovedNodes'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/settings:
+    get:
+      operationId: listSettings
+      summary: List the cluster's settings
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: The settings, as this node knows them.
+          content: {application/json: {schema: {$ref: '#/components/schemas/SettingList'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/settings/{name}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: putSetting
+      summary: Change a setting on every node
+      tags: [administration]
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SettingChange'}}}
+      responses:
+        '200':
+          description: The change is saved.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Setting'}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tokens:
     get:

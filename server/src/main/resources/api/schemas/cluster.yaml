@@ -79,6 +79,31 @@ TokenList:
   required: [tokens]
   properties:
     tokens: {type: array, items: {$ref: '#/components/schemas/Token'}}
+Setting:
+  type: object
+  required: [name, value, default]
+  properties:
+    name: {type: string}
+    value: {type: string}
+    default: {type: string}
+SettingChange:
+  type: object
+  required: [value]
+  additionalProperties: false
+  properties:
+    value:
+      description: A duration such as `48h`, a size such as `64GiB`, an integer, or `unlimited`.
+      type: string
+      minLength: 1
+      maxLength: 64
+SettingList:
+  type: object
+  required: [settings, current]
+  properties:
+    settings: {type: array, items: {$ref: '#/components/schemas/Setting'}}
+    current:
+      description: False while the node does not follow the controller, or the settings are not yet seeded.
+      type: boolean
 RevocationResult:
   type: object
   required: [token_id, result]
