@@ -53,6 +53,11 @@ public final class ConcurrencyLimiter {
         return tasks != null && tasks.waiting.remove(task);
     }
 
+    public int countWaitingTasks(String application) {
+        Tasks tasks = tasksByApplication.get(application);
+        return tasks == null ? 0 : tasks.waiting.size();
+    }
+
     public void startWaitingTasks() {
         List.copyOf(tasksByApplication.keySet()).forEach(this::startTasks);
     }

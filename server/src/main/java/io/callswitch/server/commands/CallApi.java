@@ -23,7 +23,7 @@ import tools.jackson.databind.JsonNode;
  * The call operations in JSON, for both transports. Each method parses and authorizes on the calling thread, where it
  * may throw a {@link io.callswitch.protocol.ProblemException}, and replies on the core thread.
  */
-record CallApi(Scheduler core, CallRequests requests, LatencyHistogram commandLatency) {
+record CallApi(Scheduler core, CallRequests requests, LatencyHistogram commandLatency, CallReadLimiter readLimiter) {
     void createCall(
             Principal principal, JsonNode body, @Nullable String idempotencyKey, Consumer<Result<byte[]>> reply) {
         boolean incoming = "incoming".equals(body.path("type").stringValue(""));
@@ -54,7 +54,10 @@ record CallApi(Scheduler core, CallRequests requests, LatencyHistogram commandLa
 
     void readCall(Principal principal, String callId, Consumer<Result<byte[]>> reply) {
         principal.requireAnyScope(List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN));
-        core.execute(() -> requests.readCall(callId, result -> reply.accept(result.map(CallApi::renderCall))));
+        core.execute(() -> readLimiter.<CallView>submitRead(
+                principal.application(),
+                onRead -> requests.readCall(callId, onRead),
+                result -> reply.accept(result.map(CallApi::renderCall))));
     }
 
     private Consumer<Result<CommandResult>> createTimedRenderer(Command command, Consumer<Result<byte[]>> reply) {

@@ -21,7 +21,7 @@ public final class CommandRoutes {
 
     public CommandRoutes(
             Scheduler core, CallRequests requests, ApplicationQuotas quotas, LatencyHistogram commandLatency) {
-        this.api = new CallApi(core, requests, commandLatency);
+        this.api = new CallApi(core, requests, commandLatency, new CallReadLimiter(core));
         this.quotas = quotas;
     }
 
