@@ -3,7 +3,7 @@ import { after, before, test } from "node:test";
 import type { Snapshot } from "../src/client/model.js";
 import { Application, assertProblem } from "./support/application.js";
 import { Cluster } from "./support/cluster.js";
-import { eraseDisks, recoverNodes } from "./support/recovery.js";
+import { eraseDisks, recoverNodes, waitUntilReplicated } from "./support/recovery.js";
 
 const cluster = new Cluster();
 const api = new Application(cluster);
@@ -16,6 +16,7 @@ test("recovered shards continue the calls that the seed has, and end the others 
   const outcome = await api.runCommand(intact.call_id, dial);
   const outdated = await api.createAnsweredCall();
   await api.waitForJournal(outdated.call_id, "leg.answered");
+  await waitUntilReplicated(cluster, ["switch-1", "switch-2", "switch-3"]);
   await cluster.killNode(cluster.getNode("switch-3"));
   await api.waitForResultEvent(await api.runCommand(outdated.call_id, dial));
   const missing = await api.createCall();
@@ -55,7 +56,7 @@ test("a subscription continues from its cursor through a recovery of the feed", 
   const { call_id } = await api.createCall();
   const path = "/v1/subscriptions/billing";
   await api.requireSuccess("PUT", path, { filter: { call_ids: [call_id] }, start: "earliest" });
-  await api.waitForJournal(call_id, 1);
+  const [first] = await api.waitForJournal(call_id, 1);
 
   await eraseDisks(cluster, ["gateway-2", "gateway-3"]);
   await api.runCommand(call_id, { type: "start_recording" });
@@ -64,7 +65,7 @@ test("a subscription continues from its cursor through a recovery of the feed", 
   });
 
   const last = await api.waitForResultEvent(await api.runCommand(call_id, { type: "stop_recording" }));
-  assert.ok(last.offset > 1e13);
+  assert.ok(last.offset > first!.offset + 1e6);
   const stream = await api.useNode("gateway-2").openStream("websocket", `${path}/events`);
   context.after(() => stream.close());
   assert.deepEqual(

@@ -3,6 +3,22 @@ import { sendRequest } from "../../src/client/http.js";
 import { waitUntil } from "../../src/wait.js";
 import { type Cluster, runCli } from "./cluster.js";
 
+/**
+ * Waits until every replica on the nodes is idle, and so has saved its group's commit index. A reply shows only that a
+ * majority holds an entry, and a seed keeps only the entries that it knows to be committed.
+ */
+export async function waitUntilReplicated(cluster: Cluster, nodeIds: string[]): Promise<void> {
+  async function isIdle(nodeId: string): Promise<boolean> {
+    const headers = { authorization: `Bearer ${cluster.file.token}` };
+    const metrics = await (await fetch(`${cluster.getNode(nodeId).url}/metrics`, { headers })).text();
+    return /^callswitch_replication_active_groups 0(\.0)?$/m.test(metrics);
+  }
+  // In the first pass, a follower may be idle only because its leader's last message has not arrived yet.
+  for (const role of ["leaders", "followers"]) {
+    await waitUntil(`idle ${role}`, async () => (await Promise.all(nodeIds.map(isIdle))).every(Boolean));
+  }
+}
+
 export async function eraseDisks(cluster: Cluster, nodeIds: string[]): Promise<void> {
   const nodes = nodeIds.map((nodeId) => cluster.getNode(nodeId));
   await Promise.all(nodes.map((node) => cluster.killNode(node)));
