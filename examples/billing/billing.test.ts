@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { CallswitchError } from "@callswitch/sdk";
@@ -126,4 +126,60 @@ test("bills equal the phones' own records, although billing and nodes are killed
   assert.deepEqual((await database.query("SELECT leg_id FROM bills WHERE estimated")).rows, []);
   assert.deepEqual(totals.rows, [{ leg_count: legCount, talk_ms: expectedTalkMs }]);
   context.diagnostic(`${legCount} legs, ${expectedTalkMs} ms of talk time, ${killCount} kills of billing`);
+});
+
+test("after a restore of copied data directories, billing fails with cursor_expired and then misses no leg", async (context) => {
+  const postgres = startProcess(["examples/billing/with-postgres", "sleep", "600"]);
+  const DATABASE_URL = await postgres.waitForOutput(/postgresql:\S+(?=\n)/);
+  const database = new pg.Pool({ connectionString: DATABASE_URL });
+  context.after(() => database.end());
+  const dataDirectories = cluster.nodes.map(({ id }) => join(cluster.directory, id, "data"));
+  const legIds: string[] = [];
+  async function runCalls(count: number): Promise<void> {
+    for (let index = 0; index < count; index++) {
+      const { call_id, leg_id } = await client.createCall({ type: "originate", trunk: "manual", to: "200" });
+      await client.sendCommand(call_id, { type: "hangup" });
+      legIds.push(leg_id);
+    }
+  }
+  async function waitForBills(): Promise<void> {
+    await waitUntil(`${legIds.length} legs are billed`, async () => {
+      const { rows } = await database.query<{ leg_count: string }>("SELECT leg_count FROM totals WHERE number = '200'");
+      return Number(rows[0]?.leg_count) === legIds.length;
+    });
+  }
+
+  const billing = startExample("billing", [], { DATABASE_URL });
+  await runCalls(10);
+  for (const { id } of cluster.nodes) cluster.pauseNode(id);
+  for (const directory of dataDirectories) cpSync(directory, `${directory}.copy`, { recursive: true });
+  await Promise.all(cluster.nodes.map(({ id }) => cluster.resumeNode(id)));
+  await runCalls(20);
+  await waitForBills();
+  await billing.kill();
+
+  await Promise.all(cluster.nodes.map(({ id }) => cluster.killNode(id)));
+  for (const directory of dataDirectories) {
+    rmSync(directory, { recursive: true });
+    renameSync(`${directory}.copy`, directory);
+  }
+  async function recoverCluster(): Promise<void> {
+    await waitUntil("every node reports a copy", async () => {
+      const headers = { authorization: `Bearer ${cluster.token}` };
+      const response = await fetch(`${cluster.gatewayUrls[0]}/v1/recovery`, { headers }).catch(() => undefined);
+      const plan = (await response?.json()) as { copied_node_ids?: string[] } | undefined;
+      return plan?.copied_node_ids?.length === cluster.nodes.length;
+    });
+    const connection = [`--url=${cluster.gatewayUrls[0]}`, `--token=${cluster.token}`];
+    execFileSync("./callswitch", ["recover", "--yes", ...connection], { cwd: ROOT_DIRECTORY });
+  }
+  await Promise.all([recoverCluster(), ...cluster.nodes.map(({ id }) => cluster.restartNode(id))]);
+  await runCalls(40);
+
+  const stopped = startExample("billing", [], { DATABASE_URL });
+  await assert.rejects(stopped.waitForOutput(/Billing after/), /cursor_expired/);
+  startExample("billing", ["--after-restore"], { DATABASE_URL });
+  await waitForBills();
+  const { rows } = await database.query<{ leg_id: string }>("SELECT leg_id FROM bills WHERE number = '200'");
+  assert.deepEqual(rows.map((row) => row.leg_id).toSorted(), legIds.toSorted());
 });

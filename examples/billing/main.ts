@@ -7,6 +7,8 @@ const SUBSCRIPTION = "billing";
 const IDLE_SAVE_INTERVAL_MS = 10_000;
 const ADVANCE_OFFSET = "UPDATE progress SET processed_offset = $2 WHERE subscription = $1 AND processed_offset < $2";
 
+// After a restore of the cluster, the stored offset has expired, and legs that are already billed may end again.
+const isAfterRestore = process.argv.includes("--after-restore");
 const client = createClient();
 const database = new pg.Pool({ connectionString: readEnvironmentVariable("DATABASE_URL") });
 await database.query(readFileSync(new URL("schema.sql", import.meta.url), "utf8"));
@@ -15,6 +17,7 @@ const subscription = await client.createSubscription(SUBSCRIPTION, {
   filter: { types: ["leg.hangup"] },
   start: "earliest",
 });
+if (isAfterRestore) await database.query("DELETE FROM progress WHERE subscription = $1", [SUBSCRIPTION]);
 const afterOffset = await loadOffset(subscription.acked_offset);
 const consumer = client.consumeSubscription(SUBSCRIPTION, saveBill, {
   afterOffset,
@@ -44,20 +47,18 @@ async function saveBill(event: CallEvent): Promise<void> {
   await connection.query("BEGIN");
   const { rowCount } = await connection.query(ADVANCE_OFFSET, [SUBSCRIPTION, event.offset]);
   if (rowCount !== 1) throw new Error(`Another instance has already processed offset ${event.offset}`);
-  await connection.query("INSERT INTO bills VALUES ($1, $2, $3, $4, $5, $6)", [
-    event.leg_id,
-    number,
-    ended_at,
-    cause,
-    talk_ms,
-    estimated,
-  ]);
-  await connection.query(
-    `INSERT INTO totals VALUES ($1, 1, $2)
-     ON CONFLICT (number) DO UPDATE SET leg_count = totals.leg_count + 1, talk_ms = totals.talk_ms + $2`,
-    [number, talk_ms],
+  const bill = await connection.query(
+    `INSERT INTO bills VALUES ($1, $2, $3, $4, $5) ${isAfterRestore ? "ON CONFLICT DO NOTHING" : ""}`,
+    [event.leg_id, number, ended_at, cause, talk_ms],
   );
+  if (bill.rowCount === 1) {
+    await connection.query(
+      `INSERT INTO totals VALUES ($1, 1, $2)
+       ON CONFLICT (number) DO UPDATE SET leg_count = totals.leg_count + 1, talk_ms = totals.talk_ms + $2`,
+      [number, talk_ms],
+    );
+  }
   await connection.query("COMMIT");
   connection.release();
-  console.log(`Billed ${event.leg_id}: ${talk_ms} ms`);
+  console.log(bill.rowCount === 1 ? `Billed ${event.leg_id}: ${talk_ms} ms` : `Skipped ${event.leg_id}`);
 }
