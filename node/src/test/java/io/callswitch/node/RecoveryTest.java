@@ -32,6 +32,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
@@ -66,6 +67,35 @@ class RecoveryTest {
         traffic.runActions(100);
         assertThat(getValue(cluster.sendCommand("", originate))).isEqualTo(call);
         traffic.verifyAndEndCalls();
+    }
+
+    /** A follower learns of a commit after the client does, and saves it at its next tick. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "300000, true"})
+    void keepsCallOnlyIfSeedHadSavedItsCommit(long crashDelayMicros, boolean expectedLive) {
+        CommandResult call = traffic.createCall();
+        simulation.runFor(SECOND);
+        String ownerId = cluster.getOwnerId(CallIds.parseShard(call.getCallId()));
+        String seedId = ownerId.equals("switch-3") ? "switch-2" : "switch-3";
+        Command enqueue =
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build();
+        Result<CommandResult> outcome = cluster.sendCommand(call.getCallId(), enqueue);
+        simulation.runFor(crashDelayMicros);
+        simulation.getMachine(seedId).crash();
+        simulation.runFor(SECOND);
+        cluster.loseDisks(cluster.switchIds.stream()
+                .filter(nodeId -> !nodeId.equals(seedId))
+                .toList());
+        cluster.startNode(seedId);
+        cluster.recoverGroups();
+
+        Result<CommandResult> retry = cluster.sendCommand(call.getCallId(), enqueue);
+        if (expectedLive) {
+            assertThat(retry).isEqualTo(outcome);
+        } else {
+            assertThat(getErrorCode(retry)).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        }
+        assertThat(cluster.readLiveCalls("gateway-1")).hasSize(expectedLive ? 1 : 0);
     }
 
     @Test

@@ -1,0 +1,39 @@
+package io.callswitch.feed.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.feed.proto.OffsetBase;
+import io.callswitch.feed.proto.OffsetHistory;
+import io.callswitch.feed.proto.RecoveryStep;
+import io.callswitch.protocol.recovery.Generation;
+import org.junit.jupiter.api.Test;
+
+class OffsetMapTest {
+    private static final long LEGACY_SHIFT = 20_000_000_000_000L;
+    private static final long NOW_MICROS = 1_800_000_000_000_000L;
+
+    @Test
+    void replaysLegacyRecoveryAndTranslatesItsOffsetsAfterNextOne() {
+        var legacyGeneration = new Generation(2);
+        OffsetMap legacy = new OffsetMap(OffsetHistory.getDefaultInstance())
+                .applyEntry(legacyGeneration.getFirstTerm(), FeedEntry.getDefaultInstance(), 10, 100);
+        assertThat(legacy.toPublic(100)).isEqualTo(LEGACY_SHIFT + 100);
+
+        FeedEntry entry = FeedEntry.newBuilder()
+                .addRecoverySteps(RecoveryStep.newBuilder()
+                        .setOffsetBase(OffsetBase.newBuilder()
+                                .setFloorOffset(NOW_MICROS)
+                                .setWallMicros(NOW_MICROS)))
+                .build();
+        OffsetMap current = legacy.applyEntry(
+                legacyGeneration.getNext().getFirstTerm(), entry, LEGACY_SHIFT + 50, LEGACY_SHIFT + 200);
+
+        assertThat(current.translateOffset(100)).isEqualTo(NOW_MICROS + 50);
+        assertThat(current.translateOffset(LEGACY_SHIFT + 200)).isEqualTo(NOW_MICROS + 150);
+        for (long expiredOffset : new long[] {0, 49, 101, LEGACY_SHIFT + 201}) {
+            assertThat(current.translateOffset(expiredOffset)).isLessThan(NOW_MICROS);
+        }
+        assertThat(current.history().getLead()).isEqualTo(150);
+    }
+}
