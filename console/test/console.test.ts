@@ -102,7 +102,7 @@ test("finds a call, and shows its attributes as text, its lineage and its live t
     type: "originate",
     to: "+15550177",
     queue: "sales",
-    attributes: { [MARKUP]: MARKUP },
+    attributes: { [MARKUP]: MARKUP, id: 9007199254740993n },
   });
   const agent = await client.createCall({ type: "originate", to: "2041", agent_id: "a17" });
   const bridged = await client.sendCommand(caller.call_id, { type: "bridge", other_call_id: agent.call_id });
@@ -111,7 +111,12 @@ test("finds a call, and shows its attributes as text, its lineage and its live t
   await page.getByText("Showing 1 of 1,").waitFor();
   await page.getByRole("link", { name: bridged.call_id }).click();
   await getPanel("Attributes").waitFor();
-  assert.deepEqual(await getPanel("Attributes").locator("dt, dd").allTextContents(), [MARKUP, MARKUP]);
+  assert.deepEqual(await getPanel("Attributes").locator("dt, dd").allTextContents(), [
+    MARKUP,
+    MARKUP,
+    "id",
+    "9007199254740993",
+  ]);
   await getRow("call.joined").locator("summary").click();
 
   const { successors = [] } = await client.sendCommand(bridged.call_id, {

@@ -40,7 +40,19 @@ export async function sendRequest(method, path, query = {}) {
     signal: method === "GET" ? AbortSignal.timeout(READ_TIMEOUT_MS) : null,
   });
   if (!response.ok) throw new ApiError(await response.json());
-  return response.json();
+  return JSON.parse(await response.text(), keepExactNumber);
+}
+
+/**
+ * Keeps the text of an attribute's number that has more digits or a larger exponent than a `number` can hold.
+ * @param {string} _key
+ * @param {unknown} value
+ * @param {{source?: string}} [context]
+ */
+function keepExactNumber(_key, value, { source } = {}) {
+  if (typeof value !== "number" || source === undefined) return value;
+  const isInexact = Math.abs(value) > Number.MAX_SAFE_INTEGER || /[1-9](\.?\d){17}|E-\d{3}/.test(source);
+  return isInexact ? /** @type {JSON & {rawJSON(text: string): object}} */ (JSON).rawJSON(source) : value;
 }
 
 export async function fetchMetricsText() {
