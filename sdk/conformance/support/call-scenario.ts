@@ -114,7 +114,7 @@ async function runTransferScenario(control: CallControl): Promise<void> {
     keep_on_failure: true,
   });
   const consultation = await createAgentCall("a1");
-  await control.sendCommand(consultation.call_id, { type: "dial", to: "301", agent_id: "a2" });
+  await control.sendCommand(consultation.call_id, { type: "dial", to: "301", agent_id: "a2", keep_alone: true });
   const transfer = await control.sendCommand(bridge.call_id, {
     type: "attended_transfer",
     other_call_id: consultation.call_id,
