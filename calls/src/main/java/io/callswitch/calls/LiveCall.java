@@ -5,11 +5,11 @@ import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.wire.WireMessage;
 
 /**
- * An active call, with the epoch and owner of its last event.
+ * An active call, with the epoch, owner and time of its last event.
  *
  * @param state an encoded {@link CallState}
  */
-public record LiveCall(ByteString state, long epoch, String owner) {
+public record LiveCall(ByteString state, long epoch, String owner, long timeMicros) {
     public CallState decodeState() {
         return wrapState().parseMessage(CallState.parser());
     }

@@ -28,7 +28,9 @@ public final class LiveCalls {
             calls.remove(event.getSources(index).getCallId());
         }
         if (Calls.isActive(call)) {
-            calls.put(call.getCallId(), new LiveCall(call.toByteString(), event.getEpoch(), event.getOwner()));
+            calls.put(
+                    call.getCallId(),
+                    new LiveCall(call.toByteString(), event.getEpoch(), event.getOwner(), event.getTimeMicros()));
         } else {
             calls.remove(event.getCallId());
         }

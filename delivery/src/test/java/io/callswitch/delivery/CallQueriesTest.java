@@ -108,6 +108,6 @@ class CallQueriesTest {
     }
 
     private static LiveCall createLiveCall(String callId) {
-        return new LiveCall(CallState.newBuilder().setCallId(callId).build().toByteString(), 0, "");
+        return new LiveCall(CallState.newBuilder().setCallId(callId).build().toByteString(), 0, "", 0);
     }
 }

@@ -22,7 +22,7 @@ public final class CallJson {
     private CallJson() {}
 
     public static byte[] renderCall(CallState call, long epoch, String owner) {
-        return renderCall(new LiveCall(call.toByteString(), epoch, owner));
+        return renderCall(new LiveCall(call.toByteString(), epoch, owner, /* timeMicros= */ 0));
     }
 
     public static byte[] renderCall(LiveCall call) {

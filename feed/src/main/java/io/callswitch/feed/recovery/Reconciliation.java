@@ -152,24 +152,28 @@ public final class Reconciliation {
         store.readLiveCalls(Filter.getDefaultInstance(), result -> {
             reading = false;
             if (result instanceof Result.Success<LiveCallsSnapshot>(LiveCallsSnapshot snapshot)) {
-                Map<Integer, List<CallState>> callsByShard = snapshot.calls().stream()
-                        .map(LiveCall::decodeState)
-                        .collect(Collectors.groupingBy(call -> CallIds.parseShard(call.getCallId())));
+                Map<Integer, List<LiveCall>> callsByShard = snapshot.calls().stream()
+                        .collect(Collectors.groupingBy(call ->
+                                CallIds.parseShard(call.wrapState().getString(CallState.CALL_ID_FIELD_NUMBER))));
                 for (int shard = 0; shard < shardCount.getAsInt(); shard++) {
-                    List<CallState> calls = callsByShard.getOrDefault(shard, List.of());
-                    sendToOwner(request.clone()
+                    var repair = request.clone()
                             .setShard(shard)
                             .setPhase(ReconciliationPhase.REPAIR)
-                            .setEventsLost(eventsLost)
-                            .addAllLiveCalls(calls)
-                            .addAllSupersededCallIds(calls.stream()
-                                    .filter(sequencer.getLostSources()::isSuperseded)
-                                    .map(CallState::getCallId)
-                                    .toList()));
+                            .setEventsLost(eventsLost);
+                    callsByShard.getOrDefault(shard, List.of()).forEach(call -> addLiveCall(repair, call));
+                    sendToOwner(repair);
                 }
                 startPass(request.getPassId() + 1);
             }
         });
+    }
+
+    private void addLiveCall(ReconciliationRequest.Builder repair, LiveCall call) {
+        CallState state = call.decodeState();
+        repair.addLiveCalls(state).putLastEventMicrosByCall(state.getCallId(), call.timeMicros());
+        if (sequencer.getLostSources().isSuperseded(state)) {
+            repair.addSupersededCallIds(state.getCallId());
+        }
     }
 
     private void sendRequests(IntPredicate shardFilter) {

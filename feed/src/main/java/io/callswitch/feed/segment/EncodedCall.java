@@ -28,6 +28,7 @@ final class EncodedCall {
     private byte[] buffer = {};
     private int size;
     private long epoch;
+    private long timeMicros;
     private String owner = "";
 
     /** A Bloom filter of every agent id, queue and interaction id that the call has had. */
@@ -41,6 +42,7 @@ final class EncodedCall {
     EncodedCall(StoredCalls.Call stored) {
         setState(stored.getState());
         epoch = stored.getEpoch();
+        timeMicros = stored.getTimeMicros();
         owner = stored.getOwner();
         keyBits = stored.getKeyBits();
     }
@@ -55,6 +57,7 @@ final class EncodedCall {
                                         new WireEvent(event))
                                 .toByteString());
         epoch = event.getLong(Event.EPOCH_FIELD_NUMBER);
+        timeMicros = event.getLong(Event.TIME_MICROS_FIELD_NUMBER);
         if (!event.matchesAscii(Event.OWNER_FIELD_NUMBER, owner)) {
             owner = event.getString(Event.OWNER_FIELD_NUMBER);
         }
@@ -89,7 +92,7 @@ final class EncodedCall {
     /** Returns the call as it is now, for any thread. */
     LiveCall captureCall() {
         shared = true;
-        return new LiveCall(UnsafeByteOperations.unsafeWrap(buffer, 0, size), epoch, owner);
+        return new LiveCall(UnsafeByteOperations.unsafeWrap(buffer, 0, size), epoch, owner, timeMicros);
     }
 
     /** The result is valid only until the next event. */
@@ -97,6 +100,7 @@ final class EncodedCall {
         return StoredCalls.Call.newBuilder()
                 .setState(UnsafeByteOperations.unsafeWrap(buffer, 0, size))
                 .setEpoch(epoch)
+                .setTimeMicros(timeMicros)
                 .setOwner(owner)
                 .setKeyBits(keyBits);
     }
