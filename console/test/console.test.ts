@@ -32,6 +32,7 @@ const getPanel = (name: string) => page.getByRole("region", { name, exact: true 
 const getRow = (text: string) => page.getByRole("row").filter({ has: page.getByText(text, { exact: true }) });
 const getButton = (name: string) => page.getByRole("button", { name, exact: true });
 const openView = (name: string) => page.getByRole("navigation").getByRole("link", { name }).click();
+const getCallCount = async () => (await client.getCluster()).nodes.find(({ id }) => id === "switch-1")!.call_count;
 
 async function signIn(token: string): Promise<void> {
   await page.getByLabel("Token").fill(token);
@@ -177,14 +178,33 @@ test("searches 40,000 calls with a bounded response and page", async () => {
   await getRow("+144439999").waitFor();
 });
 
-test("drains and undrains a node", async () => {
+test("shows a drained node as safe to stop only while it is", async () => {
   await openView("Cluster");
   await getButton("Drain switch-1").click();
-  await page.getByText("switch-1 is drained and safe to stop.").waitFor();
-  const getCallCount = async () => (await client.getCluster()).nodes.find(({ id }) => id === "switch-1")!.call_count;
+  const safeNotice = page.getByText("switch-1 is drained and safe to stop.");
+  await safeNotice.waitFor();
   assert.equal(await getCallCount(), 0);
 
+  cluster.pauseNode("switch-3");
+  await page.getByText("switch-1 is not safe to stop").waitFor();
+  assert.equal(await safeNotice.count(), 0);
+  await cluster.resumeNode("switch-3");
+  await safeNotice.waitFor();
+});
+
+test("marks its content as out of date while the gateway hangs", async () => {
+  cluster.pauseNode(consoleUrl);
+  await page.getByText("Out of date").waitFor();
+  assert.equal(await page.locator("main.stale").count(), 1);
+  assert.equal(await page.getByText("is drained and safe to stop").isVisible(), false);
+});
+
+test("undrains a node", async () => {
+  await cluster.resumeNode(consoleUrl);
+  await page.getByText("Out of date").waitFor({ state: "hidden" });
   await getButton("Undrain switch-1").click();
+  await getButton("Drain switch-1").waitFor();
+  assert.equal(await page.getByText("is drained and safe to stop").count(), 0);
   await waitUntil("switch-1 owns calls again", getCallCount);
 });
 
@@ -200,6 +220,7 @@ test("shows a failed node, and the progress of a drain that it blocks", async ()
 test("reports an unreachable gateway, and recovers with it", async () => {
   await cluster.killNode(consoleUrl);
   await page.getByRole("alert").getByText("The request to this gateway failed").waitFor();
+  assert.ok(await page.getByText("Out of date").isVisible());
   await cluster.restartNode(consoleUrl);
   await page.getByRole("alert").waitFor({ state: "hidden" });
 });

@@ -14,6 +14,7 @@ const STATUS_CLASSES = {
   removing: "warning",
   lagging: "warning",
   offline: "critical",
+  incompatible: "critical",
   unreachable: "critical",
   lost: "critical",
   expired: "critical",

@@ -3,6 +3,7 @@ import { createCallView } from "./call-view.js";
 import { createClusterView } from "./cluster-view.js";
 import { createSearchView } from "./search-view.js";
 import { renderSignIn } from "./sign-in.js";
+import { StalenessIndicator } from "./staleness.js";
 import { createSubscriptionsView } from "./subscriptions-view.js";
 
 /** @typedef {{element: HTMLElement, refreshContent: () => Promise<void>, refreshIntervalMs?: number}} View */
@@ -11,6 +12,7 @@ const DEFAULT_REFRESH_INTERVAL_MS = 1000;
 
 /** One instance, so that the plots keep their history. */
 const clusterView = createClusterView();
+const staleness = new StalenessIndicator(getElement("main"), getElement("#staleness"));
 let viewController = new AbortController();
 
 addEventListener("hashchange", showCurrentView);
@@ -24,12 +26,14 @@ function showCurrentView() {
   getElement("nav").hidden = !hasToken();
   if (!hasToken()) {
     getElement("main").replaceChildren(renderSignIn(showCurrentView));
+    staleness.showView();
     return;
   }
   const [path, query] = (location.hash || "#/").split("?");
   for (const link of getElement("nav").querySelectorAll("a")) link.ariaCurrent = String(link.hash === path);
   const view = selectView(path, new URLSearchParams(query));
   getElement("main").replaceChildren(view.element);
+  staleness.showView(view);
   void refreshUntilAborted(view, viewController.signal);
 }
 
@@ -50,14 +54,18 @@ function selectView(path, query) {
  * @param {AbortSignal} signal
  */
 async function refreshUntilAborted(view, signal) {
+  const intervalMs = view.refreshIntervalMs ?? DEFAULT_REFRESH_INTERVAL_MS;
   while (!signal.aborted) {
     if (!document.hidden) {
+      const startedAtMs = Date.now();
       const error = await view.refreshContent().catch((/** @type {unknown} */ cause) => cause);
       if (signal.aborted) return;
+      if (error) staleness.recordFailure(view);
+      else staleness.recordSuccess(view, startedAtMs, intervalMs);
       if (error instanceof ApiError && error.status === 401) signOut();
       showError(error ? describeError(error) : "");
     }
-    await new Promise((resolve) => setTimeout(resolve, view.refreshIntervalMs ?? DEFAULT_REFRESH_INTERVAL_MS));
+    await new Promise((resolve) => setTimeout(resolve, intervalMs));
   }
 }
 

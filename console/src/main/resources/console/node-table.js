@@ -7,24 +7,30 @@ import { formatCount } from "./format.js";
 /** The nodes, what each owns, and their drains. */
 export class NodeTable {
   #table = createElement("div");
-  #outcome = createElement("p", { class: "notice", role: "status" });
+  #notices = createElement("div", { role: "status" });
+  #failureText = "";
   /** @type {Map<string, ClusterNode>} Each node with an unanswered drain request, as it was before that request. */
   #pendingDrains = new Map();
   /** @type {ClusterStatus | undefined} */
   #status;
-  element = renderPanel("Nodes", this.#table, this.#outcome);
+  element = renderPanel("Nodes", this.#table, this.#notices);
 
   constructor() {
     this.#table.addEventListener("click", ({ target }) => {
       const node = target instanceof HTMLButtonElement && this.#status?.nodes.find(({ id }) => id === target.value);
-      if (node)
-        void (target.name === "drain" ? this.#drainNode(node) : this.#changeNode(node, "undrain", "is undrained."));
+      if (node) void (target.name === "drain" ? this.#drainNode(node) : this.#changeNode(node, "undrain"));
     });
   }
 
   showStatus(status = this.#status) {
     this.#status = status;
-    if (status) updateChildren(this.#table, renderTable(this.#createColumns(status), status.nodes));
+    if (!status) return;
+    updateChildren(this.#table, renderTable(this.#createColumns(status), status.nodes));
+    updateChildren(
+      this.#notices,
+      createElement("p", { class: "notice critical" }, this.#failureText),
+      ...status.nodes.filter((node) => this.#getNodeStatus(node) === "drained").map(renderSafeToStop),
+    );
   }
 
   /**
@@ -37,6 +43,7 @@ export class NodeTable {
       { title: "Node", render: (node) => createElement("strong", { title: node.url }, node.id) },
       { title: "Status", render: (node) => renderStatus(this.#getNodeStatus(node)) },
       { title: "Roles", render: (node) => renderRoles(node, status) },
+      { title: "Version", render: (node) => node.version ?? "" },
       { title: "Failure domain", render: (node) => node.failure_domain ?? "" },
       {
         title: "Owned shards",
@@ -50,7 +57,7 @@ export class NodeTable {
   }
 
   /**
-   * A node reports `drained` once it owns nothing, which can be before it is safe to stop.
+   * A drain of this page lasts until its request is confirmed.
    * @param {ClusterNode} node
    */
   #getNodeStatus(node) {
@@ -82,31 +89,20 @@ export class NodeTable {
     if (!confirm(`Move ${node.call_count} calls and ${node.consumer_count} consumers off ${node.id}?`)) return;
     this.#pendingDrains.set(node.id, node);
     this.showStatus();
-    await this.#changeNode(node, "drain", "is drained and safe to stop.");
+    await this.#changeNode(node, "drain");
     this.#pendingDrains.delete(node.id);
   }
 
   /**
    * @param {ClusterNode} node
    * @param {"drain" | "undrain"} operation
-   * @param {string} successText
    */
-  async #changeNode(node, operation, successText) {
-    this.#showOutcome("", "");
-    await sendRequest("POST", `/v1/nodes/${encodeURIComponent(node.id)}/${operation}`).then(
-      () => this.#showOutcome("healthy", `${node.id} ${successText}`),
-      (error) =>
-        this.#showOutcome("critical", `The ${operation} of ${node.id} did not finish: ${describeError(error)}`),
-    );
-  }
-
-  /**
-   * @param {string} colorClass
-   * @param {string} text
-   */
-  #showOutcome(colorClass, text) {
-    this.#outcome.className = `notice ${colorClass}`;
-    this.#outcome.textContent = text;
+  async #changeNode(node, operation) {
+    this.#failureText = "";
+    await sendRequest("POST", `/v1/nodes/${encodeURIComponent(node.id)}/${operation}`).catch((error) => {
+      this.#failureText = `The ${operation} of ${node.id} did not finish: ${describeError(error)}`;
+      this.showStatus();
+    });
   }
 }
 
@@ -129,6 +125,11 @@ function renderOwnership(node, maxShardCount) {
   if (!node.roles.includes("switch")) return "";
   const bar = createElement("progress", { value: node.owned_shard_count, max: maxShardCount, "aria-hidden": "true" });
   return createElement("span", {}, bar, formatCount(node.owned_shard_count));
+}
+
+/** @param {ClusterNode} node */
+function renderSafeToStop(node) {
+  return createElement("p", { class: "notice healthy current-only" }, `${node.id} is drained and safe to stop.`);
 }
 
 /** @param {ClusterNode} node */
