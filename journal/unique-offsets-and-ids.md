@@ -51,7 +51,8 @@ The recovery's report collector was never given ticks, so one lost report blocke
 ## The audit's 410 for an intact call
 
 `recovery.test.ts` killed the future seed a few requests after the last command of the call that it expected to survive. A reply
-shows only that a majority holds the entry. A follower learns of the commit later, and saves it at its next tick of 100 ms. A seed
+shows only that a majority holds the entry. A follower of an idle group learns of the commit later, and saves it at a tick of 100 ms.
+In the simulation, a seed that was killed 0 to 120 ms after the reply lacked the commit, and one killed after 300 ms had it. A seed
 [keeps only what it knows to be committed](disaster-recovery.md), so the recovery ended the call, and the retry got the documented 410.
 `RecoveryTest.keepsCallOnlyIfSeedHadSavedItsCommit` shows both outcomes. Confirming a command only after all three
 replicas have saved its commit would stop every call when one node fails. So the test was wrong. It now waits until the replicas

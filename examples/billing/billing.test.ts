@@ -55,7 +55,7 @@ async function generateCalls(): Promise<void> {
     joinCalls("bridge", caller.call_id, agent.call_id),
     joinCalls("conference", host.call_id, guest.call_id),
   ]);
-  if (isBridged) peerLegIds.set(agent.leg_id!, caller.leg_id!);
+  if (isBridged) peerLegIds.set(agent.leg_id, caller.leg_id);
 }
 
 /** Returns false if a phone has hung up first. */

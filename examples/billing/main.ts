@@ -48,8 +48,8 @@ async function saveBill(event: CallEvent): Promise<void> {
   const { rowCount } = await connection.query(ADVANCE_OFFSET, [SUBSCRIPTION, event.offset]);
   if (rowCount !== 1) throw new Error(`Another instance has already processed offset ${event.offset}`);
   const bill = await connection.query(
-    `INSERT INTO bills VALUES ($1, $2, $3, $4, $5) ${isAfterRestore ? "ON CONFLICT DO NOTHING" : ""}`,
-    [event.leg_id, number, ended_at, cause, talk_ms],
+    `INSERT INTO bills VALUES ($1, $2, $3, $4, $5, $6) ${isAfterRestore ? "ON CONFLICT DO NOTHING" : ""}`,
+    [event.leg_id, number, ended_at, cause, talk_ms, estimated],
   );
   if (bill.rowCount === 1) {
     await connection.query(

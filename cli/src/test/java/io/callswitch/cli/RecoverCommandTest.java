@@ -54,6 +54,8 @@ class RecoverCommandTest {
                 await().atMost(TIMEOUT)
                         .until(() -> runCommand("journal", id).output().contains("call.created"));
             }
+            assertThat(runCommand("recover", "--moved").output()).contains("No running node waits");
+            assertThat(runCommand("recover", "--force").errors()).contains("Nothing was changed", "--force");
             assertThat(runCommand("drain", "switch-3").status()).isZero();
             assertThat(runCommand("recover").status()).isZero();
         }

@@ -21,7 +21,7 @@ class OrderCheckerTest {
     void acceptsAJoinAfterItsSource() {
         checkJoin(1);
 
-        assertThat(checker.getLastOffset()).isEqualTo(2);
+        assertThat(checker.getEventCount()).isEqualTo(2);
         assertThat(checker.takeLatencies().getTotalCount()).isEqualTo(2);
     }
 
