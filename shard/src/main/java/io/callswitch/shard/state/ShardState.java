@@ -53,7 +53,7 @@ public final class ShardState {
     }
 
     public static ShardState restoreSnapshot(int shard, ShardSettings.Retention retention, ByteString content) {
-        ShardSnapshot snapshot = Messages.parseMessage(ShardSnapshot.parser(), content);
+        ShardSnapshot snapshot = Messages.parseKnownMessage(ShardSnapshot.parser(), content);
         ShardFormat.requireFormatVersion(snapshot.getFormatVersion());
         var state = new ShardState(shard, retention);
         state.clock.restoreSnapshot(snapshot);
@@ -178,6 +178,7 @@ public final class ShardState {
         if (entry.hasField(ShardEntry.OUTCOME_FIELD_NUMBER)) {
             WireMessage saved =
                     entry.getMessage(ShardEntry.OUTCOME_FIELD_NUMBER, SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER);
+            WireEntry.requireKnownFields("SavedOutcome", saved);
             applicationKey = (int) saved.getLong(SavedOutcome.APPLICATION_KEY_FIELD_NUMBER);
             addOutcome(saved, applicationKey);
         }
@@ -190,7 +191,8 @@ public final class ShardState {
             releases.removeAcknowledgedReleases(entry);
         }
         if (entry.hasField(ShardEntry.CLEANUP_FIELD_NUMBER)) {
-            Cleanup cleanup = entry.parseField(ShardEntry.CLEANUP_FIELD_NUMBER, Cleanup.parser());
+            Cleanup cleanup =
+                    Messages.requireKnownFields(entry.parseField(ShardEntry.CLEANUP_FIELD_NUMBER, Cleanup.parser()));
             cleanup.getFinishedTransactionsList().forEach(decisions::remove);
             cleanup.getExpiredLegsList().forEach(legLocations::removeLeg);
             cleanup.getTrunkProgressList().forEach(trunkProgress::putRecord);
@@ -256,7 +258,7 @@ public final class ShardState {
         List<WireMessage> changes = entry.listMessages(ShardEntry.CHANGES_FIELD_NUMBER, CallRecord.LAST_CHANGE_FIELD);
         CallOrigin origin = createOrigin(changes, entry.getControl(), applicationKey);
         for (int index = 0; index < changes.size(); index++) {
-            WireMessage change = changes.get(index);
+            WireMessage change = WireEntry.requireKnownFields("CallChange", changes.get(index));
             CallRecord call = change.hasField(CallChange.CREATED_FIELD_NUMBER)
                     ? addCall(change, origin, applicationKey)
                     : changeCall(change, applicationKey);

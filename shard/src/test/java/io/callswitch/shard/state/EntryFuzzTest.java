@@ -1,16 +1,23 @@
 package io.callswitch.shard.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.proto.CallChange;
+import io.callswitch.shard.proto.Cleanup;
 import io.callswitch.shard.proto.Control;
+import io.callswitch.shard.proto.SavedOutcome;
+import io.callswitch.shard.proto.ShardEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,6 +68,23 @@ class EntryFuzzTest implements CallContext {
             }
         }
         assertThat(rejectionCount).isBetween(5000, 45_000);
+    }
+
+    @Test
+    void refusesAnUnknownFieldInAnyPartOfAnEntry() throws InvalidProtocolBufferException {
+        ByteString field = WireWriter.wrapField(99, ByteString.copyFromUtf8("new"));
+        ShardEntry entry = ShardEntry.parseFrom(createEntries().getFirst());
+        for (ShardEntry.Builder extended : List.of(
+                entry.toBuilder().mergeFrom(field),
+                entry.toBuilder().setControl(Control.parseFrom(field)),
+                entry.toBuilder().setCleanup(Cleanup.parseFrom(field)),
+                entry.toBuilder().mergeOutcome(SavedOutcome.parseFrom(field)),
+                entry.toBuilder().addChanges(CallChange.parseFrom(field)))) {
+            var state = new ShardState(0, ShardSettings.createDefault().retention());
+            assertThatThrownBy(() -> state.applyEntry(
+                            1, WireEntry.wrapPayload(extended.build().toByteString())))
+                    .hasMessageContaining("has field 99");
+        }
     }
 
     private static void mutateBytes(byte[] bytes, Random random) {
