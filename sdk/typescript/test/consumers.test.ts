@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { repeatUntilStopped, startCluster, waitUntil } from "@callswitch/testing";
-import { type CallEvent, CallswitchClient, type EventConsumer } from "../src/index.js";
+import { type CallEvent, CallswitchClient, consumeWithTickets, type EventConsumer } from "../src/index.js";
 import { Latch } from "./support/latch.js";
 import { listOffsets } from "./support/offsets.js";
 
@@ -232,3 +232,24 @@ for (const [concurrency, compression] of [
     assert.equal((await client.getSubscription(name)).acked_offset, lastOffset);
   });
 }
+
+test("a consumer renews its expired tickets with no gap, repeat or error", async () => {
+  const afterOffset = await createCalls(1);
+  const offsets: number[] = [];
+  const errors: unknown[] = [];
+  let ticketCount = 0;
+  const consumer = consumeWithTickets((event) => void offsets.push(event.offset), {
+    urls: cluster.gatewayUrls,
+    afterOffset,
+    onRetry: (error) => errors.push(error),
+    async getTicketPath() {
+      ticketCount++;
+      return (await client.createTicket({}, { ttlSeconds: 2 })).path;
+    },
+  });
+  await waitUntil("two tickets have expired", async () => (await createCalls(1)) && ticketCount > 2);
+  const lastOffset = await createCalls(1);
+  await stopAtOffset(consumer, lastOffset);
+  assert.deepEqual(offsets, listOffsets(afterOffset, lastOffset));
+  assert.deepEqual(errors, []);
+});

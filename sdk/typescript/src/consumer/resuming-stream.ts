@@ -77,6 +77,8 @@ export class ResumingStream {
       this.connection = undefined;
       if (stopSignal.aborted) return;
       if (!this.isTemporary(failure)) throw failure;
+      // Only the end of a ticket is both temporary and `unauthorized`. That is no fault of the gateway.
+      if (failure.code === "unauthorized") continue;
 
       this.source.gateways.reportFailure(url);
       this.sink.onDisconnected(failure);
