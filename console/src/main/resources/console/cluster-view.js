@@ -91,7 +91,7 @@ function computePercentiles(previous, current, name) {
 }
 
 /** @param {ClusterStatus} status */
-function renderFigures({ nodes, shard_count, offline_shard_count, feed_offset, feed_leader }) {
+function renderFigures({ nodes, shard_count, offline_shard_count, feed_leader }) {
   const onlineCount = nodes.filter((node) => node.status === "online").length;
   return createElement(
     "div",
@@ -108,7 +108,7 @@ function renderFigures({ nodes, shard_count, offline_shard_count, feed_offset, f
       `${shard_count - offline_shard_count} of ${shard_count}`,
       offline_shard_count > 0 ? "critical" : "healthy",
     ),
-    feed_leader ? renderFigure("Feed offset", formatCount(feed_offset)) : renderFigure("Feed", "no leader", "critical"),
+    feed_leader ? renderFigure("Feed leader", feed_leader) : renderFigure("Feed", "no leader", "critical"),
   );
 }
 
