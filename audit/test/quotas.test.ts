@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { openRequest, readReply } from "../src/client/http.js";
 import { waitUntil } from "../src/wait.js";
 import { Application, assertProblem } from "./support/application.js";
 import { Cluster } from "./support/cluster.js";
@@ -42,6 +43,28 @@ test("an application's connections are limited until it closes some", async () =
   await assert.rejects(openStream(), /429 overloaded/);
   for (const stream of streams) stream.close();
   (await waitForStream()).close();
+});
+
+test("with 1,024 descriptors, a node refuses only the application that opens too many connections", async () => {
+  const node = cluster.getNode("gateway-3");
+  await cluster.killNode(node);
+  node.command.unshift("prlimit", "--nofile=1024");
+  await cluster.restartNode(node);
+  const other = (await api.createApplication(["commands", "events"])).useNode(node.id);
+
+  const streams = [];
+  let refusalCount = 0;
+  while (streams.length + refusalCount < 1100) {
+    const response = await openRequest("GET", `${node.url}/v1/events?agent_ids=absent`, { token: api.token });
+    if (response.statusCode === 200) streams.push(response);
+    else {
+      assertProblem(await readReply(response), 429, "overloaded", "refused");
+      refusalCount++;
+    }
+  }
+  await other.waitForResultEvent(await other.createCall());
+  assert.ok(streams.length > 300 && streams.every((stream) => !stream.destroyed));
+  for (const stream of streams) stream.destroy();
 });
 
 test("without the feed, a backlog refuses new calls, then all but hangups, and loses no event", async () => {

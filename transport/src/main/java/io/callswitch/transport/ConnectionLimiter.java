@@ -70,17 +70,23 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             acceptNanosByConnection.forEach((connection, acceptNanos) -> {
                 if (nowNanos - acceptNanos > authenticationTimeout.toNanos()) {
                     acceptNanosByConnection.replace(connection, nowNanos);
-                    connection.eventLoop().execute(() -> closeIfUnauthenticated(connection));
+                    connection.eventLoop().execute(() -> closeAfterNextRead(connection));
                 }
             });
-            var _ = listener.eventLoop()
-                    .schedule(() -> enforceLimits(listener), CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            scheduleCheck(listener, () -> enforceLimits(listener));
         }
     }
 
-    private void closeIfUnauthenticated(Channel connection) {
-        if (acceptNanosByConnection.containsKey(connection)) {
-            connection.close();
-        }
+    /** A busy thread may not have read a request that arrived in time. */
+    private void closeAfterNextRead(Channel connection) {
+        scheduleCheck(connection, () -> {
+            if (acceptNanosByConnection.containsKey(connection)) {
+                connection.close();
+            }
+        });
+    }
+
+    private static void scheduleCheck(Channel channel, Runnable check) {
+        var _ = channel.eventLoop().schedule(check, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 }
