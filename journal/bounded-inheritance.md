@@ -33,3 +33,14 @@ A closed call is stored for 15 minutes and must still answer a resend. The churn
 
 A conference id keeps its own outcomes for as long as it lives, which is the documented scope. The feed keeps one edge for each join or
 split in the ancestry of a live call, because a filter may name any ancestor. Neither adds to the cost of a join.
+
+## Measurements
+
+One run each of the audit's slow tests, with three switch nodes and three gateways on one machine of 4 cores. The latency is that of
+another application's call, from a command to its event. There was no election.
+
+| Load | p99 | Maximum | `shard_memory_bytes` |
+| --- | --- | --- | --- |
+| 13,000 transfers of one call | 31 ms | 62 ms | 148 MiB |
+| A million commands to one call, then its join | 124 ms | 390 ms | 122 MiB |
+| Conference churn, each of the first 7 minutes | 15-19 ms | 38 ms | 5.2 MiB more each minute, before any call expires |

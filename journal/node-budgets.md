@@ -21,3 +21,15 @@ The figure is an estimate from encoded sizes. An active call's state counts twic
 feed. An outcome log over 64 KiB counts four times, for its index and its encoded snapshot.
 
 The limit on outcomes now applies to one call or conference. 32 MiB holds a million successes with UUIDv7s.
+
+## Measurements
+
+One run each of `heavy-calls.test.ts`, with six nodes on one machine of 4 cores and heaps of 2 GiB. There was no election.
+
+| Load | Refused with 429 | Another application's p99 and maximum | `shard_memory_bytes` | Largest resident set |
+| --- | --- | --- | --- | --- |
+| 50,000 calls with 32 KiB of attributes | 41,252 | 321 and 553 ms | 552 MiB | 1,065 MiB |
+| 700,000 invalid commands to one call | 394,891 | 126 and 217 ms | 128 MiB | 510 MiB |
+
+Another run of the first load, on 8 cores with a load average near 40, refused the same number and had a maximum of 654 ms. It failed,
+because 64 shards changed their owner. One node had led no shard since its start there; the cause of the moves was not established.
