@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { waitUntil } from "@callswitch/testing";
 import { ExactNumber } from "../src/index.js";
 import { formatJson, parseJson } from "../src/json.js";
+import { Endpoints } from "../src/transport/endpoints.js";
 import {
   formatMessages,
   type Responder,
@@ -82,6 +83,15 @@ test("a consumer with one URL leaves a silent stream and silent attempts after s
 
   assert.deepEqual(timeouts.slice(0, 3), ["1200", "400", "400"]);
   assert.equal(requests[0]?.url.searchParams.get("heartbeat_ms"), "500");
+});
+
+test("short attempts continue after one slow response, and end while most are slow", () => {
+  const endpoints = new Endpoints(["http://127.0.0.1"]);
+
+  endpoints.reportSuccess(5000);
+  assert.equal(endpoints.allowsShortAttempts, true);
+  for (let count = 0; count < 5; count++) endpoints.reportSuccess(500);
+  assert.equal(endpoints.allowsShortAttempts, false);
 });
 
 test("a command goes to the addressed call until that answers call_superseded", async (context) => {

@@ -4,13 +4,14 @@
  */
 export const SHORT_ATTEMPT_COUNT = 6;
 export const SHORT_ATTEMPT_TIMEOUT_MS = 400;
-const SLOW_RESPONSE_PERIOD_MS = 10_000;
+const RESPONSE_WEIGHT = 1 / 8;
 
 /** Interchangeable nodes. Uses one, chosen at random, until it fails. */
 export class Endpoints {
   readonly #urls: string[];
   #index: number;
-  #lastSlowResponseMs = -Infinity;
+  /** The moving average of the fraction of responses that took over half of a short attempt's timeout. */
+  #slowResponseFraction = 0;
 
   constructor(urls: readonly string[]) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\/[^/]/.test(url))) {
@@ -28,13 +29,14 @@ export class Endpoints {
     return this.#urls.length === 1;
   }
 
-  /** False for a while after a slow response, because short attempts would only add to an overloaded cluster's work. */
+  /** False while most responses are slow, because short attempts would only add to an overloaded cluster's work. */
   get allowsShortAttempts(): boolean {
-    return this.hasSingleUrl && performance.now() - this.#lastSlowResponseMs > SLOW_RESPONSE_PERIOD_MS;
+    return this.hasSingleUrl && this.#slowResponseFraction < 0.5;
   }
 
   reportSuccess(durationMs: number): void {
-    if (durationMs > SHORT_ATTEMPT_TIMEOUT_MS) this.#lastSlowResponseMs = performance.now();
+    const sample = durationMs > SHORT_ATTEMPT_TIMEOUT_MS / 2 ? 1 : 0;
+    this.#slowResponseFraction += RESPONSE_WEIGHT * (sample - this.#slowResponseFraction);
   }
 
   /** Concurrent failures of one node advance the selection only once. */
