@@ -134,7 +134,12 @@ final class BenchRun implements AutoCloseable {
         metrics.scrapeNodes();
         traffic.stopActions();
         return new Measurements.Interval(
-                clock.getMeasuredSeconds(), startCounts, endCounts, metrics.getTotalsByNodeId(), generatorCpuSeconds);
+                clock.getMeasuredSeconds(),
+                startCounts,
+                endCounts,
+                metrics.getTotalsByNodeId(),
+                metrics.getTotalsByRole(),
+                generatorCpuSeconds);
     }
 
     private Verdict finishHistory() {

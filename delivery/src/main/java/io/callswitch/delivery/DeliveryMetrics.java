@@ -1,11 +1,13 @@
 package io.callswitch.delivery;
 
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A gateway's metrics. The delivery loops update them, and the core thread reads them. */
 final class DeliveryMetrics {
+    final LatencyHistogram feedLatency = new LatencyHistogram();
     final LatencyHistogram latency = new LatencyHistogram();
     final LongAdder openStreams;
     final LongAdder liveStreams;
@@ -27,6 +29,10 @@ final class DeliveryMetrics {
     final LongAdder expiredCursors;
 
     DeliveryMetrics(Metrics metrics) {
+        metrics.registerHistogram(
+                "feed_commit_latency_seconds",
+                "Time from an event's creation by its owner until this gateway has it from the committed feed.",
+                feedLatency);
         metrics.registerHistogram(
                 "delivery_latency_seconds",
                 "Time from an event's creation by its owner until a delivery loop has sent it to the live streams.",
@@ -51,6 +57,13 @@ final class DeliveryMetrics {
         admissionRefusals = createCounter(metrics, "admission_refusals", "Streams refused at a gateway's limits.");
         cursorConflicts = createCounter(metrics, "cursor_conflicts", "Streams refused with cursor_conflict.");
         expiredCursors = createCounter(metrics, "expired_cursors", "Streams refused or closed with cursor_expired.");
+    }
+
+    /** Times one event for all of {@code page}, so that a gateway with no stream decodes no other. Its index varies, because the first event tends to be the oldest. */
+    static void recordLatency(LatencyHistogram histogram, RenderedPage page, long wallMicros) {
+        int index = Math.floorMod(page.getFirstOffset(), page.getEventCount());
+        long timeMicros = page.getEncodedEvent(index).getLong(Event.TIME_MICROS_FIELD_NUMBER);
+        histogram.recordDuration(wallMicros - timeMicros, page.getEventCount());
     }
 
     private static LongAdder createGauge(Metrics metrics, String name, String help) {

@@ -87,6 +87,7 @@ final class EventDispatcher implements FeedListener {
                         .toList();
         var page = new RenderedPage(
                 EventBatch.concatenateBatches(batches.getFirst().getFirstOffset(), batches), encoders);
+        DeliveryMetrics.recordLatency(metrics.feedLatency, page, core.getWallMicros());
         if (byteCount >= largePageBytes && metrics.liveStreams.sum() > 0 && preparingCount < MAX_PREPARING_PAGES) {
             Worker worker = workers.size() < WORKER_COUNT ? core.createWorker("render") : workers.remove();
             workers.add(worker);

@@ -1,6 +1,5 @@
 package io.callswitch.delivery;
 
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayDeque;
@@ -171,11 +170,9 @@ final class LiveFanOut {
         }
     }
 
-    /** The first event stands for its page, so that a gateway with no stream decodes no other. */
     private void recordLatency(RenderedPage page) {
-        long latencyMicros =
-                context.scheduler().getWallMicros() - page.getEncodedEvent(0).getLong(Event.TIME_MICROS_FIELD_NUMBER);
-        context.metrics().latency.recordDuration(latencyMicros, page.getEventCount());
+        DeliveryMetrics.recordLatency(
+                context.metrics().latency, page, context.scheduler().getWallMicros());
     }
 
     private void sendPages(List<RenderedPage> pages, List<RenderedPage> sharedPages) {

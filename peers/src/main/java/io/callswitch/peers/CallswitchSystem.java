@@ -57,7 +57,8 @@ record CallswitchSystem(List<String> launcherCommand, int basePort) implements S
                 result.serverRssMib(),
                 result.generatorCpuCores(),
                 result.unfinishedActions(),
-                result.violations());
+                result.violations(),
+                result.serverProfile());
         if (!result.passed() && measurement.hasExactDelivery()) {
             throw bench.createFailure("reported errors");
         }

@@ -71,6 +71,11 @@ public final class ComparePeersCommand implements Callable<Integer> {
     @Option(names = "--json", paramLabel = "FILE", description = "Write the table and every run as JSON.")
     private @Nullable Path jsonFile;
 
+    @Option(
+            names = "--profile",
+            description = "Print the cost per event and the stages' latencies of each callswitch run.")
+    private boolean printProfile;
+
     private ComparePeersCommand(Path defaultTuningsFile, List<String> callswitchCommand) {
         this.defaultTuningsFile = defaultTuningsFile;
         this.callswitchCommand = callswitchCommand;
@@ -102,6 +107,11 @@ public final class ComparePeersCommand implements Callable<Integer> {
         writeJson(report);
         var comparison = new Comparison(mode, systems, run -> {
             spec.commandLine().getErr().println(Report.formatRun(run));
+            if (printProfile && run.measurement() != null && run.measurement().serverProfile() != null) {
+                spec.commandLine()
+                        .getErr()
+                        .println(run.measurement().serverProfile().formatTables());
+            }
             report.addRun(run);
             writeJson(report);
         });

@@ -1,8 +1,10 @@
 package io.callswitch.peers;
 
 import io.callswitch.bench.measurement.Latency;
+import io.callswitch.bench.report.ServerProfile;
+import org.jspecify.annotations.Nullable;
 
-/** The figures of one run. {@code docs/peer-benchmark.md} defines them. */
+/** The figures of one run. {@code docs/peer-benchmark.md} defines them. Only callswitch has a {@code serverProfile}. */
 record Measurement(
         double eventsPerSecond,
         double deliveriesPerSecond,
@@ -13,7 +15,8 @@ record Measurement(
         double serverRssMib,
         double clientCpuCores,
         long undeliveredCount,
-        long violationCount) {
+        long violationCount,
+        @Nullable ServerProfile serverProfile) {
     private static final double P99_LIMIT_MS = 200;
 
     boolean hasExactDelivery() {

@@ -131,7 +131,8 @@ final class PeerRun {
                 serverUsage.getPeakRssMib(),
                 clientUsage.getCpuSeconds() / seconds,
                 undeliveredCount,
-                sumOverReceivers(CheckedReceiver::getViolationCount));
+                sumOverReceivers(CheckedReceiver::getViolationCount),
+                /* serverProfile= */ null);
     }
 
     private long sumOverReceivers(ToLongFunction<CheckedReceiver> count) {

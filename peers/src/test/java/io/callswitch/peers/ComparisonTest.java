@@ -110,6 +110,16 @@ class ComparisonTest {
     private static Measurement createMeasurement(RunPlan plan, int latencyMs, long violationCount) {
         var latency = new Latency(latencyMs, latencyMs, latencyMs, latencyMs);
         return new Measurement(
-                plan.scale() * 1000, plan.scale() * 12_000, 700, latency, latency, 1, 1, 1, 0, violationCount);
+                plan.scale() * 1000,
+                plan.scale() * 12_000,
+                700,
+                latency,
+                latency,
+                1,
+                1,
+                1,
+                0,
+                violationCount,
+                /* serverProfile= */ null);
     }
 }

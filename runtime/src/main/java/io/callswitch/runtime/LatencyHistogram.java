@@ -3,36 +3,20 @@ package io.callswitch.runtime;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /** Counts durations in fixed buckets, for {@link Metrics#registerHistogram}. Thread-safe. */
 public final class LatencyHistogram {
     private static final double MICROS_PER_SECOND = 1e6;
-    private static final double[] UPPER_BOUNDS_SECONDS = {
-        0.0005,
-        0.001,
-        0.002,
-        0.003,
-        0.005,
-        0.0075,
-        0.01,
-        0.015,
-        0.02,
-        0.03,
-        0.05,
-        0.075,
-        0.1,
-        0.15,
-        0.2,
-        0.3,
-        0.5,
-        1,
-        2,
-        5,
-        10,
-        30,
-        Double.POSITIVE_INFINITY
+    private static final int[] FINITE_BOUNDS_MICROS = {
+        250, 500, 750, 1000, 1500, 2000, 2500, 3000, 3500, 4000, 5000, 6000, 7500, 10000, 12500, 15000, 20000, 30000,
+        50000, 75000, 100000, 150000, 200000, 300000, 500000, 1000000, 2000000, 5000000, 10000000, 30000000
     };
+    private static final double[] UPPER_BOUNDS_SECONDS = DoubleStream.concat(
+                    IntStream.of(FINITE_BOUNDS_MICROS).mapToDouble(micros -> micros / MICROS_PER_SECOND),
+                    DoubleStream.of(Double.POSITIVE_INFINITY))
+            .toArray();
 
     private final AtomicLongArray counts = new AtomicLongArray(UPPER_BOUNDS_SECONDS.length);
     private final DoubleAdder sumSeconds = new DoubleAdder();

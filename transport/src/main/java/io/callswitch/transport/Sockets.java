@@ -43,7 +43,7 @@ public final class Sockets {
         return new Bootstrap()
                 .group(scheduler.getEventLoop())
                 .channel(getChannelClass())
-                .handler(createInitializer(initializer));
+                .handler(createCountingInitializer(initializer));
     }
 
     public static ServerBootstrap createServerBootstrap(EventLoopScheduler scheduler, Consumer<Channel> initializer) {
@@ -57,7 +57,7 @@ public final class Sockets {
                         new ServerChannelRecvByteBufAllocator()
                                 .respectMaybeMoreData(false)
                                 .maxMessagesPerRead(MAX_ACCEPTS_PER_CYCLE))
-                .childHandler(createInitializer(initializer));
+                .childHandler(createCountingInitializer(initializer));
     }
 
     /** Binds a listener and waits for the result. Call it from a thread other than the listener's. */
@@ -85,6 +85,13 @@ public final class Sockets {
         channel.config()
                 .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
                 .maxMessagesPerRead(1);
+    }
+
+    private static ChannelInitializer<Channel> createCountingInitializer(Consumer<Channel> initializer) {
+        return createInitializer(channel -> {
+            channel.pipeline().addFirst(IoCounters.createSocketWriteCounter());
+            initializer.accept(channel);
+        });
     }
 
     public static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

@@ -3,39 +3,17 @@ package io.callswitch.bench.cluster;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
-/** Accumulates the nodes' CPU time, peak memory and elections from the first scrape on, across restarts. Thread-safe. */
+/** Accumulates the nodes' usage from the first scrape on, across restarts. Thread-safe. */
 public final class ServerMetrics {
-    private static final String CPU_SECONDS = "process_cpu_seconds_total";
-    private static final String RESIDENT_BYTES = "process_resident_memory_bytes";
-    private static final String ELECTIONS = "callswitch_elections_total";
-
     private final TargetCluster cluster;
-    private final Map<String, Usage> lastSamples = new LinkedHashMap<>();
-    private final Map<String, Usage> totals = new LinkedHashMap<>();
-
-    /** One node's use of resources. */
-    public record Usage(double cpuSeconds, double residentBytes, long electionCount) {
-        static final Usage ZERO = new Usage(0, 0, 0);
-
-        static Usage parseMetrics(String text) {
-            return new Usage(parseValue(text, CPU_SECONDS), parseValue(text, RESIDENT_BYTES), (long)
-                    parseValue(text, ELECTIONS));
-        }
-
-        /** Adds the change between two samples. A lower CPU time means a new process, whose counters began at 0. */
-        Usage addChange(Usage previous, Usage current) {
-            Usage base = current.cpuSeconds < previous.cpuSeconds ? ZERO : previous;
-            return new Usage(
-                    cpuSeconds + current.cpuSeconds - base.cpuSeconds,
-                    Math.max(residentBytes, current.residentBytes),
-                    electionCount + current.electionCount - base.electionCount);
-        }
-    }
+    private final Map<String, NodeUsage> lastSamples = new LinkedHashMap<>();
+    private final Map<String, NodeUsage> totals = new LinkedHashMap<>();
 
     public ServerMetrics(TargetCluster cluster) {
         this.cluster = cluster;
-        cluster.getNodeIds().forEach(nodeId -> totals.put(nodeId, Usage.ZERO));
+        cluster.getNodeIds().forEach(nodeId -> totals.put(nodeId, NodeUsage.ZERO));
     }
 
     /** Returns the metric {@code name}, which has no labels, from the {@code text} of a scrape. */
@@ -56,19 +34,33 @@ public final class ServerMetrics {
                         scrapes.put(nodeId, cluster.fetchMetrics(nodeId).exceptionally(_ -> "")));
         scrapes.forEach((nodeId, text) -> {
             if (!text.join().isEmpty()) {
-                addSample(nodeId, Usage.parseMetrics(text.join()));
+                addSample(nodeId, NodeUsage.parseMetrics(text.join()));
             }
         });
     }
 
-    public synchronized Map<String, Usage> getTotalsByNodeId() {
+    public synchronized Map<String, NodeUsage> getTotalsByNodeId() {
         return new LinkedHashMap<>(totals);
     }
 
-    private void addSample(String nodeId, Usage sample) {
+    /** Sums the nodes that have the same roles. A key is their names, joined by {@code +}. */
+    public synchronized Map<String, NodeUsage> getTotalsByRole() {
+        Map<String, NodeUsage> totalsByRole = new LinkedHashMap<>();
+        totals.forEach((nodeId, usage) -> totalsByRole.merge(
+                cluster.getClusterFile().getNode(nodeId).roles().stream()
+                        .sorted()
+                        .map(Object::toString)
+                        .collect(Collectors.joining("+")),
+                usage,
+                NodeUsage::addNode));
+        return totalsByRole;
+    }
+
+    private void addSample(String nodeId, NodeUsage sample) {
         totals.put(
                 nodeId,
-                totals.getOrDefault(nodeId, Usage.ZERO).addChange(lastSamples.getOrDefault(nodeId, sample), sample));
+                totals.getOrDefault(nodeId, NodeUsage.ZERO)
+                        .addChange(lastSamples.getOrDefault(nodeId, sample), sample));
         lastSamples.put(nodeId, sample);
     }
 }

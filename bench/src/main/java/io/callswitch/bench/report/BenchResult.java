@@ -39,6 +39,7 @@ public record BenchResult(
         List<FaultResult> faults,
         List<GroupResult> consumerGroups,
         List<NodeResult> nodes,
+        ServerProfile serverProfile,
         Checked checked,
         List<PromiseResult> promises,
         List<String> violationExamples,

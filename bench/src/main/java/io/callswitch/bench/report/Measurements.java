@@ -1,6 +1,6 @@
 package io.callswitch.bench.report;
 
-import io.callswitch.bench.cluster.ServerMetrics;
+import io.callswitch.bench.cluster.NodeUsage;
 import io.callswitch.bench.consumers.DeliveryStatistics;
 import io.callswitch.bench.consumers.FeedCounts;
 import io.callswitch.bench.measurement.Latency;
@@ -36,7 +36,8 @@ public record Measurements(
             double seconds,
             FeedCounts startCounts,
             FeedCounts endCounts,
-            Map<String, ServerMetrics.Usage> usageByNodeId,
+            Map<String, NodeUsage> usageByNodeId,
+            Map<String, NodeUsage> usageByRole,
             double generatorCpuSeconds) {}
 
     public BenchResult createResult(
@@ -52,7 +53,7 @@ public record Measurements(
         List<NodeResult> nodes = interval.usageByNodeId().entrySet().stream()
                 .map(node -> new NodeResult(
                         node.getKey(),
-                        toRate(node.getValue().cpuSeconds()),
+                        toRate(node.getValue().getCpuSeconds()),
                         roundToThousandths(node.getValue().residentBytes() / BYTES_PER_MIB)))
                 .toList();
         List<String> errors = new ArrayList<>(runErrors);
@@ -96,11 +97,12 @@ public record Measurements(
                 toRate(interval.generatorCpuSeconds()),
                 roundToThousandths((double) (end.eventBytes() - start.eventBytes()) / Math.max(1, eventCount)),
                 interval.usageByNodeId().values().stream()
-                        .mapToLong(ServerMetrics.Usage::electionCount)
+                        .mapToLong(NodeUsage::getElectionCount)
                         .sum(),
                 faults,
                 groups,
                 nodes,
+                ServerProfile.fromUsage(interval.usageByRole(), interval.seconds(), eventCount),
                 summarizeChecked(verdict),
                 listPromises(verdict),
                 verdict.examples().stream().map(Object::toString).toList(),

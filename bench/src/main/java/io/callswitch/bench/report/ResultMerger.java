@@ -87,6 +87,7 @@ public final class ResultMerger {
                 mergeFaults(),
                 groups,
                 first.nodes(),
+                first.serverProfile(),
                 mergeChecked(results.stream().map(BenchResult::checked).toList()),
                 mergeByKey(BenchResult::promises, PromiseResult::name, ResultMerger::mergePromise),
                 concatenateMessages(BenchResult::violationExamples),

@@ -42,6 +42,7 @@ public final class TextReport {
                 "  Servers: %.2f cores, %,.0f MiB, %d elections. Generator: %.2f cores%n",
                 result.serverCpuCores(), result.serverRssMib(), result.electionCount(), result.generatorCpuCores());
         formatLatencies(text, result);
+        text.format("%s", result.serverProfile().formatTables());
         formatFaults(text, result);
         formatVerdict(text, result);
         return text.toString();

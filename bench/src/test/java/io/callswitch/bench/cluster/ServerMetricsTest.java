@@ -3,24 +3,34 @@ package io.callswitch.bench.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.callswitch.bench.cluster.ServerMetrics.Usage;
 import org.junit.jupiter.api.Test;
 
 class ServerMetricsTest {
     @Test
     void accumulatesCountersAcrossARestart() {
-        var beforeRestart = new Usage(12, 300, 65);
-        Usage total = Usage.ZERO
-                .addChange(new Usage(10, 100, 64), beforeRestart)
-                .addChange(beforeRestart, new Usage(3, 200, 4));
+        var beforeRestart = createUsage(12, 300, 65);
+        NodeUsage total = NodeUsage.ZERO
+                .addChange(createUsage(10, 100, 64), beforeRestart)
+                .addChange(beforeRestart, createUsage(3, 200, 4));
 
-        assertThat(total).isEqualTo(new Usage(5, 300, 5));
+        assertThat(total).isEqualTo(createUsage(5, 300, 5));
     }
 
     @Test
     void refusesMetricsWithoutTheElectionCount() {
         assertThatThrownBy(() ->
-                        Usage.parseMetrics("process_cpu_seconds_total 1.5\nprocess_resident_memory_bytes 2.0E8\n"))
+                        NodeUsage.parseMetrics("process_cpu_seconds_total 1.5\nprocess_resident_memory_bytes 2.0E8\n"))
                 .hasMessageContaining("elections");
+    }
+
+    private static NodeUsage createUsage(int cpuSeconds, int residentBytes, int electionCount) {
+        NodeUsage usage = NodeUsage.parseMetrics("""
+                process_cpu_seconds_total %1$d
+                process_thread_cpu_seconds_total{thread="VM Thread"} %1$d
+                process_resident_memory_bytes %2$d
+                callswitch_elections_total %3$d
+                """.formatted(cpuSeconds, residentBytes, electionCount));
+        assertThat(usage.getCountersByLabel("process_thread_cpu_seconds_total")).containsOnlyKeys("VM Thread");
+        return usage;
     }
 }

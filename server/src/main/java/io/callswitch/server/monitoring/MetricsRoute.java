@@ -23,6 +23,7 @@ public final class MetricsRoute {
     private final Worker formatter;
     private final Map<View, List<Exchange>> waitingScrapes = new EnumMap<>(View.class);
     private final Path dataDirectory;
+    private final ThreadMetrics threadMetrics = new ThreadMetrics(Path.of("/proc/self/task"));
 
     /** The collectors of {@code nodeMetrics} run on {@code core}. */
     public MetricsRoute(Scheduler core, PrometheusMetrics nodeMetrics, TokenAuthenticator tokens, Path dataDirectory) {
@@ -62,6 +63,7 @@ public final class MetricsRoute {
     private byte[] formatWithProcessMetrics(List<PrometheusMetrics.Reading> nodeReadings, View view) {
         var processMetrics = new PrometheusMetrics("");
         ProcessMetrics.registerMetrics(processMetrics);
+        threadMetrics.registerMetrics(processMetrics);
         QuarantineMetrics.registerMetrics(processMetrics, dataDirectory);
         List<PrometheusMetrics.Reading> readings = new ArrayList<>(nodeReadings);
         readings.addAll(processMetrics.collectReadings(view));

@@ -1,7 +1,9 @@
 package io.callswitch.server.monitoring;
 
+import com.sun.management.ThreadMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.callswitch.runtime.Metrics;
+import io.callswitch.transport.IoCounters;
 import io.callswitch.transport.disk.FileOperations;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
@@ -38,6 +40,13 @@ public final class ProcessMetrics {
                 "Heap in use, including garbage.",
                 () -> runtime.totalMemory() - runtime.freeMemory());
         metrics.registerGauge("jvm_heap_max_bytes", "The heap limit.", runtime::maxMemory);
+        metrics.registerCounter(
+                "jvm_allocated_bytes",
+                "Heap memory allocated by all threads.",
+                ManagementFactory.getPlatformMXBean(ThreadMXBean.class)::getTotalThreadAllocatedBytes);
+        metrics.registerCounter("process_file_syncs", "Syncs of files and directories.", IoCounters.FILE_SYNCS::sum);
+        metrics.registerCounter(
+                "process_socket_writes", "Flushes of sockets that had data to send.", IoCounters.SOCKET_WRITES::sum);
         if (ByteBufAllocator.DEFAULT instanceof ByteBufAllocatorMetricProvider allocator) {
             metrics.registerGauge(
                     "netty_direct_memory_bytes",

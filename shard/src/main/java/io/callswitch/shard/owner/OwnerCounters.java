@@ -1,20 +1,30 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Objects;
 
-/** Counts the paths that a node's shard owners take. */
+/** Counts the paths that a node's shard owners take, and times their commits. */
 public final class OwnerCounters {
     private final EnumMap<Name, long[]> counts = new EnumMap<>(Name.class);
+    private final LatencyHistogram commitLatency = new LatencyHistogram();
 
     public OwnerCounters(Metrics metrics) {
+        metrics.registerHistogram(
+                "shard_commit_latency_seconds",
+                "Time from an event's creation until its owner has applied the committed entry.",
+                commitLatency);
         for (Name name : Name.values()) {
             long[] count = new long[1];
             counts.put(name, count);
             metrics.registerCounter("shard_" + name.name().toLowerCase(Locale.ROOT), name.help, () -> count[0]);
         }
+    }
+
+    void recordCommitLatency(long latencyMicros, int eventCount) {
+        commitLatency.recordDuration(latencyMicros, eventCount);
     }
 
     void incrementCounter(Name name) {

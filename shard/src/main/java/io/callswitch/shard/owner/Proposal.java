@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** An entry in flight, with what its owner does once it is applied. */
 final class Proposal {
     final long logIndex;
+    final long timeMicros;
     final WireEntry entry;
     final Transition transition;
     final @Nullable NewOutcome outcome;
@@ -17,8 +18,9 @@ final class Proposal {
     private @Nullable Callback firstCallback;
     private @Nullable List<Callback> laterCallbacks;
 
-    Proposal(long logIndex, WireEntry entry, Transition transition, @Nullable NewOutcome outcome) {
+    Proposal(long logIndex, long timeMicros, WireEntry entry, Transition transition, @Nullable NewOutcome outcome) {
         this.logIndex = logIndex;
+        this.timeMicros = timeMicros;
         this.entry = entry;
         this.transition = transition;
         this.outcome = outcome;

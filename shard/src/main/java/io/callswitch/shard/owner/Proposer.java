@@ -243,7 +243,7 @@ final class Proposer implements CallContext {
         }
         WireEntry entry = encoder.finishEntry(clock.addPendingChanges(control), transition);
         proposedCalls.addChanges(transition.changes());
-        proposals.add(new Proposal(log.propose(entry.toByteString()), entry, transition, outcome));
+        proposals.add(new Proposal(log.propose(entry.toByteString()), getNowMicros(), entry, transition, outcome));
         node.incrementCounter(Name.ENTRIES);
     }
 
@@ -283,6 +283,8 @@ final class Proposer implements CallContext {
             throw new IllegalStateException("The owner of shard " + state.getShard() + " in epoch " + epoch
                     + " did not propose entry " + index);
         }
+        node.counters()
+                .recordCommitLatency(node.getWallMicros() - proposal.timeMicros, proposal.transition.eventCount());
         clock.onControlApplied(proposal.entry.getControl());
         proposedCalls.removeChanges(proposal.transition.changes());
         return proposal;

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.callswitch.runtime.DiskFile;
+import io.callswitch.transport.IoCounters;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -60,6 +61,7 @@ record ChannelFile(Path path, FileChannel channel, boolean synchronous) implemen
     public void sync() {
         if (!synchronous) {
             runUnchecked("sync", path, () -> channel.force(false));
+            IoCounters.FILE_SYNCS.increment();
         }
     }
 

@@ -5,6 +5,7 @@ import static io.callswitch.transport.disk.FileOperations.runUnchecked;
 
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
+import io.callswitch.transport.IoCounters;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -68,6 +69,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static void forceDirectory(Path directory) throws IOException {
         try (FileChannel channel = FileChannel.open(directory)) {
             channel.force(true);
+            IoCounters.FILE_SYNCS.increment();
         }
     }
 
