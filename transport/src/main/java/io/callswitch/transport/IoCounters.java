@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Counts this process's most expensive system calls, for which the kernel has no counter. */
 public final class IoCounters {
-    /** Syncs of any file or directory. */
+    /** Syncs of any file or directory, and writes to a file with {@code O_DSYNC}. */
     public static final LongAdder FILE_SYNCS = new LongAdder();
 
     /** Flushes of a socket that had data to send. */

@@ -49,6 +49,9 @@ record ChannelFile(Path path, FileChannel channel, boolean synchronous) implemen
                 nextPosition += channel.write(source, nextPosition);
             }
         });
+        if (synchronous) {
+            IoCounters.FILE_SYNCS.increment();
+        }
     }
 
     @Override
