@@ -150,6 +150,7 @@ test("after a restore of copied data directories, billing fails with cursor_expi
   }
 
   const billing = startExample("billing", [], { DATABASE_URL });
+  await billing.waitForOutput(/Billing after/);
   await runCalls(10);
   for (const { id } of cluster.nodes) cluster.pauseNode(id);
   for (const directory of dataDirectories) cpSync(directory, `${directory}.copy`, { recursive: true });
