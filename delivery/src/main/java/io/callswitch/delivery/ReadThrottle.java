@@ -4,94 +4,61 @@ import io.callswitch.runtime.FairQueue;
 import io.callswitch.runtime.Scheduler;
 
 /**
- * Limits the rate at which one loop reads its consumers' sockets. Past the limit, a socket pauses after each read, and
- * applications resume theirs in turn. A flood of acknowledgments then waits in the sender's socket.
+ * Limits the rate at which one loop handles its consumers' input. Past the limit, reads wait, and applications take turns.
+ * A socket is not read while one of its reads waits, so a flood of acknowledgments stays with its sender.
  */
 public final class ReadThrottle {
-    /** About 90,000 acknowledgments a second, which take a fifth of a core to parse. */
+    /** About 70,000 acknowledgments a second. */
     static final int BYTES_PER_MICROSECOND = 4;
 
     /** A system call costs about as much as parsing this many bytes. */
     private static final int READ_OVERHEAD_BYTES = 128;
 
-    private static final long BURST_MICROS = 50_000;
-    private static final long MAX_DELAY_MICROS = 250_000;
-    private static final int MIN_DISCARDED_BYTES = 4096;
-    private static final int SOCKETS_PER_STEP = 8;
-    private static final long STEP_INTERVAL_MICROS = 500;
+    private static final int TOTAL_TO_INPUT_TIME_RATIO = 3;
+    private static final long MAX_CHARGE_MICROS = 200_000;
+    private static final long BURST_MICROS = 10_000;
+    private static final long MIN_DELAY_MICROS = 1000;
 
     private final Scheduler scheduler;
-    private final FairQueue<Input> pausedSockets = new FairQueue<>();
+    private final FairQueue<Read> waitingReads = new FairQueue<>();
+    private boolean timerScheduled;
 
     /** The time by which the reads so far are within the rate. */
-    private long nextReadMicros;
+    private long nextReadMicros = Long.MIN_VALUE;
+
+    private record Read(int byteCount, Runnable handler) {}
 
     ReadThrottle(Scheduler scheduler) {
         this.scheduler = scheduler;
-        nextReadMicros = scheduler.getMonotonicMicros() - BURST_MICROS;
     }
 
-    /** {@code onChanged} runs whenever the result of {@link Input#isPaused} has changed. */
-    public Input addInput(String application, Runnable onChanged) {
-        return new Input(application, onChanged);
+    /** Runs {@code handler} in its turn, which may be before this method returns. */
+    public void submitRead(String application, int byteCount, Runnable handler) {
+        waitingReads.addLast(application, new Read(byteCount, handler));
+        handleReads();
     }
 
-    private long getDelayMicros() {
-        return nextReadMicros - scheduler.getMonotonicMicros();
-    }
-
-    private void scheduleStep() {
-        scheduler.schedule(Math.max(STEP_INTERVAL_MICROS, getDelayMicros()), this::resumeSockets);
-    }
-
-    private void resumeSockets() {
-        for (int count = 0; count < SOCKETS_PER_STEP && !pausedSockets.isEmpty() && getDelayMicros() <= 0; count++) {
-            pausedSockets.removeNext().setPaused(false);
-        }
-        if (!pausedSockets.isEmpty()) {
-            scheduleStep();
-        }
-    }
-
-    /** The input of one consumer. */
-    public final class Input {
-        private final String application;
-        private final Runnable onChanged;
-        private boolean paused;
-
-        private Input(String application, Runnable onChanged) {
-            this.application = application;
-            this.onChanged = onChanged;
-        }
-
-        public boolean isPaused() {
-            return paused;
-        }
-
-        /**
-         * Counts a read. Returns false if the caller must discard it and close the socket: a socket that either side has
-         * closed is read to its end even while paused, and thousands may close at once.
-         */
-        public boolean admitRead(int byteCount) {
-            if (paused && byteCount >= MIN_DISCARDED_BYTES && getDelayMicros() > MAX_DELAY_MICROS / 2) {
-                return false;
+    private void handleReads() {
+        long nowMicros = scheduler.getMonotonicMicros();
+        while (!timerScheduled && !waitingReads.isEmpty()) {
+            if (nextReadMicros <= nowMicros) {
+                Read read = waitingReads.removeNext();
+                nextReadMicros = Math.max(nextReadMicros, nowMicros - BURST_MICROS);
+                long startMicros = scheduler.getMonotonicMicros();
+                read.handler().run();
+                // A thread that is slower than the rate, as before its code is compiled, would otherwise never pause.
+                nextReadMicros += Math.max(
+                        (read.byteCount() + READ_OVERHEAD_BYTES) / BYTES_PER_MICROSECOND,
+                        Math.min(
+                                MAX_CHARGE_MICROS,
+                                TOTAL_TO_INPUT_TIME_RATIO * (scheduler.getMonotonicMicros() - startMicros)));
+            } else {
+                timerScheduled = true;
+                scheduler.schedule(Math.max(MIN_DELAY_MICROS, nextReadMicros - nowMicros), () -> {
+                    timerScheduled = false;
+                    handleReads();
+                });
             }
-            nextReadMicros = scheduler.getMonotonicMicros()
-                    + Math.clamp(getDelayMicros(), -BURST_MICROS, MAX_DELAY_MICROS)
-                    + (byteCount + READ_OVERHEAD_BYTES) / BYTES_PER_MICROSECOND;
-            if (!paused && getDelayMicros() > 0) {
-                if (pausedSockets.isEmpty()) {
-                    scheduleStep();
-                }
-                pausedSockets.addLast(application, this);
-                setPaused(true);
-            }
-            return true;
-        }
-
-        private void setPaused(boolean paused) {
-            this.paused = paused;
-            onChanged.run();
         }
     }
 }

@@ -112,31 +112,30 @@ class AcknowledgerTest {
         var other = new FloodingSocket("crm", 50);
         node.simulation.runFor(2 * TestGateway.SECOND_MICROS);
 
-        long repeatedReadCount =
-                sockets.stream().mapToLong(socket -> socket.readCount - 1).sum();
-        assertThat(repeatedReadCount * readBytes)
-                .isBetween(1L, 2 * TestGateway.SECOND_MICROS * ReadThrottle.BYTES_PER_MICROSECOND);
-        assertThat(other.readCount).isGreaterThan(10);
+        long byteCount = sockets.stream().mapToLong(socket -> socket.readCount).sum() * readBytes;
+        long expectedBytes = 2 * TestGateway.SECOND_MICROS * ReadThrottle.BYTES_PER_MICROSECOND;
+        assertThat(byteCount).isBetween(expectedBytes / 2, expectedBytes + 2L * readBytes);
+        assertThat(other.readCount).isGreaterThan(50);
     }
 
     /** Always has input. */
     private final class FloodingSocket {
-        final ReadThrottle.Input input;
+        final String application;
         final int readBytes;
         int readCount;
 
         FloodingSocket(String application, int readBytes) {
             this.readBytes = readBytes;
-            input = loop.getReadThrottle().addInput(application, this::scheduleRead);
+            this.application = application;
             scheduleRead();
         }
 
         private void scheduleRead() {
-            loop.getScheduler().execute(() -> {
-                while (!input.isPaused() && input.admitRead(readBytes)) {
-                    readCount++;
-                }
-            });
+            loop.getScheduler()
+                    .execute(() -> loop.getReadThrottle().submitRead(application, readBytes, () -> {
+                        readCount++;
+                        scheduleRead();
+                    }));
         }
     }
 

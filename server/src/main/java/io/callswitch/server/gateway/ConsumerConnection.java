@@ -5,7 +5,6 @@ import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.EventStream;
 import io.callswitch.delivery.FeedEvent;
 import io.callswitch.delivery.PageEncoder;
-import io.callswitch.delivery.ReadThrottle;
 import io.callswitch.delivery.StreamRequest;
 import io.callswitch.delivery.StreamSink;
 import io.callswitch.feed.FeedListener;
@@ -46,7 +45,6 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private final StreamFormat format;
     private final DeliveryLoop loop;
     private final FrameCache frameCache;
-    private final ReadThrottle.Input input;
     private final Consumer<Result<Subscription>> acknowledgmentCallback = this::finishAcknowledgment;
     private @Nullable EventStream stream;
     private @Nullable StreamConnection connection;
@@ -69,7 +67,6 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         this.format = format;
         this.loop = loop;
         this.frameCache = frameCache;
-        input = loop.getReadThrottle().addInput(request.source().application(), this::updateReading);
     }
 
     void open() {
@@ -97,7 +94,8 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         connection = format.webSocket()
                 ? exchange.acceptWebSocket(this)
                 : exchange.startEventStream(format.compressed() ? HttpHeaderValues.ZSTD : null, this);
-        connection.limitReads(input::admitRead);
+        connection.deferReads((handler, byteCount) ->
+                loop.getReadThrottle().submitRead(request.source().application(), byteCount, handler));
         // The id lets an EventSource that disconnects before its first event resume with no gap.
         sendControl("ready", formatRetryField(createRetryMillis()) + formatIdField(afterOffset), generator -> {
             generator.writeNumberProperty("consumer_epoch", consumerEpoch);
@@ -241,11 +239,10 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         };
     }
 
-    /** Bounds the rate of input, the running acknowledgments, and the replies to a client that does not read. */
+    /** Bounds both the running acknowledgments and the replies to a client that does not read. */
     private void updateReading() {
         getConnection()
-                .setReading(!input.isPaused()
-                        && pendingAcknowledgmentCount < MAX_PENDING_ACKNOWLEDGMENTS
+                .setReading(pendingAcknowledgmentCount < MAX_PENDING_ACKNOWLEDGMENTS
                         && bufferedReplyCount < MAX_BUFFERED_REPLIES);
     }
 

@@ -9,14 +9,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
 
 /** The output of a server-sent event stream or a WebSocket. Use it only on the connection's scheduler. */
 public final class StreamConnection {
@@ -29,6 +27,8 @@ public final class StreamConnection {
     private final FlushTask flushTask;
     private final ReadPacer readPacer;
     private boolean closing;
+    private boolean reading = true;
+    private boolean holdingRead;
 
     StreamConnection(Channel channel, EventLoopScheduler scheduler, boolean webSocket) {
         this.channel = channel;
@@ -61,23 +61,16 @@ public final class StreamConnection {
 
     /** Stops or resumes reading from the socket. Messages that were already read are still delivered. */
     public void setReading(boolean reading) {
-        readPacer.setReading(reading || closing);
+        this.reading = reading;
+        readPacer.setReading((reading || closing) && !holdingRead);
     }
 
-    /** Passes the size of each later read to {@code admission}. If that returns false, the socket closes at once. */
-    public void limitReads(IntPredicate admission) {
-        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object message) {
-                var bytes = (ByteBuf) message;
-                if (admission.test(bytes.readableBytes())) {
-                    context.fireChannelRead(bytes);
-                } else {
-                    bytes.release();
-                    context.close();
-                }
-            }
-        });
+    /** From now on, each read waits until {@code scheduleRead}, which gets its size, runs its handler. */
+    public void deferReads(ObjIntConsumer<Runnable> scheduleRead) {
+        channel.pipeline().addFirst(new DeferredReads(scheduleRead, holding -> {
+            holdingRead = holding;
+            setReading(reading);
+        }));
     }
 
     /** From now on, a busy thread reads the socket once per round. */
