@@ -48,7 +48,8 @@ reader, which always belonged to the larger application. Each application now ha
 Parsing is the remaining cost of a flood. The first throttle paused a socket *after* a read that exceeded the rate. When 560 sockets began
 to flood together, each still had one read, all in one cycle: another application's events waited 1,015 and 1,948 ms. A socket that has
 closed is also read to its end, paused or not. The throttle now holds a read undecoded until its turn, and charges the greater of its size
-and three times the time that it took.
+and three times the time that it took. Its first version also charged the dropped reads of closed sockets, which kept the
+same application's next consumer waiting for more than 9 s.
 
 ## Truncated journals
 

@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import io.callswitch.runtime.FairQueue;
 import io.callswitch.runtime.Scheduler;
+import java.util.function.IntSupplier;
 
 /**
  * Limits the rate at which one loop handles its consumers' input. Past the limit, reads wait, and applications take turns.
@@ -20,21 +21,19 @@ public final class ReadThrottle {
     private static final long MIN_DELAY_MICROS = 1000;
 
     private final Scheduler scheduler;
-    private final FairQueue<Read> waitingReads = new FairQueue<>();
+    private final FairQueue<IntSupplier> waitingReads = new FairQueue<>();
     private boolean timerScheduled;
 
     /** The time by which the reads so far are within the rate. */
     private long nextReadMicros = Long.MIN_VALUE;
 
-    private record Read(int byteCount, Runnable handler) {}
-
     ReadThrottle(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
-    /** Runs {@code handler} in its turn, which may be before this method returns. */
-    public void submitRead(String application, int byteCount, Runnable handler) {
-        waitingReads.addLast(application, new Read(byteCount, handler));
+    /** Runs {@code handler} in its turn, which may be before this method returns. It returns the number of bytes handled, which is 0 if its socket has closed. */
+    public void submitRead(String application, IntSupplier handler) {
+        waitingReads.addLast(application, handler);
         handleReads();
     }
 
@@ -42,16 +41,8 @@ public final class ReadThrottle {
         long nowMicros = scheduler.getMonotonicMicros();
         while (!timerScheduled && !waitingReads.isEmpty()) {
             if (nextReadMicros <= nowMicros) {
-                Read read = waitingReads.removeNext();
-                nextReadMicros = Math.max(nextReadMicros, nowMicros - BURST_MICROS);
-                long startMicros = scheduler.getMonotonicMicros();
-                read.handler().run();
-                // A thread that is slower than the rate, as before its code is compiled, would otherwise never pause.
-                nextReadMicros += Math.max(
-                        (read.byteCount() + READ_OVERHEAD_BYTES) / BYTES_PER_MICROSECOND,
-                        Math.min(
-                                MAX_CHARGE_MICROS,
-                                TOTAL_TO_INPUT_TIME_RATIO * (scheduler.getMonotonicMicros() - startMicros)));
+                nextReadMicros =
+                        Math.max(nextReadMicros, nowMicros - BURST_MICROS) + runHandler(waitingReads.removeNext());
             } else {
                 timerScheduled = true;
                 scheduler.schedule(Math.max(MIN_DELAY_MICROS, nextReadMicros - nowMicros), () -> {
@@ -60,5 +51,16 @@ public final class ReadThrottle {
                 });
             }
         }
+    }
+
+    /** Returns the read's cost in microseconds. */
+    private long runHandler(IntSupplier handler) {
+        long startMicros = scheduler.getMonotonicMicros();
+        int byteCount = handler.getAsInt();
+        // A thread that is slower than the rate, as before its code is compiled, would otherwise never pause.
+        long timeChargeMicros = TOTAL_TO_INPUT_TIME_RATIO * (scheduler.getMonotonicMicros() - startMicros);
+        return Math.max(
+                (byteCount + READ_OVERHEAD_BYTES) / BYTES_PER_MICROSECOND,
+                Math.min(timeChargeMicros, MAX_CHARGE_MICROS));
     }
 }

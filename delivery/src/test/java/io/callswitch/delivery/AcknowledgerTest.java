@@ -132,9 +132,10 @@ class AcknowledgerTest {
 
         private void scheduleRead() {
             loop.getScheduler()
-                    .execute(() -> loop.getReadThrottle().submitRead(application, readBytes, () -> {
+                    .execute(() -> loop.getReadThrottle().submitRead(application, () -> {
                         readCount++;
                         scheduleRead();
+                        return readBytes;
                     }));
         }
     }

@@ -94,8 +94,8 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         connection = format.webSocket()
                 ? exchange.acceptWebSocket(this)
                 : exchange.startEventStream(format.compressed() ? HttpHeaderValues.ZSTD : null, this);
-        connection.deferReads((handler, byteCount) ->
-                loop.getReadThrottle().submitRead(request.source().application(), byteCount, handler));
+        connection.deferReads(
+                handler -> loop.getReadThrottle().submitRead(request.source().application(), handler));
         // The id lets an EventSource that disconnects before its first event resume with no gap.
         sendControl("ready", formatRetryField(createRetryMillis()) + formatIdField(afterOffset), generator -> {
             generator.writeNumberProperty("consumer_epoch", consumerEpoch);

@@ -6,28 +6,27 @@ import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntSupplier;
 
 /** Holds each read of a socket, undecoded, until a scheduling function runs its handler. */
 final class DeferredReads extends ChannelDuplexHandler {
     /** A client's last message before it disconnects is still delivered. A larger backlog is dropped. */
     private static final int MAX_FINAL_READ_BYTES = 1024;
 
-    private final ObjIntConsumer<Runnable> scheduleRead;
+    private final Consumer<IntSupplier> scheduleRead;
     private final Consumer<Boolean> setHolding;
     private final Queue<ByteBuf> reads = new ArrayDeque<>(1);
 
-    /** {@code scheduleRead} gets a handler and its read's size. {@code setHolding} must stop and resume reading. */
-    DeferredReads(ObjIntConsumer<Runnable> scheduleRead, Consumer<Boolean> setHolding) {
+    /** {@code scheduleRead} gets a handler that returns its read's size. {@code setHolding} must stop and resume reading. */
+    DeferredReads(Consumer<IntSupplier> scheduleRead, Consumer<Boolean> setHolding) {
         this.scheduleRead = scheduleRead;
         this.setHolding = setHolding;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        var bytes = (ByteBuf) message;
-        reads.add(bytes);
-        scheduleRead.accept(() -> deliverRead(context), bytes.readableBytes());
+        reads.add((ByteBuf) message);
+        scheduleRead.accept(() -> deliverRead(context));
         setHolding.accept(!reads.isEmpty());
     }
 
@@ -49,10 +48,13 @@ final class DeferredReads extends ChannelDuplexHandler {
         context.fireChannelInactive();
     }
 
-    private void deliverRead(ChannelHandlerContext context) {
-        if (!reads.isEmpty()) {
-            context.fireChannelRead(reads.remove());
-            setHolding.accept(!reads.isEmpty());
+    private int deliverRead(ChannelHandlerContext context) {
+        if (reads.isEmpty()) {
+            return 0;
         }
+        int byteCount = reads.element().readableBytes();
+        context.fireChannelRead(reads.remove());
+        setHolding.accept(!reads.isEmpty());
+        return byteCount;
     }
 }

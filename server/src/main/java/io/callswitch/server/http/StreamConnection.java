@@ -14,7 +14,8 @@ import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ObjIntConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** The output of a server-sent event stream or a WebSocket. Use it only on the connection's scheduler. */
 public final class StreamConnection {
@@ -65,8 +66,8 @@ public final class StreamConnection {
         readPacer.setReading((reading || closing) && !holdingRead);
     }
 
-    /** From now on, each read waits until {@code scheduleRead}, which gets its size, runs its handler. */
-    public void deferReads(ObjIntConsumer<Runnable> scheduleRead) {
+    /** From now on, each read waits until {@code scheduleRead} runs its handler, which returns its size. */
+    public void deferReads(Consumer<IntSupplier> scheduleRead) {
         channel.pipeline().addFirst(new DeferredReads(scheduleRead, holding -> {
             holdingRead = holding;
             setReading(reading);
