@@ -8,30 +8,30 @@
   <description>A clustered phone switch that delivers every call event in order, exactly once.</description>
 
   <modules>
-    <module>protocol</module>
-    <module>runtime</module>
-    <module>testkit</module>
-    <module>storage</module>
-    <module>replication</module>
-    <module>calls</module>
-    <module>controller</module>
-    <module>shard</module>
-    <module>feed</module>
-    <module>delivery</module>
-    <module>node</module>
-    <module>transport</module>
-    <module>conversion</module>
-    <module>console</module>
-    <module>server</module>
-    <module>client</module>
-    <module>client-shaded</module>
-    <module>phones</module>
-    <module>checker</module>
-    <module>simulation</module>
-    <module>launcher</module>
-    <module>bench</module>
-    <module>peers</module>
-    <module>cli</module>
+    <module>core/protocol</module>
+    <module>core/runtime</module>
+    <module>core/storage</module>
+    <module>core/replication</module>
+    <module>core/calls</module>
+    <module>core/controller</module>
+    <module>core/shard</module>
+    <module>core/feed</module>
+    <module>core/delivery</module>
+    <module>core/assembly</module>
+    <module>server/transport</module>
+    <module>server/console</module>
+    <module>server/conversion</module>
+    <module>server/daemon</module>
+    <module>server/launcher</module>
+    <module>server/cli</module>
+    <module>sdk/java</module>
+    <module>sdk/java-shaded</module>
+    <module>tools/testkit</module>
+    <module>tools/phones</module>
+    <module>tools/checker</module>
+    <module>tools/simulation</module>
+    <module>tools/bench</module>
+    <module>tools/comparison</module>
   </modules>
 
   <properties>

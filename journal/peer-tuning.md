@@ -5,8 +5,8 @@
 The performance goals are relative to Kafka and NATS, so a badly tuned peer would make them meaningless. An earlier
 harness gave synced Kafka a p99 of 28-32 ms, but with 300-byte events padded by one repeated letter. `shift-change`
 events average 575 bytes and each is delivered 15 times, so the tuning started again with that load. The method is in
-[the manual](../docs/peer-benchmark.md), and every name below is defined in `peers/tuning-candidates.yaml`
-or `peers/tunings.yaml`.
+[the manual](../docs/peer-benchmark.md), and every name below is defined in `tools/comparison/tuning-candidates.yaml`
+or `tools/comparison/tunings.yaml`.
 
 ## First pass: one run of each candidate
 
@@ -14,7 +14,7 @@ A quiet 32-core AMD EPYC VM ran four candidates at a time, each on its own 8 cor
 25 s of warm-up and 12 s of measurement, at 25,000 events/s unless noted. No run had a repeat or a reordering.
 
 ```sh
-taskset -c 0-7 scripts/compare-peers --tunings peers/tuning-candidates.yaml --systems NAME --rounds 1 --warm-up 25 --duration 12
+taskset -c 0-7 scripts/compare-peers --tunings tools/comparison/tuning-candidates.yaml --systems NAME --rounds 1 --warm-up 25 --duration 12
 ```
 
 ### Kafka 4.4.0, synced

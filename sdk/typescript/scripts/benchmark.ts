@@ -75,11 +75,11 @@ async function reportRate(label: string, operation: () => Promise<void>): Promis
 }
 
 function runJavaConsumers({ nodes, gatewayUrls, token }: TestCluster): void {
-  const sourceFile = "client/src/test/java/io/callswitch/client/GatewayBenchmark.java";
+  const sourceFile = "sdk/java/src/test/java/io/callswitch/client/GatewayBenchmark.java";
   const javaArguments = [
     "--enable-native-access=ALL-UNNAMED",
     "-cp",
-    "cli/target/lib/*",
+    "server/cli/target/lib/*",
     sourceFile,
     gatewayUrls[0]!,
     String(eventCount),

@@ -3,7 +3,7 @@ import { mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import generateSyntaxTree, { astToString, type SchemaObject } from "openapi-typescript";
 import { parse } from "yaml";
 
-const schemaDirectory = new URL("../../../server/src/main/resources/api/schemas/", import.meta.url);
+const schemaDirectory = new URL("../../../server/daemon/src/main/resources/api/schemas/", import.meta.url);
 const outputDirectory = new URL("../src/generated/", import.meta.url);
 
 const sources = readdirSync(schemaDirectory).map((name) => readFileSync(new URL(name, schemaDirectory), "utf8"));

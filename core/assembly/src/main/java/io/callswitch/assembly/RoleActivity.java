@@ -1,0 +1,49 @@
+package io.callswitch.assembly;
+
+import io.callswitch.controller.NodeActivity;
+import io.callswitch.delivery.Gateway;
+import io.callswitch.feed.FeedReplica;
+import io.callswitch.runtime.DiskBudget;
+import io.callswitch.shard.ShardHost;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The figures of whichever roles a node has. */
+record RoleActivity(
+        String nodeId,
+        DiskBudget disk,
+        @Nullable ShardHost shards,
+        @Nullable FeedReplica feed,
+        @Nullable Gateway gateway)
+        implements NodeActivity {
+    @Override
+    public long getCallCount() {
+        return shards == null ? 0 : shards.getOwnedCallCount();
+    }
+
+    @Override
+    public int getRecoveringShardCount() {
+        return shards == null ? 0 : shards.getRecoveringShardCount();
+    }
+
+    @Override
+    public int getConsumerCount() {
+        return gateway == null ? 0 : gateway.getStreamCount();
+    }
+
+    @Override
+    public long getFeedOffset() {
+        return feed == null ? 0 : feed.getEndOffset();
+    }
+
+    @Override
+    public List<String> getWarnings() {
+        List<String> warnings = new ArrayList<>(feed == null ? List.of() : feed.getWarnings());
+        if (disk.isLow()) {
+            warnings.add("Node %s has %d MiB of free disk space, below its reserve of %d MiB; add space"
+                    .formatted(nodeId, disk.getFreeBytes() >> 20, disk.getReserveBytes() >> 20));
+        }
+        return warnings;
+    }
+}

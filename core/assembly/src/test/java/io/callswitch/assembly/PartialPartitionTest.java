@@ -1,0 +1,57 @@
+package io.callswitch.assembly;
+
+import static io.callswitch.assembly.TestCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.replication.ReplicationSettings;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PartialPartitionTest {
+    private final TestCluster cluster = new TestCluster(1, 3, ReplicationSettings.createDefault());
+    private final TestTraffic traffic = new TestTraffic(cluster);
+
+    @BeforeEach
+    void waitForBalancedLeaders() {
+        cluster.simulation.runFor(20 * SECOND);
+    }
+
+    @Test
+    void deliversEveryShardWhileOneSwitchNodeCannotReachTheFeed() {
+        cluster.simulation.getNetwork().partition(List.of("switch-3"), cluster.gatewayIds.subList(0, 3));
+        cluster.simulation.runFor(4 * SECOND);
+        for (int count = 0; count < 200; count++) {
+            long offset = cluster.getFeed("gateway-2").getEndOffset();
+            traffic.createCall();
+            cluster.simulation.runFor(SECOND / 10);
+            assertThat(cluster.getFeed("gateway-2").getEndOffset()).isGreaterThan(offset);
+            assertThat(getOwnerIds()).doesNotContain("switch-3");
+        }
+
+        cluster.simulation.getNetwork().heal();
+        cluster.simulation.runFor(20 * SECOND);
+        assertThat(getOwnerIds()).contains("switch-3");
+    }
+
+    @Test
+    void movesNoShardWhenNoSwitchNodeCanReachTheFeed() {
+        List<String> ownerIds = getOwnerIds();
+        cluster.simulation.getNetwork().partition(cluster.switchIds, cluster.gatewayIds);
+        for (int step = 0; step < 200; step++) {
+            if (step == 100) {
+                cluster.simulation.getNetwork().heal();
+            }
+            cluster.simulation.runFor(SECOND / 10);
+            assertThat(getOwnerIds()).isEqualTo(ownerIds);
+        }
+    }
+
+    private List<String> getOwnerIds() {
+        return IntStream.range(0, TestCluster.SHARD_COUNT)
+                .mapToObj(shard -> String.valueOf(
+                        cluster.getNode("switch-1").getReplication().getLeaderId(shard)))
+                .toList();
+    }
+}

@@ -1,0 +1,318 @@
+package io.callswitch.assembly;
+
+import static io.callswitch.assembly.TestCluster.SECOND;
+import static io.callswitch.assembly.TestCluster.getErrorCode;
+import static io.callswitch.assembly.TestCluster.getValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.controller.TokenRegistry;
+import io.callswitch.controller.recovery.RecoveryPlan;
+import io.callswitch.delivery.StreamRequest;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.protocol.proto.TokenRecord;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.testkit.SimulatedDisk;
+import io.callswitch.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryTest {
+    private static final List<String> SWITCH_MAJORITY = List.of("switch-1", "switch-2");
+    private static final List<String> FEED_MAJORITY = List.of("gateway-1", "gateway-2");
+    private static final SubscriptionKey SUBSCRIPTION = new SubscriptionKey("test", "billing");
+
+    private final TestCluster cluster = new TestCluster(1, 3, ReplicationSettings.createDefault());
+    private final TestTraffic traffic = new TestTraffic(cluster);
+    private final Simulation simulation = cluster.simulation;
+
+    @Test
+    void staysOfflineUntilCurrentPlanIsConfirmedAndThenKeepsIntactCalls() {
+        Command originate = traffic.createOriginate().build();
+        CommandResult call = getValue(cluster.sendCommand("", originate));
+        simulation.runFor(SECOND);
+        assertThat(cluster.readPlan()).isEqualTo(new RecoveryPlan(List.of(), List.of(), List.of()));
+        cluster.loseDisks(SWITCH_MAJORITY);
+        simulation.runFor(10 * SECOND);
+
+        assertThat(cluster.readPlan().groups())
+                .hasSize(TestCluster.SHARD_COUNT + 1)
+                .allMatch(group -> group.lostNodeIds().equals(SWITCH_MAJORITY) && group.commitIndex() > 0);
+        assertThat(getErrorCode(cluster.executePlan("0".repeat(16)))).isEqualTo(ErrorCode.INVALID_STATE);
+        simulation.runFor(10 * SECOND);
+        assertThat(cluster.readStatus().offlineShardCount()).isEqualTo(TestCluster.SHARD_COUNT);
+        cluster.recoverGroups();
+
+        assertThat(cluster.readLiveCalls("gateway-1"))
+                .extracting(CallState::getCallId)
+                .containsExactly(call.getCallId());
+        traffic.runActions(100);
+        assertThat(getValue(cluster.sendCommand("", originate))).isEqualTo(call);
+        traffic.verifyAndEndCalls();
+    }
+
+    /** A follower learns of a commit after the client does, and saves it at its next tick. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "300000, true"})
+    void keepsCallOnlyIfSeedHadSavedItsCommit(long crashDelayMicros, boolean expectedLive) {
+        CommandResult call = traffic.createCall();
+        simulation.runFor(SECOND);
+        String ownerId = cluster.getOwnerId(CallIds.parseShard(call.getCallId()));
+        String seedId = ownerId.equals("switch-3") ? "switch-2" : "switch-3";
+        Command enqueue =
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build();
+        Result<CommandResult> outcome = cluster.sendCommand(call.getCallId(), enqueue);
+        simulation.runFor(crashDelayMicros);
+        simulation.getMachine(seedId).crash();
+        simulation.runFor(SECOND);
+        cluster.loseDisks(cluster.switchIds.stream()
+                .filter(nodeId -> !nodeId.equals(seedId))
+                .toList());
+        cluster.startNode(seedId);
+        cluster.recoverGroups();
+
+        Result<CommandResult> retry = cluster.sendCommand(call.getCallId(), enqueue);
+        if (expectedLive) {
+            assertThat(retry).isEqualTo(outcome);
+        } else {
+            assertThat(getErrorCode(retry)).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        }
+        assertThat(cluster.readLiveCalls("gateway-1")).hasSize(expectedLive ? 1 : 0);
+    }
+
+    @Test
+    void plansNothingForNodesThatAreOnlyDown() {
+        SWITCH_MAJORITY.forEach(nodeId -> simulation.getMachine(nodeId).crash());
+        simulation.runFor(5 * SECOND);
+
+        assertThat(cluster.readPlan().groups()).isEmpty();
+        assertThat(cluster.readPlan().warnings())
+                .singleElement()
+                .asString()
+                .contains("switch-1, switch-2 did not answer");
+    }
+
+    @Test
+    void endsCallsThatSeedLacksAndNeverRepeatsHangup() {
+        CommandResult ended = traffic.createCall();
+        simulation.runFor(SECOND);
+        isolateNodes("switch-3");
+        getValue(cluster.sendCommand(
+                ended.getCallId(), traffic.createCommand(Command.Type.HANGUP).build()));
+        CommandResult unknown = traffic.createCall();
+        simulation.runFor(SECOND);
+        loseDisksAndRecover(SWITCH_MAJORITY);
+
+        assertThat(cluster.readFeed("gateway-1"))
+                .filteredOn(event -> event.getType() == EventType.LEG_HANGUP)
+                .extracting(event -> Map.entry(event.getLegId(), event.getReason()))
+                .containsExactly(
+                        Map.entry(ended.getLegId(), Event.Reason.HANGUP),
+                        Map.entry(unknown.getLegId(), Event.Reason.DATA_LOSS));
+        assertThat(cluster.trunk.getLegs()).isEmpty();
+        assertThat(getErrorCode(cluster.sendCommand(
+                        ended.getCallId(),
+                        traffic.createCommand(Command.Type.HANGUP).build())))
+                .isEqualTo(ErrorCode.REQUEST_EXPIRED);
+    }
+
+    @Test
+    void neitherRepeatsNorRejectsCommandsWhoseOutcomesAreLost() {
+        isolateNodes("switch-3");
+        long nowMillis = simulation.getMachine("switch-1").getWallMicros() / 1_000;
+        Command originate = traffic.createOriginate()
+                .setRequestId(new UUID((nowMillis << 16) | 0x7000, Long.MIN_VALUE).toString())
+                .build();
+        CommandResult call = getValue(cluster.sendCommand("", originate));
+        Command enqueue =
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build();
+        getValue(cluster.sendCommand(call.getCallId(), enqueue));
+        simulation.runFor(SECOND);
+        loseDisksAndRecover(SWITCH_MAJORITY);
+
+        assertThat(getErrorCode(cluster.sendCommand("", originate))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        assertThat(getErrorCode(cluster.sendCommand(call.getCallId(), enqueue))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+    }
+
+    /** The seed lacks the conference, has its first call, or has a later call that the last join supersedes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void expiresConferenceIdWhoseNewestCallSeedLacks(int seedJoinCount) {
+        String targetId = traffic.createCall().getCallId();
+        for (int index = 0; index < seedJoinCount; index++) {
+            targetId = addParticipant(targetId);
+        }
+        simulation.runFor(SECOND);
+        isolateNodes("switch-3");
+        String conferenceId = addParticipant(targetId);
+        Command enqueue =
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build();
+        getValue(cluster.sendCommand(conferenceId, enqueue));
+        simulation.runFor(SECOND);
+        loseDisksAndRecover(SWITCH_MAJORITY);
+
+        assertThat(getErrorCode(cluster.sendCommand(conferenceId, enqueue))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        String unusedId = CallIds.formatConferenceId(traffic.createCall().getCallId());
+        assertThat(getErrorCode(cluster.sendCommand(unusedId, enqueue))).isEqualTo(ErrorCode.CALL_NOT_FOUND);
+    }
+
+    @Test
+    void neverServesFromOldMajorityThatReturns() {
+        traffic.runActions(100);
+        loseDisksAndRecover(SWITCH_MAJORITY).forEach(cluster::restoreDisk);
+        simulation.runFor(20 * SECOND);
+
+        assertThat(cluster.readStatus().offlineShardCount()).isEqualTo(TestCluster.SHARD_COUNT);
+        cluster.recoverGroups();
+        traffic.runActions(100);
+        traffic.verifyAndEndCalls();
+    }
+
+    @Test
+    void startsOneGenerationForConcurrentRecoveries() {
+        cluster.loseDisks(SWITCH_MAJORITY);
+        simulation.runFor(5 * SECOND);
+        String planId = cluster.readPlan().getId();
+        List<Result<RecoveryPlan>> results = new ArrayList<>();
+        FEED_MAJORITY.forEach(nodeId -> cluster.getNode(nodeId)
+                .getController()
+                .getRecovery()
+                .executePlan(planId, /* forced= */ false, results::add));
+        cluster.waitUntilServing();
+
+        assertThat(results)
+                .hasSize(2)
+                .filteredOn(Result.Success.class::isInstance)
+                .hasSize(1);
+    }
+
+    @Test
+    void replacesControllerStateOfNodeThatWasAheadOfSeed() {
+        isolateNodes("switch-3", "gateway-1", "gateway-2", "gateway-3");
+        addToken("lost");
+        simulation.getMachine("gateway-4").crash();
+        loseDisksAndRecover(SWITCH_MAJORITY);
+        addToken("new");
+        cluster.startNode("gateway-4");
+        cluster.waitUntilServing();
+
+        assertThat(cluster.getNode("gateway-4").getController().getTokens().listTokens())
+                .extracting(TokenRecord::getApplication)
+                .containsExactly("new");
+    }
+
+    @Test
+    void resumesConsumersBehindSeedAndRefusesThoseAheadOfIt() {
+        Subscription _ = cluster.waitForValue(callback -> cluster.getFeed("gateway-1")
+                .getSubscriptions()
+                .put(SUBSCRIPTION, Filter.getDefaultInstance(), true, 1, callback));
+        traffic.runActions(100);
+        simulation.runFor(SECOND);
+        long seedOffset = cluster.getFeed("gateway-3").getEndOffset();
+        int seedEventCount = cluster.readFeed("gateway-3").size();
+        isolateNodes("gateway-3");
+        long lostEpoch = openSubscription().consumerEpoch;
+        traffic.runActions(300);
+        simulation.runFor(SECOND);
+        simulation.getMachine("gateway-4").crash();
+        List<Event> deliveredEvents = cluster.delivered.listDistinctEvents();
+        loseDisksAndRecover(FEED_MAJORITY);
+        cluster.startNode("gateway-4");
+        cluster.waitUntilServing();
+
+        List<Event> events = cluster.readFeed("gateway-4");
+        assertThat(events).containsExactlyInAnyOrderElementsOf(deliveredEvents).isNotEqualTo(deliveredEvents);
+        assertThat(TestStream.openAfter(cluster, seedOffset).events)
+                .isEqualTo(events.subList(seedEventCount, events.size()));
+        assertThat(TestStream.openAfter(cluster, seedOffset + 1).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
+        TestStream subscription = openSubscription();
+        assertThat(subscription.events).isEqualTo(events);
+        assertThat(subscription.consumerEpoch).isGreaterThan(lostEpoch);
+        traffic.verifyAndEndCalls();
+    }
+
+    @Test
+    void seedsFeedFromLearnerThatIsAheadOfVoter() {
+        isolateNodes("gateway-3");
+        traffic.runActions(100);
+        cluster.loseDisks(FEED_MAJORITY);
+        simulation.getNetwork().heal();
+
+        assertThat(cluster.recoverGroups())
+                .extracting(RecoveryPlan.LostGroup::seedNodeId)
+                .containsExactly("gateway-4");
+        assertThat(cluster.readStatus().feedLeaderId()).isEqualTo("gateway-1");
+    }
+
+    @Test
+    void expiresEveryCursorAndResynchronizesCallsIfShardsHaveCompactedLostEvents() {
+        CommandResult ended = traffic.createCall();
+        simulation.runFor(SECOND);
+        long seedOffset = cluster.getFeed("gateway-3").getEndOffset();
+        int seedEventCount = cluster.readFeed("gateway-3").size();
+        isolateNodes("gateway-3");
+        getValue(cluster.sendCommand(
+                ended.getCallId(), traffic.createCommand(Command.Type.HANGUP).build()));
+        CommandResult live = traffic.createCall();
+        simulation.runFor(SECOND);
+        cluster.switchIds.forEach(
+                nodeId -> cluster.getNode(nodeId).getReplication().getLogs().forEach(ReplicatedLog::requestSnapshot));
+        simulation.runFor(10 * SECOND);
+        loseDisksAndRecover(List.of("gateway-1", "gateway-2", "gateway-4"));
+
+        assertThat(TestStream.openAfter(cluster, seedOffset).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
+        assertThat(cluster.readFeed("gateway-1").stream().skip(seedEventCount))
+                .allMatch(event -> event.getType() == EventType.CALL_RESYNCHRONIZED)
+                .extracting(event -> Map.entry(event.getCallId(), event.hasCall()))
+                .containsExactly(Map.entry(live.getCallId(), true), Map.entry(ended.getCallId(), false));
+        traffic.verifyAndEndCalls();
+    }
+
+    /** Returns the conference id. */
+    private String addParticipant(String targetId) {
+        Command join = traffic.createCommand(Command.Type.CONFERENCE)
+                .setOtherCallId(traffic.createCall().getCallId())
+                .build();
+        return getValue(cluster.sendCommand(targetId, join)).getConferenceId();
+    }
+
+    private void isolateNodes(String... nodeIds) {
+        simulation.getNetwork().isolate(nodeIds);
+        simulation.runFor(5 * SECOND);
+    }
+
+    private Map<String, SimulatedDisk.Backup> loseDisksAndRecover(List<String> nodeIds) {
+        Map<String, SimulatedDisk.Backup> oldDisks = cluster.loseDisks(nodeIds);
+        simulation.getNetwork().heal();
+        cluster.recoverGroups();
+        return oldDisks;
+    }
+
+    private void addToken(String application) {
+        TokenRecord token = TokenRegistry.createRecord("secret-" + application, application, List.of(Scope.EVENTS), 0);
+        Long _ = cluster.waitForValue(
+                callback -> cluster.getEntryNode().getController().getAdmin().addToken(token, callback));
+    }
+
+    private TestStream openSubscription() {
+        return TestStream.openStream(cluster, new StreamRequest.Durable(SUBSCRIPTION, "", 0), OptionalLong.empty());
+    }
+}

@@ -1,0 +1,224 @@
+package io.callswitch.assembly;
+
+import static io.callswitch.assembly.TestCluster.SECOND;
+import static io.callswitch.assembly.TestCluster.getErrorCode;
+import static io.callswitch.assembly.TestCluster.getValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.controller.recovery.ClusterRecovery;
+import io.callswitch.controller.recovery.RecoveryPlan;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.storage.StorageSettings;
+import io.callswitch.testkit.SimulatedDisk;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** {@link DeliveredEvents} also fails each of these tests if one offset ever names two events. */
+class RestoreTest {
+    private static final int GROUP_COUNT = TestCluster.SHARD_COUNT + 2;
+
+    private final TestCluster cluster = new TestCluster(1, 3, ReplicationSettings.createDefault());
+    private final TestTraffic traffic = new TestTraffic(cluster);
+    private final List<String> nodeIds = Stream.concat(cluster.gatewayIds.stream(), cluster.switchIds.stream())
+            .toList();
+
+    @Test
+    void reusesNoOffsetOrCallIdInClustersFromOneGenesis() {
+        var genesis = new Genesis(
+                cluster.getEntryNode().getController().getNodes(),
+                TestCluster.SHARD_COUNT,
+                List.of(),
+                cluster.simulation.getRandom());
+        stopNodes(nodeIds);
+        for (String nodeId : nodeIds) {
+            getDisk(nodeId).wipe();
+            genesis.writeNode(nodeId, getDisk(nodeId), StorageSettings.createSmall());
+        }
+        Map<String, SimulatedDisk.Backup> unusedCopies = copyDisks(nodeIds);
+        startFromCopies(unusedCopies);
+        List<String> oldCallIds = createAndEndCalls(10);
+        long oldOffset = getEndOffset();
+
+        startFromCopies(unusedCopies);
+
+        assertThat(createAndEndCalls(30)).doesNotContainAnyElementsOf(oldCallIds);
+        assertThat(TestStream.openAfter(cluster, oldOffset).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
+        assertThat(TestStream.openAfter(cluster, 0).events).isNotEmpty().isEqualTo(cluster.readFeed("gateway-1"));
+        assertThat(getErrorCode(hangUpCall(oldCallIds.getFirst()))).isEqualTo(ErrorCode.CALL_NOT_FOUND);
+    }
+
+    @Test
+    void waitsForRecoveryAndReusesNothingAfterEachRestoreOfOneCopy() {
+        CommandResult liveCall = traffic.createCall();
+        createAndEndCalls(5);
+        long copiedOffset = getEndOffset();
+        List<Event> copiedEvents = cluster.readFeed("gateway-1");
+        Map<String, SimulatedDisk.Backup> copies = copyDisks(nodeIds);
+        List<String> lostCallIds = createAndEndCalls(10);
+
+        for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
+            long lostOffset = getEndOffset();
+            startFromCopies(copies);
+            restartNodes();
+            assertThat(cluster.readStatus().offlineShardCount()).isEqualTo(TestCluster.SHARD_COUNT);
+            assertThat(cluster.readStatus().warnings()).anyMatch(warning -> warning.contains("is a copy"));
+            assertThat(TestStream.openAfter(cluster, 0).errors).containsExactly(ErrorCode.UNAVAILABLE);
+            assertThat(cluster.readPlan().copiedNodeIds()).isEqualTo(nodeIds);
+
+            assertThat(cluster.recoverGroups()).hasSize(GROUP_COUNT);
+            restartNodes();
+
+            List<String> newCallIds = createAndEndCalls(20 * restoreCount);
+            assertThat(newCallIds).doesNotContainAnyElementsOf(lostCallIds);
+            assertThat(TestStream.openAfter(cluster, lostOffset).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
+            List<Event> laterEvents = TestStream.openAfter(cluster, copiedOffset).events;
+            assertThat(TestStream.openAfter(cluster, 0).events)
+                    .isEqualTo(Stream.concat(copiedEvents.stream(), laterEvents.stream())
+                            .toList());
+            assertThat(laterEvents)
+                    .filteredOn(event ->
+                            event.getType() == EventType.CALL_ENDED && event.getReason() == Event.Reason.DATA_LOSS)
+                    .extracting(Event::getCallId)
+                    .containsExactly(liveCall.getCallId());
+            lostCallIds = newCallIds;
+        }
+    }
+
+    @Test
+    void continuesMovedDirectoriesWithTheirCallsAndOffsets() {
+        CommandResult liveCall = traffic.createCall();
+        createAndEndCalls(5);
+        stopNodes(nodeIds);
+        long endOffset = getEndOffset();
+        startFromCopies(copyDisks(nodeIds));
+
+        assertThat(cluster.waitForValue(getRecovery()::confirmMove)).isEqualTo(nodeIds);
+        cluster.waitUntilServing();
+        restartNodes();
+
+        assertThat(getEndOffset()).isEqualTo(endOffset);
+        assertThat(cluster.readLiveCalls("gateway-1"))
+                .extracting(CallState::getCallId)
+                .containsExactly(liveCall.getCallId());
+        traffic.verifyAndEndCalls();
+    }
+
+    @Test
+    void needsNoConfirmationIfNodesMoveOneAtATime() {
+        traffic.runActions(50);
+        for (String nodeId : nodeIds) {
+            stopNodes(List.of(nodeId));
+            startFromCopies(copyDisks(List.of(nodeId)));
+            cluster.waitUntilServing();
+            assertThat(getDisk(nodeId).exists("quarantine")).isFalse();
+        }
+        traffic.verifyAndEndCalls();
+    }
+
+    @Test
+    void recoversCopiesOfDifferentAgesAndRefusesToCallThemMoved() {
+        Map<String, SimulatedDisk.Backup> copies = new LinkedHashMap<>();
+        for (String nodeId : nodeIds) {
+            createAndEndCalls(3);
+            copies.putAll(copyDisks(List.of(nodeId)));
+        }
+        List<Event> copiedEvents = cluster.readFeed("gateway-1");
+        startFromCopies(copies);
+
+        Result<List<String>> confirmation = cluster.waitForCallback(getRecovery()::confirmMove);
+        assertThat(getErrorCode(confirmation)).isEqualTo(ErrorCode.INVALID_STATE);
+        cluster.recoverGroups();
+        restartNodes();
+
+        assertThat(nodeIds).noneMatch(nodeId -> getDisk(nodeId).exists("quarantine"));
+        assertThat(cluster.readFeed("gateway-1")).containsExactlyInAnyOrderElementsOf(copiedEvents);
+        traffic.runActions(50);
+        traffic.verifyAndEndCalls();
+    }
+
+    @Test
+    void forcesRecoveryAfterRollbackOfAllDisks() {
+        createAndEndCalls(5);
+        long snapshotOffset = getEndOffset();
+        Map<String, SimulatedDisk.Backup> snapshots = copyDisks(nodeIds);
+        List<String> lostCallIds = createAndEndCalls(10);
+        long lostOffset = getEndOffset();
+        stopNodes(nodeIds);
+        snapshots.forEach(cluster::restoreDisk);
+        cluster.waitUntilServing();
+        assertThat(cluster.readPlan().groups()).isEmpty();
+
+        RecoveryPlan plan = cluster.waitForCallback(callback -> getRecovery().readPlan(/* forced= */ true, callback));
+        RecoveryPlan executed =
+                cluster.waitForValue(callback -> getRecovery().executePlan(plan.getId(), /* forced= */ true, callback));
+        cluster.simulation.runFor(5 * SECOND);
+        cluster.waitUntilServing();
+
+        assertThat(executed.groups()).hasSize(GROUP_COUNT);
+        assertThat(createAndEndCalls(30)).doesNotContainAnyElementsOf(lostCallIds);
+        for (long offset : List.of(snapshotOffset, lostOffset)) {
+            assertThat(TestStream.openAfter(cluster, offset).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
+        }
+        assertThat(TestStream.openAfter(cluster, 0).events).isEqualTo(cluster.readFeed("gateway-1"));
+        traffic.verifyAndEndCalls();
+    }
+
+    private List<String> createAndEndCalls(int count) {
+        List<String> callIds = Stream.generate(() -> traffic.createCall().getCallId())
+                .limit(count)
+                .toList();
+        callIds.forEach(callId -> getValue(hangUpCall(callId)));
+        cluster.simulation.runFor(10 * SECOND);
+        return callIds;
+    }
+
+    private Result<CommandResult> hangUpCall(String callId) {
+        return cluster.sendCommand(
+                callId, traffic.createCommand(Command.Type.HANGUP).build());
+    }
+
+    private Map<String, SimulatedDisk.Backup> copyDisks(List<String> copiedNodeIds) {
+        Map<String, SimulatedDisk.Backup> copies = new LinkedHashMap<>();
+        copiedNodeIds.forEach(nodeId -> copies.put(nodeId, getDisk(nodeId).createBackup()));
+        return copies;
+    }
+
+    private void startFromCopies(Map<String, SimulatedDisk.Backup> copies) {
+        stopNodes(List.copyOf(copies.keySet()));
+        copies.forEach((nodeId, copy) -> getDisk(nodeId).restoreFiles(copy));
+        copies.keySet().forEach(cluster::startNode);
+        cluster.simulation.runFor(15 * SECOND);
+    }
+
+    private void restartNodes() {
+        stopNodes(nodeIds);
+        nodeIds.forEach(cluster::startNode);
+        cluster.simulation.runFor(15 * SECOND);
+    }
+
+    private void stopNodes(List<String> stoppedNodeIds) {
+        stoppedNodeIds.forEach(nodeId -> cluster.simulation.getMachine(nodeId).crash());
+    }
+
+    private SimulatedDisk getDisk(String nodeId) {
+        return cluster.simulation.getMachine(nodeId).getDisk();
+    }
+
+    private ClusterRecovery getRecovery() {
+        return cluster.getEntryNode().getController().getRecovery();
+    }
+
+    private long getEndOffset() {
+        return cluster.getFeed("gateway-1").getEndOffset();
+    }
+}

@@ -1,5 +1,0 @@
-/** What the peers have in common: servers, tunings and the client interface. */
-@NullMarked
-package io.callswitch.peers.broker;
-
-import org.jspecify.annotations.NullMarked;

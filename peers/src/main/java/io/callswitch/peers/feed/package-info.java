@@ -1,5 +1,0 @@
-/** Measures the feed in isolation: real sequencers and a real gateway, with mock switch nodes. */
-@NullMarked
-package io.callswitch.peers.feed;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The open-loop load on a peer, and its checks and measurements. */
-@NullMarked
-package io.callswitch.peers.load;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,240 @@
+package io.callswitch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.callswitch.launcher.ClusterFile;
+import io.callswitch.testkit.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Uses the commands on a cluster that {@code up} runs. */
+class CommandLineTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
+    private static final List<Process> PROCESSES = new ArrayList<>();
+
+    @TempDir
+    static Path workingDirectory;
+
+    private static PortRange ports;
+    private static Path clusterFile;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        ports = PortRange.reservePorts();
+        clusterFile = workingDirectory.resolve("data/cluster.json");
+        startCommand("up", "--base-port", String.valueOf(ports.getBasePort()), "--shards", "12");
+        await().atMost(TIMEOUT)
+                .until(() -> Files.exists(clusterFile) || !PROCESSES.getFirst().isAlive());
+        assertThat(clusterFile)
+                .as(Files.readString(workingDirectory.resolve("up.log")))
+                .exists();
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        var nodes = ClusterFile.read(clusterFile).nodes();
+        PROCESSES.forEach(Process::destroy);
+        await().atMost(TIMEOUT).until(() -> PROCESSES.stream().noneMatch(Process::isAlive));
+        assertThat(nodes)
+                .noneMatch(
+                        node -> node.pid() > 0 && ProcessHandle.of(node.pid()).isPresent());
+        ports.close();
+    }
+
+    @Test
+    void runsTheReadmeTutorial() throws IOException {
+        var readme = Files.readString(Path.of("../../README.md"));
+        var block = readme.substring(readme.indexOf("```bash") + "```bash".length());
+        var script = block.substring(0, block.indexOf("```")).replace("7407", String.valueOf(ports.getBasePort() + 7));
+        var outputFile = workingDirectory.resolve("tutorial.out");
+        PROCESSES.add(new ProcessBuilder("bash", "-c", script + "wait")
+                .directory(workingDirectory.toFile())
+                .redirectOutput(outputFile.toFile())
+                .start());
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(outputFile)
+                        .content()
+                        .containsSubsequence(
+                                "event: ready", "call.created", "call.split", "call.created", "leg.answered"));
+    }
+
+    @Test
+    void printsLineageInBothDirections() {
+        var first = runJsonCommand("call", "originate", "to=1", "trunk=manual", "attributes:={\"note\":\"\\u009b2J\"}");
+        var firstId = first.get("call_id").asString();
+        var secondId = runJsonCommand("call", "originate", "to=2", "trunk=manual")
+                .get("call_id")
+                .asString();
+        var joinedId = runJsonCommand("call", "bridge", firstId, "other_call_id=" + secondId)
+                .get("call_id")
+                .asString();
+        var lastId = runJsonCommand(
+                        "call",
+                        "blind_transfer",
+                        joinedId,
+                        "to=3",
+                        "leg_id=" + first.get("leg_id").asString())
+                .at("/successors/0")
+                .asString();
+        assertThat(runCommand(
+                                "tail",
+                                "--start",
+                                "earliest",
+                                "--call-ids",
+                                lastId,
+                                "--types",
+                                "call.created",
+                                "--count",
+                                "1")
+                        .output())
+                .hasLineCount(1);
+
+        for (var callId : List.of(firstId, lastId)) {
+            assertThat(runCommand("journal", callId).output())
+                    .containsSubsequence(firstId + " + " + secondId + " -> " + joinedId, joinedId + " -> " + lastId)
+                    .doesNotContain("\u009b");
+        }
+        var rejection = runCommand("call", "hangup", firstId);
+        assertThat(rejection.status()).isEqualTo(1);
+        assertThat(rejection.errors()).contains("Successors: " + joinedId);
+    }
+
+    @Test
+    void drainsAndUndrainsNode() {
+        runJsonCommand("drain", "switch-2");
+        assertThat(getNodeStatus("switch-2").get("owned_shard_count").asInt()).isZero();
+        assertThat(runCommand("status").output()).containsPattern("switch-2 +switch +drained");
+        assertThat(runCommand("drain", "switch-3").errors()).contains("without a majority");
+
+        runJsonCommand("undrain", "switch-2");
+        await().atMost(TIMEOUT)
+                .until(() -> getNodeStatus("switch-2").get("owned_shard_count").asInt() > 0);
+    }
+
+    @Test
+    void addsAndRemovesNodeWithEveryRole() throws IOException {
+        runJsonCommand("add-node", "extra-1", "--roles", "switch,sequencer,gateway");
+        startCommand("node", "--config", "data/extra-1/node.yaml");
+        await().atMost(TIMEOUT)
+                .until(() -> getNodeStatus("extra-1").get("owned_shard_count").asInt() > 0);
+
+        byte[] fileBeforeRemoval = Files.readAllBytes(clusterFile);
+        runJsonCommand("remove-node", "extra-1");
+        assertThat(runCommand("status").output()).doesNotContain("extra-1").contains("of which 0 offline");
+
+        // An interrupted command leaves the file in this state.
+        Files.write(clusterFile, fileBeforeRemoval);
+        assertThat(clusterFile).content().contains("extra-1");
+        runCommand("remove-node", "extra-1");
+        assertThat(clusterFile).content().doesNotContain("extra-1");
+    }
+
+    @Test
+    void addsTrunkWhosePhonesAnswer() throws IOException {
+        var configFile = runJsonCommand("add-trunk", "carrier-a", "--key-version", "2")
+                .get("config_file")
+                .asString();
+        assertThat(Path.of(configFile))
+                .content()
+                .doesNotContain(ClusterFile.read(clusterFile).trunkSecret());
+        startCommand("phones", "--config", configFile);
+
+        var callId = runJsonCommand("call", "originate", "to=1", "trunk=carrier-a")
+                .get("call_id")
+                .asString();
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(runCommand("journal", callId).output()).contains("leg.answered"));
+    }
+
+    @Test
+    void limitsTokenToItsScopesUntilRevoked() {
+        var created = runJsonCommand("token", "create", "crm", "--scopes", "events");
+        var token = "--token=" + created.get("token").asString();
+        assertThat(runCommand("token", "list").output()).containsPattern("crm +events");
+        assertThat(runCommand("status", token).status()).isZero();
+        assertThat(runCommand("call", "originate", "to=1", token).errors()).contains("forbidden");
+
+        runJsonCommand("token", "revoke", created.get("token_id").asString());
+        assertThat(runCommand("status", token).errors()).contains("unauthorized");
+    }
+
+    @Test
+    void showsAndChangesASetting() {
+        runJsonCommand("config", "max_event_storage", "2048MiB");
+
+        assertThat(runCommand("config").output()).containsPattern("max_event_storage +2GiB +unlimited");
+        assertThat(runCommand("config", "max_event_storage", "2").errors()).contains("expected a size");
+        assertThat(runCommand("config", "max_event_storage").output()).isEqualToIgnoringNewLines("2GiB");
+    }
+
+    @Test
+    void namesTheCauseOfBadInput() {
+        assertThat(runCommand("call", "hangup").errors()).contains("needs a call id");
+        assertThat(runCommand("call", "originate", "to:={").errors()).contains("invalid JSON in to:={");
+        assertThat(runCommand("drain", "switch-9").errors()).contains("no node switch-9");
+        assertThat(runCommand("add-trunk", "a/b").errors()).contains("trunk name \"a/b\"");
+        assertThat(runCommand("add-trunk", "a", "--certificate=a.pem").errors()).contains("Missing", "--private-key");
+        assertThat(runCommand("add-trunk", "a", "--certificate=a.pem", "--private-key=b.pem")
+                        .errors())
+                .contains("needs a cluster that uses TLS");
+    }
+
+    @Test
+    void exitsWithStatus2AndNamesTheKeyOfAnInvalidFile() throws IOException {
+        var file = Files.writeString(
+                workingDirectory.resolve("invalid.json"),
+                Files.readString(clusterFile).replace("\"switch\"", "\"swich\""));
+
+        var result = CommandResult.runCommand(file, "status");
+
+        assertThat(result.status()).isEqualTo(2);
+        assertThat(result.errors()).contains("invalid.json: nodes.0.roles", "[switch, sequencer, gateway]");
+    }
+
+    private static JsonNode getNodeStatus(String nodeId) {
+        return runJsonCommand("status")
+                .get("nodes")
+                .valueStream()
+                .filter(node -> node.get("id").asString().equals(nodeId))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static JsonNode runJsonCommand(String... arguments) {
+        return runCommand(
+                        Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new))
+                .parseJson();
+    }
+
+    private static CommandResult runCommand(String... arguments) {
+        return CommandResult.runCommand(clusterFile, arguments);
+    }
+
+    private static void startCommand(String... arguments) throws IOException {
+        var command = new ArrayList<>(List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(arguments));
+        PROCESSES.add(new ProcessBuilder(command)
+                .directory(workingDirectory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(workingDirectory.resolve(arguments[0] + ".log").toFile())
+                .start());
+    }
+}

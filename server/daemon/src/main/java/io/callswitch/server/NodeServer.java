@@ -1,0 +1,220 @@
+package io.callswitch.server;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.callswitch.assembly.Node;
+import io.callswitch.controller.Controller;
+import io.callswitch.delivery.Gateway;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.LatencyHistogram;
+import io.callswitch.runtime.Metrics;
+import io.callswitch.server.admin.ClusterRoutes;
+import io.callswitch.server.admin.RecoveryRoutes;
+import io.callswitch.server.admin.SettingsRoutes;
+import io.callswitch.server.admin.TicketRoutes;
+import io.callswitch.server.admin.TokenRoutes;
+import io.callswitch.server.auth.AccessControl;
+import io.callswitch.server.auth.ApplicationQuotas;
+import io.callswitch.server.auth.Tickets;
+import io.callswitch.server.auth.TokenAuthenticator;
+import io.callswitch.server.commands.CommandRoutes;
+import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.NodeRole;
+import io.callswitch.server.documents.ApiDocumentRoutes;
+import io.callswitch.server.documents.ConsoleRoutes;
+import io.callswitch.server.gateway.GatewayRoutes;
+import io.callswitch.server.gateway.JournalRoutes;
+import io.callswitch.server.http.HttpServer;
+import io.callswitch.server.http.Router;
+import io.callswitch.server.monitoring.HealthRoutes;
+import io.callswitch.server.monitoring.MetricsRoute;
+import io.callswitch.server.monitoring.PrometheusMetrics;
+import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.TlsFiles;
+import io.callswitch.transport.disk.FileDisk;
+import io.callswitch.transport.peer.NetworkSettings;
+import io.callswitch.transport.peer.NodeSecrets;
+import io.callswitch.transport.peer.PeerCredentials;
+import io.callswitch.transport.peer.PeerNetwork;
+import io.netty.handler.ssl.ClientAuth;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Node} on real threads, sockets and files, and serves its API. */
+final class NodeServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+
+    /** Added to the node's own handoff timeout, in case the core thread is blocked. */
+    private static final long HANDOFF_MARGIN_MICROS = 1_000_000;
+
+    private final NodeConfig config;
+    private final int maxConnections;
+    private final EventLoopScheduler core;
+    private final List<EventLoopScheduler> deliverySchedulers = new ArrayList<>();
+    private final PrometheusMetrics metrics = new PrometheusMetrics("callswitch_");
+    private final LatencyHistogram commandLatency = new LatencyHistogram();
+    private final FileDisk disk;
+    private final PeerNetwork network;
+    private final Node node;
+    private volatile boolean warm;
+    private volatile boolean closing;
+
+    /** Recovers the data directory. */
+    NodeServer(NodeConfig config, Consumer<Throwable> onFatalError) {
+        Consumer<Throwable> fatalErrorHandler = error -> {
+            // A scheduler's last cycle can still submit tasks to its closed workers.
+            if (!(closing && error instanceof RejectedExecutionException)) {
+                onFatalError.accept(error);
+            }
+        };
+        this.config = config;
+        maxConnections = DescriptorBudget.readProcessLimit()
+                .limitConnections(config.http().maxConnections());
+        if (maxConnections < config.http().maxConnections()) {
+            LOGGER.warn("The file descriptor limit lowers http.max_connections to {}", maxConnections);
+        }
+        disk = FileDisk.open(config.dataDir());
+        NodeConfig.Threads threads = config.threads();
+        // Without the switch role, the core thread gets only input that another thread has already batched.
+        long coreRoundMicros =
+                config.roles().contains(NodeRole.SWITCH) ? MICROSECONDS.convert(threads.roundInterval()) : 0;
+        core = EventLoopScheduler.start(
+                "core", MICROSECONDS.convert(threads.coreCycleInterval()), coreRoundMicros, fatalErrorHandler);
+        if (config.roles().contains(NodeRole.GATEWAY)) {
+            for (int number = 1; number <= threads.deliveryCount(); number++) {
+                deliverySchedulers.add(EventLoopScheduler.start(
+                        "delivery-" + number,
+                        MICROSECONDS.convert(threads.deliveryCycleInterval()),
+                        MICROSECONDS.convert(threads.roundInterval()),
+                        fatalErrorHandler));
+            }
+        }
+        NodeConfig.Cluster cluster = config.cluster();
+        var secrets = new NodeSecrets(cluster.secret(), cluster.trunkSecret(), cluster.minTrunkKeyVersions());
+        var credentials = new PeerCredentials(config.nodeId(), cluster.id(), secrets, config.tls());
+        network = new PeerNetwork(
+                core,
+                credentials,
+                NetworkSettings.createDefault(),
+                config.peer().dialAddresses());
+        var environment = new Environment(config.nodeId(), core, network, disk, metrics);
+        node = core.callAndWait(() -> {
+            network.registerMetrics(metrics);
+            // Seeds come first, so that the addresses in the node's stored state replace them.
+            cluster.seeds().forEach((nodeId, address) -> network.addPeer(nodeId, address.toString()));
+            var roles = NodeRole.toRoles(config.roles());
+            return new Node(
+                    environment, roles, config.getSettingSeeds(), config.internal(), List.copyOf(deliverySchedulers));
+        });
+    }
+
+    /** Opens both listeners and starts the warm-up, which readiness waits for. */
+    void startServing() {
+        HeapSizer.start();
+        network.listen(config.peer().listen());
+        startHttpServer();
+        LOGGER.info(
+                "Listening on {} for applications and on {} for peers",
+                config.http().listen(),
+                config.peer().listen());
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> core.runGuarded(this::warmUpProcess));
+    }
+
+    private void warmUpProcess() {
+        boolean enabled = config.warmUpNewCluster() || !node.isFirstStartOfCluster();
+        if (enabled && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
+            LOGGER.info("Finished the warm-up");
+        }
+        warm = true;
+    }
+
+    /** Stops every thread with no handoff. */
+    @Override
+    public void close() {
+        closing = true;
+        deliverySchedulers.forEach(EventLoopScheduler::close);
+        core.close();
+        disk.close();
+    }
+
+    /** Hands off what the node leads, closes its sockets, and returns when that has finished or timed out. */
+    void handOffAndWait() {
+        LOGGER.info("Handing off before stopping");
+        var finished = new CompletableFuture<Boolean>();
+        core.execute(() -> node.prepareToStop(() -> finished.complete(true)));
+        long timeoutMicros = config.internal().controller().stopTimeoutMicros() + HANDOFF_MARGIN_MICROS;
+        if (!finished.completeOnTimeout(false, timeoutMicros, MICROSECONDS).join()) {
+            LOGGER.warn("Stopping with no handoff, because the core thread is blocked");
+        }
+        // The JVM's exit takes over 300 ms, during which open sockets would accept requests and answer none.
+        CompletableFuture.runAsync(this::close)
+                .completeOnTimeout(null, HANDOFF_MARGIN_MICROS, MICROSECONDS)
+                .join();
+    }
+
+    /** Returns the bound port. */
+    int startHttpServer() {
+        var tokens = new TokenAuthenticator(node.getController().getTokens());
+        var access = new AccessControl(
+                tokens,
+                new Tickets(config.cluster().secret(), tokens, InstantSource.system()),
+                new ApplicationQuotas(
+                        maxConnections,
+                        config.quotas().maxConnections(),
+                        config.quotas().maxRequestsPerSecond(),
+                        System::nanoTime));
+        TlsFiles tls = config.tls();
+        var options = new HttpServer.Options(
+                tls == null ? null : tls.createServerContext(ClientAuth.NONE),
+                config.http().corsOrigins(),
+                config.http().requestTimeout(),
+                maxConnections);
+        List<EventLoopScheduler> schedulers = deliverySchedulers.isEmpty() ? List.of(core) : deliverySchedulers;
+        var server = new HttpServer(options, schedulers, createRouter(access), access);
+        core.execute(() -> registerMetrics(server));
+        return server.listen(config.http().listen());
+    }
+
+    private Router createRouter(AccessControl access) {
+        var router = new Router();
+        Controller controller = node.getController();
+        new CommandRoutes(core, node.getCallRequests(), access.quotas(), commandLatency).register(router);
+        Gateway gateway = node.getGateway();
+        if (gateway != null) {
+            new ConsoleRoutes().register(router);
+            new GatewayRoutes(gateway).register(router);
+            new JournalRoutes(core, gateway.getQueries(), node.getCallRequests()).register(router);
+        }
+        new ClusterRoutes(core, controller.getAdmin(), config.cluster().id()).register(router);
+        new SettingsRoutes(core, controller.getAdmin(), controller).register(router);
+        new RecoveryRoutes(core, controller.getRecovery()).register(router);
+        new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
+        new TicketRoutes(access.tickets()).register(router);
+        new HealthRoutes(core, () -> warm && node.isReady(), controller::isRefusingStreams).register(router);
+        new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);
+        ApiDocumentRoutes.register(router);
+        return router;
+    }
+
+    private void registerMetrics(HttpServer server) {
+        metrics.registerHistogram(
+                "command_latency_seconds",
+                "Time until the reply to a command that entered at this node.",
+                commandLatency);
+        metrics.registerGauge(
+                "http_connections", "Open client connections, including streams.", server::getConnectionCount);
+        metrics.registerGauge("http_max_connections", "The limit on client connections.", () -> maxConnections);
+        metrics.register(Metrics.Type.COUNTER, "scheduler_cycles", "Event loop cycles.", List.of("thread"), samples -> {
+            samples.add((double) core.getCycleCount(), core.getName());
+            deliverySchedulers.forEach(
+                    scheduler -> samples.add((double) scheduler.getCycleCount(), scheduler.getName()));
+        });
+    }
+}

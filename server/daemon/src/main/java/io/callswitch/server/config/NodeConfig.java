@@ -1,0 +1,187 @@
+package io.callswitch.server.config;
+
+import static io.callswitch.server.config.InvalidKeyException.checkKey;
+import static io.callswitch.server.config.InvalidKeyException.checkPresent;
+import static io.callswitch.server.config.InvalidKeyException.checkRange;
+
+import io.callswitch.assembly.NodeSettings;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
+import io.callswitch.transport.HostPort;
+import io.callswitch.transport.TlsFiles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.event.Level;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The content of {@code node.yaml}, after {@link KeyAliases}. {@code docs/configuration.md} describes each key.
+ *
+ * @param clusterSettings this node's seeds of the replicated settings
+ * @param internal the modules' own sizes and timeouts, which tests shrink; their names are not a public interface
+ */
+public record NodeConfig(
+        String nodeId,
+        List<NodeRole> roles,
+        Path dataDir,
+        Cluster cluster,
+        Http http,
+        Peer peer,
+        @Nullable TlsFiles tls,
+        boolean allowPlaintext,
+        boolean warmUpNewCluster,
+        Quotas quotas,
+        Threads threads,
+        Level logLevel,
+        Map<String, String> clusterSettings,
+        NodeSettings internal) {
+    public static final String NODE_ID_RULE =
+            "must have 1 to 64 letters, digits, '.', '_' or '-', and start with a letter or digit";
+
+    private static final Pattern NODE_ID_SYNTAX = Pattern.compile("[A-Za-z0-9][\\w.-]{0,63}");
+    private static final int MIN_SECRET_LENGTH = 32;
+    private static final Duration MIN_REQUEST_TIMEOUT = Duration.ofMillis(100);
+    private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration MAX_CYCLE_INTERVAL = Duration.ofMillis(50);
+
+    public NodeConfig {
+        checkPresent(nodeId, "node_id");
+        checkKey(isValidNodeId(nodeId), "node_id", NODE_ID_RULE);
+        checkKey(!roles.isEmpty(), "roles", "must list at least one of switch, sequencer and gateway");
+        checkPresent(dataDir, "data_dir");
+        var _ = parseSeeds(clusterSettings);
+        ConfigFiles.toTree(internal)
+                .forEachEntry((module, section) -> section.forEachEntry((key, value) ->
+                        checkKey(value.asDouble(0) >= 0, "internal." + module + "." + key, "must not be negative")));
+        if (tls != null) {
+            checkPresent(tls.caCertificate(), "tls.ca_certificate");
+            checkPresent(tls.certificate(), "tls.certificate");
+            checkPresent(tls.privateKey(), "tls.private_key");
+        } else if (!allowPlaintext) {
+            String reason = " is not a loopback address; add the tls section, or set allow_plaintext: true";
+            checkKey(http.listen().isLoopback(), "http.listen", http.listen() + reason);
+            checkKey(peer.listen().isLoopback(), "peer.listen", peer.listen() + reason);
+        }
+    }
+
+    /** Reads {@code files}, of which a later one overrides the earlier ones, or throws a {@link ConfigException}. */
+    public static NodeConfig read(List<Path> files) {
+        Map<String, Object> defaults = Map.of(
+                "roles",
+                List.of(),
+                "cluster",
+                Map.of("min_trunk_key_versions", Map.of(), "seeds", Map.of()),
+                "http",
+                new Http(new HostPort("127.0.0.1", 7401), List.of(), Duration.ofSeconds(5), 50_000),
+                "peer",
+                new Peer(new HostPort("127.0.0.1", 7402), Map.of()),
+                "allow_plaintext",
+                false,
+                "warm_up_new_cluster",
+                true,
+                "quotas",
+                new Quotas(10_000, 10_000),
+                "threads",
+                new Threads(
+                        Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
+                        Duration.ZERO,
+                        Duration.ZERO,
+                        Duration.ofMillis(1)),
+                "log_level",
+                Level.INFO,
+                "internal",
+                NodeSettings.createDefault());
+        ObjectNode defaultTree = ConfigFiles.toTree(defaults);
+        defaultTree.putObject("cluster_settings");
+        return ConfigFiles.readFiles(files, KeyAliases::readTree, defaultTree, NodeConfig.class);
+    }
+
+    public ClusterSettings getSettingSeeds() {
+        return parseSeeds(clusterSettings);
+    }
+
+    private static ClusterSettings parseSeeds(Map<String, String> textsByKey) {
+        Map<ClusterSetting, Long> values = new EnumMap<>(ClusterSetting.class);
+        textsByKey.forEach((key, text) -> {
+            String path = "cluster_settings." + key;
+            ClusterSetting setting = InvalidKeyException.parseKey(path, () -> ClusterSetting.parseKey(key));
+            values.put(setting, InvalidKeyException.parseKey(path, () -> setting.parseValue(text)));
+        });
+        return new ClusterSettings(values);
+    }
+
+    public static boolean isValidNodeId(String nodeId) {
+        return NODE_ID_SYNTAX.matcher(nodeId).matches();
+    }
+
+    /** What every node of one cluster shares. {@code seeds} maps node ids to peer addresses. */
+    public record Cluster(
+            String id,
+            String secret,
+            String trunkSecret,
+            Map<String, Integer> minTrunkKeyVersions,
+
+            Map<String, HostPort> seeds) {
+
+        public Cluster {
+            checkPresent(id, "id");
+            checkSecret(secret, "secret");
+            checkSecret(trunkSecret, "trunk_secret");
+            checkKey(!trunkSecret.equals(secret), "trunk_secret", "must differ from cluster.secret");
+        }
+
+        private static void checkSecret(String secret, String key) {
+            checkPresent(secret, key);
+            checkKey(
+                    secret.length() >= MIN_SECRET_LENGTH,
+                    key,
+                    "must have at least " + MIN_SECRET_LENGTH + " characters");
+        }
+
+        @Override
+        public String toString() {
+            return id;
+        }
+    }
+
+    /** The listener for applications. */
+    public record Http(HostPort listen, List<String> corsOrigins, Duration requestTimeout, int maxConnections) {
+        public Http {
+            for (String origin : corsOrigins) {
+                checkKey(
+                        origin.matches("\\*|[a-z][a-z0-9+.-]*://[^/\\s]+"),
+                        "cors_origins",
+                        "expected \"*\" or scheme://host[:port] with no path, but found \"" + origin + "\"");
+            }
+            checkRange(requestTimeout, MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT, "request_timeout");
+            checkRange(maxConnections, 1, Integer.MAX_VALUE, "max_connections");
+        }
+    }
+
+    /** The listener for nodes and trunks. {@code dialAddresses} replaces other nodes' advertised addresses. */
+    public record Peer(HostPort listen, Map<String, HostPort> dialAddresses) {}
+
+    /** The limits of each application on this node. */
+    public record Quotas(int maxConnections, int maxRequestsPerSecond) {
+        public Quotas {
+            checkRange(maxConnections, 1, Integer.MAX_VALUE, "max_connections");
+            checkRange(maxRequestsPerSecond, 1, Integer.MAX_VALUE, "max_requests_per_second");
+        }
+    }
+
+    /** The thread count of a gateway, and the pacing of each kind of thread. */
+    public record Threads(
+            int deliveryCount, Duration coreCycleInterval, Duration deliveryCycleInterval, Duration roundInterval) {
+        public Threads {
+            checkRange(deliveryCount, 1, 256, "delivery_count");
+            checkRange(roundInterval, Duration.ZERO, MAX_CYCLE_INTERVAL, "round_interval");
+            checkRange(coreCycleInterval, Duration.ZERO, MAX_CYCLE_INTERVAL, "core_cycle_interval");
+            checkRange(deliveryCycleInterval, Duration.ZERO, MAX_CYCLE_INTERVAL, "delivery_cycle_interval");
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.callswitch.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.callswitch.assembly.NodeSettings;
+import io.callswitch.protocol.ClusterSetting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
+
+class NodeConfigTest {
+    private static final String MINIMAL_CONFIG = """
+            node_id: switch-1
+            roles: [switch]
+            data_dir: data
+            cluster:
+              id: test
+              secret: aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa
+              trunk_secret: bbbbbbbbbbbbbbbbbbbbbbbbbbbbbbbb
+              shard_count: 4
+            """;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void readsAFileWithAByteOrderMarkAndCarriageReturns() throws IOException {
+        NodeConfig config = readConfig("\uFEFF" + MINIMAL_CONFIG.replace("\n", "\r\n"), "{}");
+        assertThat(config.nodeId()).isEqualTo("switch-1");
+        assertThat(config.dataDir()).isEqualTo(directory.resolve("data"));
+        assertThat(config.http().listen().isLoopback()).isTrue();
+        assertThat(config.toString()).doesNotContain("aaaa", "bbbb");
+    }
+
+    @Test
+    void overridesOneModuleSettingAndKeepsTheOthers() throws IOException {
+        NodeConfig config = readConfig(MINIMAL_CONFIG, "internal: {shard: {resend_micros: 5}}");
+
+        ObjectNode expected = ConfigFiles.toTree(NodeSettings.createDefault());
+        expected.withObjectProperty("shard").put("resend_micros", 5L);
+        assertThat(ConfigFiles.toTree(config.internal())).isEqualTo(expected);
+    }
+
+    @Test
+    void readsDurationsAndSizes() throws IOException {
+        NodeConfig config = readConfig(MINIMAL_CONFIG, """
+                cluster_settings: {event_retention: 48h, max_event_storage: 64GiB, max_event_disk_percent: 80}
+                threads: {round_interval: 5ms, core_cycle_interval: 0}
+                delivery: {max_streams: 7}
+                stop_timeout: 10s
+                """);
+
+        assertThat(config.getSettingSeeds().explicitValues())
+                .isEqualTo(Map.of(
+                        ClusterSetting.EVENT_RETENTION,
+                        172_800_000_000L,
+                        ClusterSetting.MAX_EVENT_STORAGE,
+                        64L << 30,
+                        ClusterSetting.MAX_EVENT_DISK_PERCENT,
+                        80L));
+        assertThat(config.threads().roundInterval()).hasMillis(5);
+        assertThat(config.internal().delivery().maxStreams()).isEqualTo(7);
+        assertThat(config.internal().controller().stopTimeoutMicros()).isEqualTo(10_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            cluster: {shard_count: 7} | {}
+            http: {request_timeout_ms: 2000} | http: {request_timeout: 2s}
+            threads: {round_interval_micros: 5000} | threads: {round_interval: 5ms}
+            threads: {core_cycle_interval_micros: 50} | threads: {core_cycle_interval: 50us}
+            threads: {delivery_cycle_interval_micros: 50} | threads: {delivery_cycle_interval: 50us}
+            settings: {feed: {retention_micros: 86400000000}} | cluster_settings: {event_retention: 24h}
+            settings: {feed: {max_stored_bytes: 68719476736}} | cluster_settings: {max_event_storage: 64GiB}
+            settings: {feed: {max_disk_percent: 80}} | cluster_settings: {max_event_disk_percent: 80}
+            settings: {shard: {retention: {creation_micros: 60000000}}} | cluster_settings: {creation_id_lifetime: 1m}
+            settings: {controller: {stop_timeout_micros: 1000000}} | stop_timeout: 1s
+            settings: {delivery: {max_round_interval_micros: 9000}} | delivery: {max_batch_delay: 9ms}
+            settings: {delivery: {max_starting_streams: 9}} | delivery: {max_starting_streams: 9}
+            settings: {delivery: {max_pending_queries: 9}} | delivery: {max_pending_queries: 9}
+            settings: {delivery: {writes_per_second: 9}} | delivery: {writes_per_second: 9}
+            """)
+    void readsAFormerKeyAsItsSuccessor(String formerKey, String currentKey) throws IOException {
+        NodeConfig config = readConfig(MINIMAL_CONFIG, formerKey);
+        NodeConfig expected = readConfig(MINIMAL_CONFIG, currentKey);
+
+        assertThat(List.of(config.http(), config.threads(), config.internal(), config.getSettingSeeds()))
+                .isEqualTo(
+                        List.of(expected.http(), expected.threads(), expected.internal(), expected.getSettingSeeds()));
+    }
+
+    @Test
+    void acceptsAPublicAddressWithTheOptOut() throws IOException {
+        NodeConfig config = readConfig(MINIMAL_CONFIG, "{allow_plaintext: true, http: {listen: '[::]:80'}}");
+        assertThat(config.http().listen()).hasToString("[::]:80");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            http: {lisen: 1} | http.lisen: unknown key; expected one of [cors_origins, listen,
+            http: {listen: nowhere} | http.listen: expected host:port
+            http: {listen: 7401} | http.listen: expected host:port
+            http: {listen: '0.0.0.0:1'} | http.listen: 0.0.0.0:1 is not a loopback address
+            peer: {listen: '0.0.0.0:1'} | peer.listen: 0.0.0.0:1 is not a loopback address
+            http: {cors_origins: ['https://a/']} | http.cors_origins: expected "*" or scheme
+            roles: [router] | roles.0: expected one of [switch, sequencer, gateway]
+            roles: switch | roles: expected a list
+            node_id: 'trunk:a' | node_id: must have 1 to 64
+            cluster: {secret: short} | cluster.secret: must have at least 32 characters
+            quotas: {max_connections: many} | quotas.max_connections: expected an integer
+            threads: {delivery_count: 0} | threads.delivery_count: must be from 1 to 256, but is 0
+            internal: {feed: {segment_bytes: -1}} | internal.feed.segment_bytes: must not be negative
+            threads: {round_interval: 5} | threads.round_interval: expected a duration such as
+            threads: {round_interval: 1s} | threads.round_interval: must be from 0 to 50ms, but is 1s
+            threads: {round_interval: 1ms, round_interval_micros: 5} | threads.round_interval_micros: is another name of
+            stop_timeout: [1] | stop_timeout: expected a duration such as
+            delivery: {max_stream: 1} | delivery.max_stream: unknown key; expected one of [delivery.max_streams,
+            cluster_settings: {retention: 1h} | cluster_settings.retention: unknown key; expected one of [event_retention,
+            cluster_settings: {max_event_storage: 64GB} | cluster_settings.max_event_storage: expected a size such as
+            cluster_settings: {event_retention: 0} | cluster_settings.event_retention: must be from 1s to unlimited
+            """)
+    void namesTheFileAndKeyOfAnError(String override, String expectedMessage) {
+        assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG, override))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageStartingWith(directory.resolve("overrides.yaml") + ": " + expectedMessage);
+    }
+
+    @Test
+    void namesAMissingKey() {
+        assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG.replace("data_dir: data", ""), "{}"))
+                .hasMessageEndingWith("node.yaml: data_dir: is required");
+    }
+
+    @Test
+    void reportsTheLineOfASyntaxErrorWithoutQuotingSecrets() {
+        assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG.replace("  secret:", "     secret:"), "{}"))
+                .hasMessageContainingAll("node.yaml", "line 6")
+                .hasMessageNotContaining("aaaa");
+    }
+
+    private NodeConfig readConfig(String content, String override) throws IOException {
+        return NodeConfig.read(List.of(
+                Files.writeString(directory.resolve("node.yaml"), content),
+                Files.writeString(directory.resolve("overrides.yaml"), override)));
+    }
+}

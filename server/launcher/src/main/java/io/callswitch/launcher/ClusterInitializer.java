@@ -1,0 +1,251 @@
+package io.callswitch.launcher;
+
+import io.callswitch.assembly.Genesis;
+import io.callswitch.controller.TokenRegistry;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.TokenRecord;
+import io.callswitch.server.auth.Principal;
+import io.callswitch.server.auth.Secrets;
+import io.callswitch.server.config.ConfigFiles;
+import io.callswitch.server.config.NodeConfig;
+import io.callswitch.storage.StorageSettings;
+import io.callswitch.transport.HostPort;
+import io.callswitch.transport.TlsFiles;
+import io.callswitch.transport.disk.FileDisk;
+import io.callswitch.transport.peer.TrunkKey;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Writes the configuration, secrets and initial data of a new cluster, and the configuration of an added node. */
+public final class ClusterInitializer {
+    private static final String OPERATOR_APPLICATION = "operator";
+    private static final String CONFIG_HEADER =
+            "# This file holds secrets. docs/configuration.md describes every key.\n";
+
+    private ClusterInitializer() {}
+
+    /** Creates a cluster in {@code root}. It writes {@code cluster.json} last, and never overwrites stored data. */
+    public static ClusterFile initialize(ClusterPlan plan, Path root) {
+        var directory = new ClusterDirectory(root);
+        ClusterFile cluster = createFiles(plan, directory);
+        cluster.write(directory.getClusterFile());
+        return cluster;
+    }
+
+    /** Creates everything except {@code cluster.json}. */
+    static ClusterFile createFiles(ClusterPlan plan, ClusterDirectory directory) {
+        boolean tls = plan.tls() instanceof TlsPlan.Generated || plan.tls() instanceof TlsPlan.Provided;
+        requireAbsent(directory.getClusterFile());
+        for (NodePlan node : plan.nodes()) {
+            requireAbsent(directory.getDataDirectory(node.id()));
+            requireProtection(node, !(plan.tls() instanceof TlsPlan.Disabled));
+            verifyProvidedFiles(plan.tls(), node);
+        }
+        var cluster = new ClusterFile(
+                UUID.randomUUID().toString(),
+                Secrets.generateToken(),
+                Secrets.generateSecret(),
+                tls ? ClusterDirectory.TLS_FILES : null,
+                plan.nodes().stream()
+                        .map(node -> describeNode(node, tls, directory))
+                        .toList());
+
+        if (plan.tls() instanceof TlsPlan.Generated) {
+            directory.getCertificateAuthority().generateAuthority();
+        }
+        installTlsFiles(plan.tls(), directory, directory.root(), "trunk", "localhost");
+        installTlsFiles(
+                plan.tls(), directory, directory.getNodeDirectory(ClusterDirectory.PHONES), "phones", "localhost");
+        writePhonesConfig(cluster, directory);
+        ObjectNode sharedConfig = createSharedConfig(plan, cluster);
+        for (NodePlan node : plan.nodes()) {
+            installTlsFiles(plan.tls(), directory, directory.getNodeDirectory(node.id()), node.id(), node.host());
+            writeNodeConfig(node, sharedConfig, cluster, directory);
+        }
+        List<ClusterNode> members =
+                plan.nodes().stream().map(node -> node.toClusterNode(tls)).toList();
+        writeGenesis(directory, members, plan.shardCount(), cluster.token());
+        cluster.write(directory.getBackupClusterFile());
+        return ClusterFile.read(directory.getBackupClusterFile());
+    }
+
+    /**
+     * Writes the directory of a node that will join the cluster in {@code root} with an empty disk, and adds the node to
+     * {@code cluster.json}. Its configuration is a copy of the first node's.
+     *
+     * @param providedFiles the node's own TLS files, or null to issue a certificate, or else share the first node's
+     */
+    public static ClusterFile.Node addNode(Path root, NodePlan node, @Nullable TlsFiles providedFiles) {
+        var directory = new ClusterDirectory(root);
+        ClusterFile cluster = ClusterFile.read(directory.getClusterFile());
+        requireAbsent(directory.getNodeDirectory(node.id()));
+        Path templateFile = directory.getConfigFile(cluster.nodes().getFirst().id());
+        NodeConfig template = NodeConfig.read(List.of(templateFile));
+        TlsFiles tls = template.tls();
+        requireProtection(node, tls != null || template.allowPlaintext());
+        if (tls != null) {
+            TlsPlan tlsPlan =
+                    providedFiles == null && directory.getCertificateAuthority().hasPrivateKey()
+                            ? new TlsPlan.Generated()
+                            : new TlsPlan.Provided(Objects.requireNonNullElse(providedFiles, tls));
+            verifyProvidedFiles(tlsPlan, node);
+            installTlsFiles(tlsPlan, directory, directory.getNodeDirectory(node.id()), node.id(), node.host());
+        }
+        List<ClusterFile.Node> nodes = new ArrayList<>(cluster.nodes());
+        nodes.add(describeNode(node, tls != null, directory));
+        ClusterFile extended = cluster.withNodes(nodes);
+        writeNodeConfig(node, ConfigFiles.readTree(templateFile), extended, directory);
+        writePhonesConfig(extended, directory);
+        extended.write(directory.getClusterFile());
+        return nodes.getLast();
+    }
+
+    /**
+     * Writes or replaces the directory of a trunk of the cluster in {@code root}, and returns its configuration file.
+     *
+     * @param providedFiles the trunk's own TLS files, or null to issue a certificate
+     */
+    public static Path addTrunk(Path root, String trunkName, int keyVersion, @Nullable TlsFiles providedFiles) {
+        if (!NodeConfig.isValidNodeId(trunkName) || trunkName.equals(Trunks.MANUAL)) {
+            throw new LaunchException("The trunk name \"%s\" %s, and must not be \"%s\"."
+                    .formatted(trunkName, NodeConfig.NODE_ID_RULE, Trunks.MANUAL));
+        }
+        if (keyVersion < TrunkKey.FIRST_VERSION) {
+            throw new LaunchException("The key version must be positive, but is " + keyVersion + ".");
+        }
+        var directory = new ClusterDirectory(root);
+        ClusterFile cluster = ClusterFile.read(directory.getClusterFile());
+        Path trunkDirectory = directory.getTrunkDirectory(trunkName);
+        if (cluster.tls() != null) {
+            if (providedFiles == null && !directory.getCertificateAuthority().hasPrivateKey()) {
+                throw new LaunchException(
+                        directory.root()
+                                + " has no certificate authority's key, so the trunk needs its own certificate and private key.");
+            }
+            TlsPlan tlsPlan = providedFiles == null ? new TlsPlan.Generated() : new TlsPlan.Provided(providedFiles);
+            installTlsFiles(tlsPlan, directory, trunkDirectory, trunkName, "localhost");
+        }
+        Path configFile = trunkDirectory.resolve("trunk.yaml");
+        writeTrunkConfig(TrunkConfig.createForCluster(cluster, trunkName, keyVersion), configFile);
+        return configFile;
+    }
+
+    private static void writeGenesis(
+            ClusterDirectory directory, List<ClusterNode> members, int shardCount, String token) {
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        TokenRecord tokenRecord =
+                TokenRegistry.createRecord(token, OPERATOR_APPLICATION, Principal.ALL_SCOPES, nowMicros);
+        var genesis = new Genesis(members, shardCount, List.of(tokenRecord), new SecureRandom());
+        for (ClusterNode member : members) {
+            try (FileDisk disk = FileDisk.open(directory.getDataDirectory(member.getId()))) {
+                genesis.writeNode(member.getId(), disk, StorageSettings.createDefault());
+            }
+        }
+    }
+
+    private static ObjectNode createSharedConfig(ClusterPlan plan, ClusterFile cluster) {
+        var section = new NodeConfig.Cluster(
+                cluster.clusterId(), Secrets.generateSecret(), cluster.trunkSecret(), Map.of(), Map.of());
+        ObjectNode config = ConfigFiles.toTree(Map.of("cluster", section));
+        if (cluster.tls() != null) {
+            config.set("tls", ConfigFiles.toTree(ClusterDirectory.TLS_FILES));
+        } else {
+            config.put("allow_plaintext", plan.tls() instanceof TlsPlan.Insecure);
+        }
+        ConfigFiles.applySettings(config, plan.settings());
+        return config;
+    }
+
+    private static void writeNodeConfig(
+            NodePlan node, ObjectNode sharedConfig, ClusterFile cluster, ClusterDirectory directory) {
+        ObjectNode config = sharedConfig
+                .objectNode()
+                .put("node_id", node.id())
+                .putPOJO("roles", node.roles())
+                .put("data_dir", ClusterDirectory.DATA_DIRECTORY);
+        sharedConfig.deepCopy().forEachEntry(config::putIfAbsent);
+        // An advertised name need not be one of the machine's own addresses, for example behind NAT.
+        String listenHost = node.isLoopback() ? node.host() : "0.0.0.0";
+        config.withObjectProperty("http").putPOJO("listen", new HostPort(listenHost, node.httpPort()));
+        config.withObjectProperty("peer").putPOJO("listen", new HostPort(listenHost, node.peerPort()));
+        ObjectNode seeds = config.withObjectProperty("cluster").putObject("seeds");
+        cluster.nodes().forEach(seed -> seeds.put(seed.id(), seed.peerAddress()));
+
+        Path file = directory.getConfigFile(node.id());
+        PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
+        PrivateFiles.writeFile(directory.getJvmOptionsFile(node.id()), JvmCommands.formatOptionsFile(node.roles()));
+        TlsFiles tls = NodeConfig.read(List.of(file)).tls();
+        if (tls != null) {
+            var _ = tls.createClientContext();
+        }
+    }
+
+    private static void writePhonesConfig(ClusterFile cluster, ClusterDirectory directory) {
+        writeTrunkConfig(
+                TrunkConfig.createForCluster(cluster, Trunks.SIMULATOR, TrunkKey.FIRST_VERSION),
+                directory.getPhonesConfigFile());
+    }
+
+    private static void writeTrunkConfig(TrunkConfig trunk, Path file) {
+        ObjectNode config = ConfigFiles.toTree(trunk);
+        if (trunk.tls() != null) {
+            config.set("tls", ConfigFiles.toTree(ClusterDirectory.TLS_FILES));
+        }
+        PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
+    }
+
+    private static void installTlsFiles(
+            TlsPlan plan, ClusterDirectory directory, Path targetDirectory, String name, String host) {
+        TlsFiles target = ClusterDirectory.TLS_FILES.resolveAgainst(targetDirectory);
+        switch (plan) {
+            case TlsPlan.Generated _ -> {
+                CertificateAuthority authority = directory.getCertificateAuthority();
+                PrivateFiles.copyFile(authority.getCertificateFile(), target.caCertificate());
+                authority.issueCertificate(name, List.of(host, "localhost"), target);
+            }
+            case TlsPlan.Provided(TlsFiles provided) -> {
+                PrivateFiles.copyFile(provided.caCertificate(), target.caCertificate());
+                PrivateFiles.copyFile(provided.certificate(), target.certificate());
+                PrivateFiles.copyFile(provided.privateKey(), target.privateKey());
+            }
+            case TlsPlan.Disabled _, TlsPlan.Insecure _ -> {}
+        }
+    }
+
+    private static ClusterFile.Node describeNode(NodePlan node, boolean tls, ClusterDirectory directory) {
+        ClusterNode member = node.toClusterNode(tls);
+        String dataDirectory = directory.getDataDirectory(node.id()).toString();
+        return new ClusterFile.Node(
+                node.id(), node.roles(), member.getUrl(), member.getPeerAddress(), 0, dataDirectory, List.of());
+    }
+
+    private static void requireProtection(NodePlan node, boolean hasTlsOrOptOut) {
+        if (!hasTlsOrOptOut && !node.isLoopback()) {
+            throw new LaunchException("The host " + node.host() + " of node " + node.id()
+                    + " is not a loopback address, so the cluster needs TLS or an explicit opt-out.");
+        }
+    }
+
+    private static void verifyProvidedFiles(TlsPlan plan, NodePlan node) {
+        if (plan instanceof TlsPlan.Provided(TlsFiles files)) {
+            CertificateCheck.verifyIdentity(files, node);
+        }
+    }
+
+    private static void requireAbsent(Path path) {
+        if (Files.exists(path)) {
+            throw new LaunchException(
+                    path + " already exists. Choose another name, or delete it if its data is no longer needed.");
+        }
+    }
+}

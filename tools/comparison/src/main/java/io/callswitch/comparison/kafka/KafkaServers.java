@@ -1,0 +1,72 @@
+package io.callswitch.comparison.kafka;
+
+import io.callswitch.comparison.broker.Processes;
+import io.callswitch.comparison.broker.Servers;
+import io.callswitch.comparison.broker.Tuning;
+import io.callswitch.launcher.ChildProcess;
+import io.callswitch.launcher.JvmCommands;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+
+/** Formats and starts Kafka servers, each of which is a broker and a KRaft controller. */
+final class KafkaServers {
+    private KafkaServers() {}
+
+    static void startServers(Tuning tuning, Servers servers) {
+        List<String> configFiles = IntStream.range(0, Servers.COUNT)
+                .mapToObj(index -> servers.writeConfigFile(index, formatConfig(tuning, servers, index))
+                        .toString())
+                .toList();
+        formatStorage(servers, configFiles);
+        for (String configFile : configFiles) {
+            servers.startServer(createCommand(tuning.getString("jvm_options"), "kafka.Kafka", configFile));
+        }
+    }
+
+    private static void formatStorage(Servers servers, List<String> configFiles) {
+        String clusterOption = "--cluster-id=" + Uuid.randomUuid();
+        List<ChildProcess> formatters = configFiles.stream()
+                .map(file -> createCommand(
+                        "-XX:TieredStopAtLevel=1",
+                        "kafka.tools.StorageTool",
+                        "format",
+                        clusterOption,
+                        "--config=" + file))
+                .map(command -> Processes.startProcess("storage-tool", command, servers.getDirectory()))
+                .toList();
+        List<ChildProcess> failures = formatters.stream()
+                .filter(formatter -> formatter.waitForExit() != 0)
+                .toList();
+        if (!failures.isEmpty()) {
+            throw failures.getFirst().createFailure("failed");
+        }
+    }
+
+    private static String formatConfig(Tuning tuning, Servers servers, int index) {
+        Map<String, String> config = tuning.getSection("server");
+        config.put("process.roles", "broker,controller");
+        config.put("node.id", Integer.toString(index));
+        config.put(
+                "controller.quorum.voters",
+                Servers.joinValues(voter -> voter + "@" + servers.getClusterAddress(voter)));
+        config.put("controller.listener.names", "CONTROLLER");
+        config.put(
+                "listeners",
+                "PLAINTEXT://" + servers.getClientAddress(index) + ",CONTROLLER://" + servers.getClusterAddress(index));
+        config.put("log.dirs", servers.getDataDirectory(index).toString());
+        config.put("auto.create.topics.enable", "false");
+        return config.entrySet().stream()
+                .map(entry -> entry.getKey() + "=" + entry.getValue() + "\n")
+                .collect(Collectors.joining());
+    }
+
+    private static List<String> createCommand(String jvmOptions, String mainClass, String... arguments) {
+        List<String> options = new ArrayList<>(List.of(jvmOptions.split(" +")));
+        options.addAll(List.of("-Dlogback.configurationFile=peers-logback.xml", "-Dpeers.log.level=WARN"));
+        return JvmCommands.createJavaCommand(options, mainClass, List.of(arguments));
+    }
+}

@@ -1,0 +1,5 @@
+/** Apache Kafka as a peer. */
+@NullMarked
+package io.callswitch.comparison.kafka;
+
+import org.jspecify.annotations.NullMarked;
