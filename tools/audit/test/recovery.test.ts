@@ -26,6 +26,7 @@ test("recovered shards continue the calls that the seed has, and end the others 
   await api.waitForResultEvent(await api.runCommand(conference.conference_id, dial));
 
   await eraseDisks(cluster, ["switch-1", "switch-2"]);
+  const lossTimeMs = Date.now();
   await recoverNodes(cluster, ["switch-1", "switch-2", "switch-3"], async () => {
     assert.equal((await api.readCall(intact.call_id)).status, "offline");
   });
@@ -42,6 +43,13 @@ test("recovered shards continue the calls that the seed has, and end the others 
       expectedTypes,
     );
     assert.equal(journal.at(-1)!.data.reason, "data_loss");
+    const bill = journal.at(-2)!.data;
+    const lastLiveEvent = journal.findLast((event) => event.data.reason !== "data_loss")!;
+    assert.equal(bill.estimated, true);
+    assert.ok(
+      lastLiveEvent.time <= String(bill.ended_at) && Date.parse(String(bill.ended_at)) <= lossTimeMs,
+      JSON.stringify(bill),
+    );
   }
   await api.waitForJournal(conference.call_id, "call.ended");
   assertProblem(await api.sendCommand(conference.conference_id, dial), 410, "request_expired", "expired");

@@ -118,6 +118,10 @@ class RecoveryTest {
         getValue(cluster.sendCommand(
                 ended.getCallId(), traffic.createCommand(Command.Type.HANGUP).build()));
         CommandResult unknown = traffic.createCall();
+        simulation.runFor(5 * SECOND);
+        getValue(cluster.sendCommand(
+                unknown.getCallId(),
+                traffic.createCommand(Command.Type.START_RECORDING).build()));
         simulation.runFor(SECOND);
         loseDisksAndRecover(SWITCH_MAJORITY);
 
@@ -127,6 +131,12 @@ class RecoveryTest {
                 .containsExactly(
                         Map.entry(ended.getLegId(), Event.Reason.HANGUP),
                         Map.entry(unknown.getLegId(), Event.Reason.DATA_LOSS));
+        List<Event> events = cluster.readFeed("gateway-1").stream()
+                .dropWhile(event -> event.getType() != EventType.RECORDING_STARTED)
+                .toList();
+        assertThat(events.get(1).getBill().getEndedAtMicros())
+                .isEqualTo(events.getFirst().getTimeMicros());
+        assertThat(events.get(1).getBill().getEstimated()).isTrue();
         assertThat(cluster.trunk.getLegs()).isEmpty();
         assertThat(getErrorCode(cluster.sendCommand(
                         ended.getCallId(),
