@@ -1,4 +1,4 @@
-# An hour of average load with random faults. scripts/soak adds short retention and samples each node's resources.
+# An hour of average load with random faults. The option --soak adds short retention and samples each node's resources.
 # switch-1 and gateway-1 are never restarted, because a restart would hide a leak.
 extends: steady
 phases:

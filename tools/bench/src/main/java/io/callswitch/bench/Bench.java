@@ -28,10 +28,12 @@ import org.jspecify.annotations.Nullable;
 public final class Bench {
     private final BenchOptions options;
     private final BenchListener listener;
+    private final @Nullable Path samplesFile;
     private final Workload workload;
     private final List<Fault> faults;
 
-    private Bench(BenchOptions options, BenchListener listener) {
+    private Bench(BenchOptions options, BenchListener listener, @Nullable Path samplesFile) {
+        this.samplesFile = samplesFile;
         this.options = options;
         this.listener = listener;
         workload = Workloads.loadWorkload(options.workload());
@@ -40,7 +42,12 @@ public final class Bench {
 
     /** Runs a workload to its end. */
     public static BenchResult runWorkload(BenchOptions options, BenchListener listener) {
-        var bench = new Bench(options, listener);
+        return runWorkload(options, listener, /* samplesFile= */ null);
+    }
+
+    /** With a {@code samplesFile}, a {@link SoakMonitor} runs beside the workload and writes that file. */
+    public static BenchResult runWorkload(BenchOptions options, BenchListener listener, @Nullable Path samplesFile) {
+        var bench = new Bench(options, listener, samplesFile);
         return switch (options.target()) {
             case BenchOptions.NewCluster target -> bench.runOnNewCluster(target);
             case BenchOptions.RunningCluster target ->
@@ -61,21 +68,11 @@ public final class Bench {
 
     private BenchResult runOnNewCluster(BenchOptions.NewCluster target) {
         checkFaultTargets(target.plan().nodes().stream().map(NodePlan::id).toList());
-        Path directory = target.directory() != null ? target.directory() : createTemporaryDirectory();
-        listener.onStatus("Starting " + target.plan().nodes().size() + " nodes in " + directory);
-        BenchResult result;
-        try (var local = LocalCluster.start(
-                target.plan(),
-                directory,
-                new LocalCluster.Options(false, findIsolatableNodeIds(target.plan()), target.jvmOptions()))) {
-            result = runOnCluster(local.getClusterFile(), local);
+        try (var run = new LocalRun(target, findIsolatableNodeIds(target.plan()), listener)) {
+            BenchResult result = runOnCluster(run.getCluster().getClusterFile(), run.getCluster());
+            run.setPassed(result.passed());
+            return result;
         }
-        if (!result.passed()) {
-            listener.onStatus("The nodes' logs and data remain in " + directory);
-        } else if (target.directory() == null) {
-            FileOperations.deleteRecursively(directory);
-        }
-        return result;
     }
 
     private BenchResult runOnCluster(ClusterFile clusterFile, @Nullable LocalCluster local) {
@@ -85,6 +82,7 @@ public final class Bench {
                         ? null
                         : FileOperations.callUnchecked(
                                 "create", historyFile, () -> Files.newOutputStream(historyFile));
+                var _ = samplesFile == null ? null : new SoakMonitor(cluster, samplesFile, listener);
                 var checkerPool = new ForkJoinPool(options.threadCount() + 1);
                 var run = new BenchRun(
                         options,
@@ -125,11 +123,5 @@ public final class Bench {
                         || (targets.contains(Fault.FEED_LEADER) && node.roles().contains(NodeRole.SEQUENCER)))
                 .map(NodePlan::id)
                 .collect(Collectors.toSet());
-    }
-
-    private static Path createTemporaryDirectory() {
-        Path parent = Path.of(System.getProperty("java.io.tmpdir"));
-        return FileOperations.callUnchecked(
-                "create a directory in", parent, () -> Files.createTempDirectory(parent, "callswitch-bench-"));
     }
 }

@@ -1,34 +1,30 @@
 package io.callswitch.comparison;
 
-import io.callswitch.cli.support.ErrorPrinter;
+import io.callswitch.cli.testing.BenchCommand;
+import io.callswitch.cli.testing.JsonOutput;
 import io.callswitch.comparison.broker.Tunings;
 import io.callswitch.launcher.LaunchException;
-import io.callswitch.transport.disk.FileOperations;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The entry point of {@code scripts/compare-peers}. */
+/** The command {@code callswitch bench compare}. */
 @Command(
-        name = "compare-peers",
+        name = "compare",
         description = {
             "Run callswitch, Kafka and NATS JetStream alternately under equal load.",
             "Exits with 1 if a system cannot run, or if callswitch violates a promise."
         },
-        sortOptions = false,
-        showDefaultValues = true,
-        mixinStandardHelpOptions = true)
-public final class ComparePeersCommand implements Callable<Integer> {
+        sortOptions = false)
+final class ComparePeersCommand implements Callable<Integer> {
     private final Path defaultTuningsFile;
     private final List<String> callswitchCommand;
 
@@ -68,35 +64,22 @@ public final class ComparePeersCommand implements Callable<Integer> {
     @Option(names = "--base-port", paramLabel = "PORT", description = "Servers listen on the 20 ports above this one.")
     private int basePort = 7860;
 
-    @Option(names = "--json", paramLabel = "FILE", description = "Write the table and every run as JSON.")
-    private @Nullable Path jsonFile;
+    @Mixin
+    private JsonOutput output = new JsonOutput();
 
     @Option(
             names = "--profile",
             description = "Print the cost per event and the stages' latencies of each callswitch run.")
     private boolean printProfile;
 
-    private ComparePeersCommand(Path defaultTuningsFile, List<String> callswitchCommand) {
+    ComparePeersCommand(Path defaultTuningsFile, List<String> callswitchCommand) {
         this.defaultTuningsFile = defaultTuningsFile;
         this.callswitchCommand = callswitchCommand;
     }
 
-    public static void main(String[] arguments) {
-        Path root = Path.of(System.getProperty("callswitch.root", "."));
-        System.exit(createCommandLine(
-                        root.resolve("tools/comparison/tunings.yaml"),
-                        List.of(root.resolve("callswitch").toString()))
-                .execute(arguments));
-    }
-
-    static CommandLine createCommandLine(Path defaultTuningsFile, List<String> callswitchCommand) {
-        return new CommandLine(new ComparePeersCommand(defaultTuningsFile, callswitchCommand))
-                .setCaseInsensitiveEnumValuesAllowed(true)
-                .setExecutionExceptionHandler(new ErrorPrinter());
-    }
-
     @Override
     public Integer call() {
+        BenchCommand.refuseParentOptions(spec);
         checkRange("--rounds", roundCount, 1, 100);
         checkRange("--scale", scale, RateSearch.MIN_SCALE, RateSearch.MAX_SCALE);
         checkRange("--warm-up", warmUpSeconds, 1, 600);
@@ -104,7 +87,7 @@ public final class ComparePeersCommand implements Callable<Integer> {
         checkRange("--base-port", basePort, 1024, 65_000);
         List<SystemUnderTest> systems = createSystems();
         var report = new Report(mode);
-        writeJson(report);
+        output.checkFile();
         var comparison = new Comparison(mode, systems, run -> {
             spec.commandLine().getErr().println(Report.formatRun(run));
             if (printProfile && run.measurement() != null && run.measurement().serverProfile() != null) {
@@ -113,7 +96,7 @@ public final class ComparePeersCommand implements Callable<Integer> {
                         .println(run.measurement().serverProfile().formatTables());
             }
             report.addRun(run);
-            writeJson(report);
+            output.writeJson(report.formatJson());
         });
         for (int round = 1; round <= roundCount; round++) {
             comparison.runRound(new RunPlan(round, scale, warmUpSeconds, durationSeconds, LeaderFault.NONE));
@@ -131,13 +114,6 @@ public final class ComparePeersCommand implements Callable<Integer> {
                                 ? new CallswitchSystem(callswitchCommand, basePort)
                                 : new PeerSystem(tunings.resolveTuning(name), basePort))
                         .toList();
-    }
-
-    private void writeJson(Report report) {
-        Path file = jsonFile;
-        if (file != null) {
-            FileOperations.runUnchecked("write", file, () -> Files.writeString(file, report.formatJson()));
-        }
     }
 
     private static void checkRange(String option, Number value, Number min, Number max) {

@@ -1,8 +1,8 @@
 package io.callswitch.comparison;
 
+import io.callswitch.bench.LocalRun;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.transport.disk.FileOperations;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,9 +37,7 @@ final class Comparison {
     }
 
     private Run runSystem(SystemUnderTest system, RunPlan plan) {
-        Path parent = Path.of(System.getProperty("java.io.tmpdir"));
-        Path directory = FileOperations.callUnchecked(
-                "create a directory in", parent, () -> Files.createTempDirectory(parent, "callswitch-peers-"));
+        Path directory = LocalRun.createTemporaryDirectory();
         Run run;
         try {
             Measurement measurement = system.measureRun(plan, shape, directory);

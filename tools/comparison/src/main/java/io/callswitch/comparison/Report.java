@@ -1,7 +1,7 @@
 package io.callswitch.comparison;
 
 import io.callswitch.bench.measurement.Latency;
-import io.callswitch.client.model.Json;
+import io.callswitch.bench.report.JsonReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Formatter;
@@ -91,7 +91,7 @@ final class Report {
     String formatJson() {
         var document = new Document(
                 mode.name().toLowerCase(Locale.ROOT), Runtime.getRuntime().availableProcessors(), listRows(), runs);
-        return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(document) + "\n";
+        return JsonReport.formatResult(document);
     }
 
     String formatTable() {

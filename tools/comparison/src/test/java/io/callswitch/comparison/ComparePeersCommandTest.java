@@ -95,12 +95,13 @@ class ComparePeersCommandTest {
 
     private int runCommand(String... options) {
         var writer = new PrintWriter(output, true);
-        return ComparePeersCommand.createCommandLine(
+        return CheckoutMain.createCommandLine(
                         Path.of("tunings.yaml"),
                         JvmCommands.createJavaCommand(List.of(), Main.class.getName(), List.of()))
                 .setOut(writer)
                 .setErr(writer)
-                .execute(Stream.concat(Stream.of("--base-port=" + ports.getBasePort()), Stream.of(options))
+                .execute(Stream.concat(
+                                Stream.of("bench", "compare", "--base-port=" + ports.getBasePort()), Stream.of(options))
                         .toArray(String[]::new));
     }
 }

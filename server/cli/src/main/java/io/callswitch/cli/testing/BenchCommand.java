@@ -3,6 +3,7 @@ package io.callswitch.cli.testing;
 import io.callswitch.bench.Bench;
 import io.callswitch.bench.BenchListener;
 import io.callswitch.bench.BenchOptions;
+import io.callswitch.bench.SoakMonitor;
 import io.callswitch.bench.report.BenchResult;
 import io.callswitch.bench.traffic.Partition;
 import io.callswitch.bench.workload.Workloads;
@@ -13,42 +14,42 @@ import io.callswitch.launcher.TlsPlan;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** Runs a checked workload. */
+/** Runs a checked workload. The other benchmarks are its subcommands. */
 @Command(
         name = "bench",
         sortOptions = false,
         description = {
             "Run a checked workload on a new local cluster, or on a running one.",
             "Exits with 1 on any violation, error or unfinished action."
-        })
+        },
+        subcommands = PathsCommand.class,
+        footer = "A source checkout also has 'bench compare' and 'bench feed'.")
 public final class BenchCommand implements Callable<Integer> {
     private static final List<String> NEW_CLUSTER_OPTIONS =
-            List.of("--nodes", "--gateways", "--base-port", "--data-dir", "--tls", "--set", "--jvm-option");
+            List.of("--nodes", "--gateways", "--base-port", "--data-dir", "--tls", "--set", "--jvm-option", "--soak");
 
     @Spec
     private CommandSpec spec;
 
     @Option(
             names = "--workload",
-            required = true,
             paramLabel = "NAME_OR_FILE",
             completionCandidates = WorkloadNames.class,
             description = "A YAML file, or one of: ${COMPLETION-CANDIDATES}.")
-    private String workload;
+    private @Nullable String workload;
 
     @Option(names = "--scale", paramLabel = "F", description = "Multiplies calls, agents and rates.")
     private double scale = 1;
@@ -107,37 +108,24 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--gateways", paramLabel = "N", description = "A new cluster's number of gateways.")
     private int gatewayCount = 3;
 
-    @Option(
-            names = "--base-port",
-            paramLabel = "PORT",
-            description = "Each new node takes the next two ports above this one.")
-    private int basePort = 7820;
-
-    @Option(
-            names = "--data-dir",
-            paramLabel = "DIR",
-            description = "Keep a new cluster's files here, not in a temporary directory.")
-    private @Nullable Path dataDirectory;
-
     @Option(names = "--tls", description = "Encrypt a new cluster's connections.")
     private boolean tls;
 
-    @Option(
-            names = "--set",
-            paramLabel = "KEY=VALUE",
-            showDefaultValue = Visibility.NEVER,
-            description = "A key of node.yaml, for every new node.")
-    private Map<String, String> settings = new LinkedHashMap<>();
+    @Mixin
+    private NewClusterOptions newCluster = new NewClusterOptions();
 
     @Option(
-            names = "--jvm-option",
-            paramLabel = "OPTION",
-            showDefaultValue = Visibility.NEVER,
-            description = "A JVM option, for every new node.")
-    private List<String> jvmOptions = new ArrayList<>();
+            names = "--soak",
+            paramLabel = "FILE",
+            description =
+                    "Look for leaks: shorten a new cluster's retention, add two stalled consumers, and write each node's resource use to this CSV file.")
+    private @Nullable Path samplesFile;
 
     @Override
     public Integer call() {
+        if (workload == null) {
+            throw new ParameterException(spec.commandLine(), "Missing required option: '--workload=NAME_OR_FILE'");
+        }
         var options = new BenchOptions(
                 workload,
                 selectTarget(),
@@ -150,21 +138,33 @@ public final class BenchCommand implements Callable<Integer> {
                 new Partition(partitionNumber, partitionCount),
                 startTime);
         output.checkFiles();
-        ResultOutput.checkWritable(historyFile);
+        JsonOutput.checkWritable(historyFile);
+        JsonOutput.checkWritable(samplesFile);
         BenchResult result = Bench.runWorkload(
                 options,
                 quiet
                         ? new BenchListener() {}
-                        : new ProgressPrinter(spec.commandLine().getErr()));
+                        : new ProgressPrinter(spec.commandLine().getErr()),
+                samplesFile);
         return output.writeResult(result, spec.commandLine().getOut());
+    }
+
+    /** Refuses an option of {@code bench} before the name of {@code subcommand}, where it would have no effect. */
+    public static void refuseParentOptions(CommandSpec subcommand) {
+        List<OptionSpec> options =
+                subcommand.parent().commandLine().getParseResult().matchedOptions();
+        if (!options.isEmpty()) {
+            throw new ParameterException(
+                    subcommand.commandLine(),
+                    options.getFirst().longestName() + " must not precede '" + subcommand.name() + "'.");
+        }
     }
 
     private BenchOptions.Target selectTarget() {
         if (clusterPath == null) {
-            ClusterPlan plan =
-                    ClusterPlan.createLocal(switchCount, gatewayCount, basePort).withSettings(settings);
-            return new BenchOptions.NewCluster(
-                    tls ? plan.withTls(new TlsPlan.Generated()) : plan, dataDirectory, jvmOptions);
+            ClusterPlan plan = ClusterPlan.createLocal(switchCount, gatewayCount, newCluster.getBasePort())
+                    .withSettings(samplesFile == null ? Map.of() : SoakMonitor.SHORT_RETENTION_SETTINGS);
+            return newCluster.createTarget(tls ? plan.withTls(new TlsPlan.Generated()) : plan, List.of());
         }
         for (String option : NEW_CLUSTER_OPTIONS) {
             if (spec.commandLine().getParseResult().hasMatchedOption(option)) {

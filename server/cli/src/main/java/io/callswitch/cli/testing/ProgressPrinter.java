@@ -6,7 +6,7 @@ import io.callswitch.bench.report.TextReport;
 import java.io.PrintWriter;
 
 /** Prints a run's stages, faults and seconds. */
-record ProgressPrinter(PrintWriter writer) implements BenchListener {
+public record ProgressPrinter(PrintWriter writer) implements BenchListener {
     @Override
     public void onStatus(String message) {
         writer.println(message);

@@ -1,30 +1,28 @@
 package io.callswitch.bench.paths;
 
-import io.callswitch.bench.consumers.FeedStart;
+import io.callswitch.bench.LocalRun;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.CommandTransport;
-import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
-import io.callswitch.client.model.Filter;
-import io.callswitch.launcher.ChildProcess;
 import io.callswitch.launcher.ClusterFile;
-import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LocalCluster;
 import io.callswitch.server.config.NodeRole;
+import java.io.PrintWriter;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
-/** The entry point of {@code scripts/time-paths}. Scale 1 is the usual size of each path. */
+/** Times the paths that the workloads do not cover. Scale 1 is the usual size of each path. */
 public final class PathBenchmark {
     private static final int LIVE_CALL_COUNT = 40_000;
     private static final int CONFERENCE_LEG_COUNT = 250;
@@ -38,6 +36,12 @@ public final class PathBenchmark {
     private final int scale;
     private final SplittableRandom random = new SplittableRandom(1);
 
+    /** The rows in order, and each node's CPU use after the last one. */
+    public record Result(int scale, List<Row> rows, Map<String, Double> idleCpuCores) {}
+
+    /** One path. {@code stallMs} is the longest latency of an unrelated call meanwhile. */
+    public record Row(String name, int count, double seconds, double p50Ms, double p99Ms, double stallMs) {}
+
     private PathBenchmark(LocalCluster cluster, CallswitchClient client, PathTimer timer, int scale) {
         this.cluster = cluster;
         this.client = client;
@@ -45,23 +49,24 @@ public final class PathBenchmark {
         this.scale = scale;
     }
 
-    /** Takes an empty data directory, the scale and the base port. */
-    public static void main(String[] arguments) {
-        Path directory = Path.of(arguments[0]);
-        int scale = Integer.parseInt(arguments[1]);
-        ClusterPlan plan = ClusterPlan.createLocal(3, 3, Integer.parseInt(arguments[2]));
-        try (LocalCluster cluster = LocalCluster.start(plan, directory, LocalCluster.Options.createDefault())) {
-            try (CallswitchClient client = createClient(cluster, CommandTransport.WEBSOCKET);
-                    CallswitchClient probeClient = createClient(cluster, CommandTransport.WEBSOCKET);
-                    var timer = new PathTimer(
-                            probeClient, probeClient.createCall(CREATION).join().getCallId())) {
-                new PathBenchmark(cluster, client, timer, scale).timePaths(directory);
-            }
-            printIdleCpu(cluster);
+    /** Prints each row to {@code out} when it is measured. Each of {@code consumerCommands} is a program whose catch-up is timed. */
+    public static Result timePaths(LocalRun run, int scale, List<String> consumerCommands, PrintWriter out) {
+        LocalCluster cluster = run.getCluster();
+        List<Row> rows;
+        try (CallswitchClient client = createClient(cluster, CommandTransport.WEBSOCKET);
+                CallswitchClient probeClient = createClient(cluster, CommandTransport.WEBSOCKET);
+                var timer = new PathTimer(
+                        probeClient, probeClient.createCall(CREATION).join().getCallId(), out)) {
+            new PathBenchmark(cluster, client, timer, scale).timeEachPath(run.getDirectory(), consumerCommands);
+            rows = timer.getRows();
         }
+        Map<String, Double> idleCpuCores = measureIdleCpu(cluster);
+        idleCpuCores.forEach(
+                (nodeId, cores) -> out.printf(Locale.ROOT, "Idle %s: %.1f%% of a core%n", nodeId, 100 * cores));
+        return new Result(scale, rows, idleCpuCores);
     }
 
-    private void timePaths(Path directory) {
+    private void timeEachPath(Path directory, List<String> consumerCommands) {
         List<String> callIds = timeCreations(
                 "Create a call, 256 at once",
                 LIVE_CALL_COUNT * scale,
@@ -74,7 +79,7 @@ public final class PathBenchmark {
         timer.timeOperations("Journal of a random call", 1_000, 1, _ -> client.getJournal(drawCallId(callIds), 0));
         timeCommands("Command on one busy call, 64 at once", client, callIds.subList(0, 1), 10_000 * scale, 64);
         timer.timeOperations("Journal of the busy call", 1, 1, _ -> client.getJournal(callIds.getFirst(), 0));
-        timeColdCatchUp(directory);
+        new CatchUpPaths(client, timer, directory).timeCatchUps(consumerCommands);
         List<String> largeCallIds =
                 timeCreations("Create a call with 32 KiB of attributes", 100 * scale, 1, _ -> createLargeCall());
         timeCommands("Command on those calls, 16 at once", client, largeCallIds, 1_000 * scale, 16);
@@ -90,43 +95,6 @@ public final class PathBenchmark {
                 timeCommands(transport + " command, 1 at once", sender, callIds, 500, 1);
             }
         }
-    }
-
-    private void timeColdCatchUp(Path directory) {
-        long endOffset =
-                client.getSnapshot(Filter.ALL.withQueues("unused")).join().offset();
-        var eviction = new ChildProcess(
-                "The page cache eviction",
-                List.of(
-                        "find",
-                        directory.toString(),
-                        "-ignore_readdir_race",
-                        "-type",
-                        "f",
-                        "-exec",
-                        "dd",
-                        "if={}",
-                        "iflag=nocache",
-                        "count=0",
-                        ";"),
-                directory.resolve("eviction.log"));
-        if (eviction.waitForExit() != 0) {
-            throw eviction.createFailure("failed");
-        }
-        long eventCount = endOffset - FeedStart.findOffset(client).orElseThrow();
-        timer.timeTask("Catch-up on " + eventCount + " events from cold disk", () -> {
-            var caughtUp = new CompletableFuture<Long>();
-            try (EventConsumer consumer = client.consumeEvents(Filter.ALL)
-                    .afterOffset(0)
-                    .handleOnIoThread()
-                    .start(event -> {
-                        if (event.getOffset() == endOffset) {
-                            caughtUp.complete(endOffset);
-                        }
-                    })) {
-                CompletableFuture.anyOf(caughtUp, consumer.getCompletion()).join();
-            }
-        });
     }
 
     private void timeConferences(List<String> callIds) {
@@ -208,7 +176,7 @@ public final class PathBenchmark {
         }
     }
 
-    private static void printIdleCpu(LocalCluster cluster) {
+    private static Map<String, Double> measureIdleCpu(LocalCluster cluster) {
         List<String> nodeIds = cluster.getClusterFile().nodes().stream()
                 .map(ClusterFile.Node::id)
                 .toList();
@@ -217,10 +185,12 @@ public final class PathBenchmark {
         List<Double> startSeconds =
                 nodeIds.stream().map(nodeId -> getCpuSeconds(cluster, nodeId)).toList();
         clock.sleepFor(IDLE_SECONDS);
+        Map<String, Double> coresByNodeId = new LinkedHashMap<>();
         for (int index = 0; index < nodeIds.size(); index++) {
             double cpuSeconds = getCpuSeconds(cluster, nodeIds.get(index)) - startSeconds.get(index);
-            System.out.printf("Idle %s: %.1f%% of a core%n", nodeIds.get(index), 100 * cpuSeconds / IDLE_SECONDS);
+            coresByNodeId.put(nodeIds.get(index), cpuSeconds / IDLE_SECONDS);
         }
+        return coresByNodeId;
     }
 
     private static double getCpuSeconds(LocalCluster cluster, String nodeId) {

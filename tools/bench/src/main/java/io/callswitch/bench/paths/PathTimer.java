@@ -4,8 +4,10 @@ import io.callswitch.bench.measurement.Latency;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.Filter;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -23,6 +25,8 @@ final class PathTimer implements AutoCloseable {
 
     private final CallswitchClient client;
     private final String probeCallId;
+    private final PrintWriter out;
+    private final List<PathBenchmark.Row> rows = new ArrayList<>();
     private final Semaphore probeEvents = new Semaphore(0);
     private final AtomicLong stallNanos = new AtomicLong();
     private final ScheduledExecutorService prober = Executors.newSingleThreadScheduledExecutor(
@@ -30,7 +34,8 @@ final class PathTimer implements AutoCloseable {
     private final Future<?> probes;
 
     /** {@code client} must carry no other load, and {@code probeCallId} no other command. */
-    PathTimer(CallswitchClient client, String probeCallId) {
+    PathTimer(CallswitchClient client, String probeCallId, PrintWriter out) {
+        this.out = out;
         this.client = client;
         this.probeCallId = probeCallId;
         client.consumeEvents(Filter.ALL.withCallIds(probeCallId).withTypes("call.attributes_changed"))
@@ -40,8 +45,8 @@ final class PathTimer implements AutoCloseable {
                 .join();
         sendProbe();
         probes = prober.scheduleWithFixedDelay(this::sendProbe, 0, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        System.out.println("| Path | Count | Total, s | Per second | p50, ms | p99, ms | Stall of another call, ms |");
-        System.out.println("| --- | --: | --: | --: | --: | --: | --: |");
+        out.println("| Path | Count | Total, s | Per second | p50, ms | p99, ms | Stall of another call, ms |");
+        out.println("| --- | --: | --: | --: | --: | --: | --: |");
     }
 
     /** Runs {@code operation} for each index below {@code count}, {@code concurrency} at a time, and returns the results. */
@@ -66,16 +71,29 @@ final class PathTimer implements AutoCloseable {
         if (probes.isDone()) {
             throw new IllegalStateException("A probe command failed during " + name, probes.exceptionNow());
         }
-        System.out.printf(
+        var row = new PathBenchmark.Row(
+                name,
+                count,
+                seconds,
+                latencies.getValueAtPercentile(50) / 1e3,
+                latencies.getValueAtPercentile(99) / 1e3,
+                stallNanos.get() / 1e6);
+        rows.add(row);
+        out.printf(
+                Locale.ROOT,
                 "| %s | %d | %.2f | %.0f | %.1f | %.1f | %.0f |%n",
                 name,
                 count,
                 seconds,
                 count / seconds,
-                latencies.getValueAtPercentile(50) / 1e3,
-                latencies.getValueAtPercentile(99) / 1e3,
-                stallNanos.get() / 1e6);
+                row.p50Ms(),
+                row.p99Ms(),
+                row.stallMs());
         return results;
+    }
+
+    List<PathBenchmark.Row> getRows() {
+        return List.copyOf(rows);
     }
 
     void timeTask(String name, Runnable task) {

@@ -108,6 +108,6 @@ public record BenchResult(
     }
 
     public String toJson() {
-        return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n";
+        return JsonReport.formatResult(this);
     }
 }

@@ -1,36 +1,47 @@
 package io.callswitch.comparison.feed;
 
+import io.callswitch.bench.LocalRun;
+import io.callswitch.bench.cluster.NodeUsage;
 import io.callswitch.bench.cluster.ServerMetrics;
 import io.callswitch.bench.cluster.TargetCluster;
+import io.callswitch.bench.measurement.Latency;
+import io.callswitch.bench.report.JsonReport;
+import io.callswitch.bench.report.ServerProfile;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.Workloads;
+import io.callswitch.cli.support.CommandException;
+import io.callswitch.cli.testing.BenchCommand;
+import io.callswitch.cli.testing.JsonOutput;
+import io.callswitch.cli.testing.NewClusterOptions;
+import io.callswitch.cli.testing.ProgressPrinter;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Filter;
 import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterPlan;
-import io.callswitch.launcher.LocalCluster;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
-import java.io.IOException;
-import java.nio.file.Path;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
-/** The command behind {@code scripts/time-feed}. */
+/** The command {@code callswitch bench feed}. */
 @Command(
-        name = "time-feed",
-        description =
-                "Loads three sequencers and a gateway from 96 mock switch nodes, and checks an unfiltered stream.",
-        showDefaultValues = true,
-        mixinStandardHelpOptions = true)
+        name = "feed",
+        description = "Load three sequencers and a gateway from 96 mock switch nodes, and check an unfiltered stream.",
+        sortOptions = false)
 public final class FeedBenchmark implements Callable<Integer> {
     private static final int THREAD_COUNT = 3;
     private static final long POLL_INTERVAL_MILLIS = 250;
@@ -41,8 +52,8 @@ public final class FeedBenchmark implements Callable<Integer> {
     private final OrderChecker checker = new OrderChecker();
     private String leaderId = "";
 
-    @Option(names = "--data-dir", required = true, hidden = true)
-    private Path dataDirectory = Path.of("");
+    @Spec
+    private CommandSpec spec;
 
     @Option(names = "--rate", description = "Offered events per second.")
     private int eventsPerSecond = 250_000;
@@ -53,10 +64,13 @@ public final class FeedBenchmark implements Callable<Integer> {
     @Option(names = "--round-micros", description = "The interval between one publisher's messages.")
     private int roundMicros = 2000;
 
-    @Option(names = "--warm-up-seconds", description = "The rate rises during the first half of this time.")
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SECONDS",
+            description = "The rate rises during the first half of this time.")
     private int warmUpSeconds = 20;
 
-    @Option(names = "--seconds", description = "The measured time.")
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "The measured time.")
     private int measuredSeconds = 20;
 
     @Option(
@@ -67,27 +81,37 @@ public final class FeedBenchmark implements Callable<Integer> {
     @Option(names = "--snapshots", description = "Afterwards, times this many snapshot requests.")
     private int snapshotCount;
 
-    @Option(names = "--base-port", description = "The nodes use the ten ports after this one.")
-    private int basePort = 7800;
+    @Mixin
+    private JsonOutput output = new JsonOutput();
 
-    public static void main(String[] arguments) {
-        System.exit(new CommandLine(new FeedBenchmark()).execute(arguments));
-    }
+    @Mixin
+    private NewClusterOptions newCluster = new NewClusterOptions();
+
+    /** The measured interval. The profile has each replica in place of a role. */
+    record Result(
+            double eventsPerSecond,
+            double deliveriesPerSecond,
+            Latency latencyMs,
+            String leaderId,
+            ServerProfile serverProfile) {}
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
+        BenchCommand.refuseParentOptions(spec);
         if (Collections.min(List.of(eventsPerSecond, liveCallCount, roundMicros, measuredSeconds)) < 1) {
-            System.err.println("--rate, --calls, --round-micros and --seconds must be positive.");
-            return CommandLine.ExitCode.USAGE;
+            throw new CommandException("--rate, --calls, --round-micros and --duration must be positive.");
         }
+        output.checkFile();
         List<String> hosts = List.of("127.0.0.1");
-        ClusterPlan plan = ClusterPlan.createForHosts(hosts, hosts, Collections.nCopies(3, hosts.getFirst()), basePort)
+        ClusterPlan plan = ClusterPlan.createForHosts(
+                        hosts, hosts, Collections.nCopies(3, hosts.getFirst()), newCluster.getBasePort())
                 .withShardCount(1);
-        var options = new LocalCluster.Options(/* runPhones= */ false, Collections.emptySet(), List.of("-Xms1g"));
-        try (LocalCluster processes = LocalCluster.start(plan, dataDirectory, options);
-                var cluster = new TargetCluster(processes.getClusterFile(), processes);
+        var target = newCluster.createTarget(plan, List.of("-Xms1g"));
+        try (var run = new LocalRun(
+                        target, Set.of(), new ProgressPrinter(spec.commandLine().getErr()));
+                var cluster = new TargetCluster(run.getCluster().getClusterFile(), run.getCluster());
                 CallswitchClient client = CallswitchClient.builder()
-                        .token(processes.getClusterFile().token())
+                        .token(cluster.getClusterFile().token())
                         .nodeUrls(cluster.getGatewayUrls(null))
                         .build();
                 EventConsumer consumer = client.consumeEvents(Filter.ALL)
@@ -96,7 +120,7 @@ public final class FeedBenchmark implements Callable<Integer> {
                         .start(checker::checkEvent)) {
             // The first scrape loads classes, which must not delay a measured event.
             REPLICA_IDS.forEach(nodeId -> cluster.fetchMetrics(nodeId).join());
-            startPublishers(processes);
+            startPublishers(run);
             for (int step = 1; step <= warmUpSeconds; step++) {
                 offerLoad(cluster, eventsPerSecond * Math.min(1, 2.0 * step / warmUpSeconds), 1);
             }
@@ -114,8 +138,9 @@ public final class FeedBenchmark implements Callable<Integer> {
         return CommandLine.ExitCode.OK;
     }
 
-    private void startPublishers(LocalCluster processes) {
-        NodeConfig config = NodeConfig.read(List.of(new ClusterDirectory(dataDirectory).getConfigFile("switch-1")));
+    private void startPublishers(LocalRun run) {
+        NodeConfig config =
+                NodeConfig.read(List.of(new ClusterDirectory(run.getDirectory()).getConfigFile("switch-1")));
         var plan = new TrafficPlan(
                 Workloads.loadWorkload("shift-change"),
                 10,
@@ -125,15 +150,16 @@ public final class FeedBenchmark implements Callable<Integer> {
             threads.add(new PublisherThread(
                     index,
                     config.cluster(),
-                    processes.getClusterFile().getNodesWithRole(NodeRole.SEQUENCER),
+                    run.getCluster().getClusterFile().getNodesWithRole(NodeRole.SEQUENCER),
                     Math.ceilDiv(liveCallCount, THREAD_COUNT),
                     roundMicros,
                     plan));
         }
     }
 
-    private void measureDelivery(TargetCluster cluster) throws IOException, InterruptedException {
-        List<ThreadTimes> startTimes = readThreadTimes(cluster);
+    private void measureDelivery(TargetCluster cluster) throws InterruptedException {
+        var metrics = new ServerMetrics(cluster);
+        metrics.scrapeNodes();
         long startOffset = readStoredOffset(cluster, leaderId);
         var _ = checker.takeLatencies();
         long startMicros = OrderChecker.getClockMicros();
@@ -141,29 +167,27 @@ public final class FeedBenchmark implements Callable<Integer> {
         Histogram latencies = checker.takeLatencies();
         double seconds = (OrderChecker.getClockMicros() - startMicros) / 1e6;
         long orderedCount = readStoredOffset(cluster, leaderId) - startOffset;
-        List<ThreadTimes> endTimes = readThreadTimes(cluster);
-        System.out.printf(
-                Locale.ROOT,
-                "Ordered %.0f events/s, delivered %.0f; p50 %.1f ms, p99 %.1f ms, maximum %.1f ms%n",
+        metrics.scrapeNodes();
+        Map<String, NodeUsage> usageByReplica = metrics.getTotalsByNodeId();
+        usageByReplica.keySet().retainAll(REPLICA_IDS);
+        Latency latency = Latency.fromHistogram(latencies);
+        var result = new Result(
                 orderedCount / seconds,
                 latencies.getTotalCount() / seconds,
-                latencies.getValueAtPercentile(50) / 1e3,
-                latencies.getValueAtPercentile(99) / 1e3,
-                latencies.getMaxValue() / 1e3);
-        System.out.println("CPU microseconds per ordered event:");
-        for (int index = 0; index < REPLICA_IDS.size(); index++) {
-            String nodeId = REPLICA_IDS.get(index);
-            System.out.println("  " + nodeId + (nodeId.equals(leaderId) ? " (leader): " : ": ")
-                    + endTimes.get(index).formatMicrosPerEvent(startTimes.get(index), orderedCount));
-        }
-    }
-
-    private static List<ThreadTimes> readThreadTimes(TargetCluster cluster) throws IOException {
-        List<ThreadTimes> times = new ArrayList<>();
-        for (String nodeId : REPLICA_IDS) {
-            times.add(ThreadTimes.readTimes(cluster.getLocalCluster().getProcess(nodeId)));
-        }
-        return times;
+                latency,
+                leaderId,
+                ServerProfile.fromUsage(usageByReplica, seconds, orderedCount));
+        getOut().printf(
+                        Locale.ROOT,
+                        "%s ordered %.0f events/s, and %.0f were delivered; p50 %.1f ms, p99 %.1f ms, maximum %.1f ms",
+                        leaderId,
+                        result.eventsPerSecond(),
+                        result.deliveriesPerSecond(),
+                        latency.p50(),
+                        latency.p99(),
+                        latency.max());
+        getOut().println(result.serverProfile().formatTables());
+        output.writeJson(JsonReport.formatResult(result));
     }
 
     private void measureCatchUp(TargetCluster cluster) throws InterruptedException {
@@ -181,13 +205,13 @@ public final class FeedBenchmark implements Callable<Integer> {
             followerOffset = readStoredOffset(cluster, followerId);
         } while (followerOffset < leaderOffset && OrderChecker.getClockMicros() - startMicros < DRAIN_TIMEOUT_MICROS);
         double seconds = (OrderChecker.getClockMicros() - startMicros) / 1e6;
-        System.out.printf(
-                Locale.ROOT,
-                "%s %s after %.1f s, at %.0f events/s%n",
-                followerId,
-                followerOffset < leaderOffset ? "has not caught up" : "caught up",
-                seconds,
-                (followerOffset - pausedOffset) / seconds);
+        getOut().printf(
+                        Locale.ROOT,
+                        "%s %s after %.1f s, at %.0f events/s%n",
+                        followerId,
+                        followerOffset < leaderOffset ? "has not caught up" : "caught up",
+                        seconds,
+                        (followerOffset - pausedOffset) / seconds);
     }
 
     /** Returns the offset through which {@code nodeId} has every event. */
@@ -197,12 +221,12 @@ public final class FeedBenchmark implements Callable<Integer> {
                 - ServerMetrics.parseValue(metrics, "callswitch_feed_missing_events"));
     }
 
-    private static void timeSnapshot(TargetCluster cluster) {
+    private void timeSnapshot(TargetCluster cluster) {
         long startMicros = OrderChecker.getClockMicros();
         cluster.getClient()
                 .sendGatewayRequest("GET", "/v1/snapshot?limit=1", null)
                 .join();
-        System.out.printf(Locale.ROOT, "A snapshot took %.2f s%n", (OrderChecker.getClockMicros() - startMicros) / 1e6);
+        getOut().printf(Locale.ROOT, "A snapshot took %.2f s%n", (OrderChecker.getClockMicros() - startMicros) / 1e6);
     }
 
     private void waitUntilDelivered(TargetCluster cluster, EventConsumer consumer) throws InterruptedException {
@@ -217,7 +241,7 @@ public final class FeedBenchmark implements Callable<Integer> {
             }
             offerLoad(cluster, 0, 0);
         }
-        System.out.println("All " + eventCount + " events arrived once and in causal order.");
+        getOut().println("All " + eventCount + " events arrived once and in causal order.");
     }
 
     /** Sends {@code rate} events/s to the current leader for at least one poll interval. Returns the events before the last poll. */
@@ -237,5 +261,9 @@ public final class FeedBenchmark implements Callable<Integer> {
             Thread.sleep(POLL_INTERVAL_MILLIS);
         } while (OrderChecker.getClockMicros() < endMicros);
         return eventCount;
+    }
+
+    private PrintWriter getOut() {
+        return spec.commandLine().getOut();
     }
 }
