@@ -132,6 +132,7 @@ public final class FeedBenchmark implements Callable<Integer> {
                 measureCatchUp(cluster);
             }
             waitUntilDelivered(cluster, consumer);
+            run.setPassed(true);
         } finally {
             threads.forEach(PublisherThread::close);
         }
@@ -179,7 +180,7 @@ public final class FeedBenchmark implements Callable<Integer> {
                 ServerProfile.fromUsage(usageByReplica, seconds, orderedCount));
         getOut().printf(
                         Locale.ROOT,
-                        "%s ordered %.0f events/s, and %.0f were delivered; p50 %.1f ms, p99 %.1f ms, maximum %.1f ms",
+                        "%s ordered %.0f events/s, and %.0f were delivered; p50 %.1f ms, p99 %.1f ms, maximum %.1f ms%n",
                         leaderId,
                         result.eventsPerSecond(),
                         result.deliveriesPerSecond(),
