@@ -48,6 +48,9 @@ rolled-back cluster may already have assigned it again, if only to `trunk_lost` 
 
 The recovery's report collector was never given ticks, so one lost report blocked `recover` on that node for good. It now times out.
 
+On real processes, a stock `EventSource` with the last offset of a deleted cluster (120 events) got 410 from a new one (240 events),
+and closed. In `billing.test.ts`, billing stopped with `cursor_expired` after a restore of six directories, and then had each of 70 legs once.
+
 ## The audit's 410 for an intact call
 
 `recovery.test.ts` killed the future seed a few requests after the last command of the call that it expected to survive. A reply

@@ -168,11 +168,12 @@ export function registerSubscriptionTests(api: Application): void {
     const [owner, other] = [await api.createApplication(["events"], "owner"), await api.createApplication(["events"])];
     const path = "/v1/subscriptions/private";
     const created = await owner.requireSuccess("PUT", path, { start: "earliest" });
+    const offset = Number(created.acked_offset) + 1;
     const requests: [string, string, object?][] = [
       ["GET", ""],
       ["GET", "/events"],
-      ["POST", "/acks", { consumer_epoch: 1, offset: 1 }],
-      ["POST", "/seek", { offset: 1 }],
+      ["POST", "/acks", { consumer_epoch: 1, offset }],
+      ["POST", "/seek", { offset }],
       ["DELETE", ""],
     ];
     for (const [method, suffix, body] of requests) {
@@ -186,7 +187,7 @@ export function registerSubscriptionTests(api: Application): void {
     const current = await owner.requireSuccess("GET", path);
     assert.deepEqual(
       [current.filter, current.acked_offset, current.consumer_epoch],
-      [created.filter, 0, created.consumer_epoch],
+      [created.filter, created.acked_offset, created.consumer_epoch],
     );
   });
 }

@@ -124,10 +124,10 @@ class RunningClusterTest {
             assertThat(client.getSubscriptions().getSubscription(name).join().getAckedOffset())
                     .isGreaterThanOrEqualTo(events.getLast().getOffset());
             assertThat(client.getSubscriptions()
-                            .seekSubscription(name, 1)
+                            .seekSubscription(name, events.getFirst().getOffset())
                             .join()
                             .getAckedOffset())
-                    .isEqualTo(1);
+                    .isEqualTo(events.getFirst().getOffset());
             client.getSubscriptions().deleteSubscription(name).join();
         }
     }

@@ -34,7 +34,7 @@ final class CloudEventJson {
      * lost event, so the time does; unlike the offset, it survives a recovery of the feed. Events of release 0.1.0 keep
      * their ids.
      */
-    private static String formatId(long offset, Event event) {
+    static String formatId(long offset, Event event) {
         String id = event.getCallId() + ":" + event.getSequence();
         if (event.getSequence() == 0) {
             return id + ":" + offset;
