@@ -42,6 +42,8 @@ Only the last was built; the others were rejected by reasoning.
   connected. Its bill is marked as an estimate instead. Timers wait, because no request is blocked by them.
 - A hangup that occurred after an overdue deadline fires that timer, or the bill would depend on which arrives first. An answer
   after an overdue ring deadline stands, because those people are talking.
+- At first every release tolerated 700 ms of unconfirmed signals. The billing example then billed 1 of 2,136 legs as 0 ms instead of
+  471 ms while a node was killed, which fits a delayed answer. A peer's hangup now asks about an unanswered leg, at the cost of one round trip.
 - Progress is stored for each process of a trunk. Otherwise a restarted trunk, which has nothing unconfirmed, would vouch for
   the phones that it lost. It is stored for each generation too, because a recovery can lose a hangup that was confirmed.
 - A dead trunk and a cut one look the same. Ending an answered leg at 60 s shortens its bill, but ending a ringing one can lose the

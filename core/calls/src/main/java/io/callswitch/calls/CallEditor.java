@@ -52,7 +52,7 @@ final class CallEditor {
     /** Returns when the bill of a released leg ends. A trunk's progress says nothing about entries that a recovery lost. */
     EndTime resolveEnd(WireLeg leg, Reason reason) {
         EndTime cause = getReleaseCause();
-        return (reason == Reason.DATA_LOSS ? cause : transition.confirmEnd(leg, cause)).clampToSetUp(leg);
+        return (reason == Reason.DATA_LOSS ? cause : transition.confirmEnd(leg, cause, reason)).clampToSetUp(leg);
     }
 
     /** Returns a unique id for what the next event starts. {@code prefix} names its kind. */

@@ -29,6 +29,11 @@ public record EndTime(long micros, boolean estimated) {
         return estimateEnd(leg, context).micros() >= micros - MAX_UNCONFIRMED_MICROS;
     }
 
+    /** Returns whether the phone of {@code leg} may have answered before this time, which changes more than a duration. */
+    boolean mayLackAnswer(WireLeg leg, CallContext context) {
+        return !leg.isAnswered() && estimateEnd(leg, context).micros() < Math.min(micros, context.getNowMicros());
+    }
+
     /** A delayed cause can precede the creation of {@code leg}, or the time at which its phone rang or answered. */
     EndTime clampToSetUp(WireLeg leg) {
         long setUpMicros = Math.max(

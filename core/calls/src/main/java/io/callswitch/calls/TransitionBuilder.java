@@ -2,6 +2,7 @@ package io.callswitch.calls;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,8 +33,8 @@ final class TransitionBuilder {
     }
 
     /** Returns {@code cause}, or an estimate if {@code leg} is not known to have been live until then. */
-    EndTime confirmEnd(WireLeg leg, EndTime cause) {
-        if (cause.isConfirmed(leg, context)) {
+    EndTime confirmEnd(WireLeg leg, EndTime cause, Reason reason) {
+        if (cause.isConfirmed(leg, context) && !(reason == Reason.PEER_HANGUP && cause.mayLackAnswer(leg, context))) {
             return cause;
         }
         unconfirmedLegs.add(leg);

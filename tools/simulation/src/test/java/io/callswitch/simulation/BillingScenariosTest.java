@@ -64,17 +64,29 @@ class BillingScenariosTest {
         CommandResult second = originateCall("talk-9000", "");
         scenario.joinCalls(first.getCallId(), "bridge", second.getCallId());
         runSeconds(1);
-        MessageInterceptor interceptor = envelope -> !(envelope.message() instanceof TrunkMessage message
-                && message.getSignalsList().stream()
-                        .anyMatch(signal -> signal.getLegId().equals(first.getLegId())));
 
-        scenario.simulation.getNetwork().addInterceptor(interceptor);
-        runSeconds(10);
-        scenario.simulation.getNetwork().removeInterceptor(interceptor);
+        delaySignals(first, 10);
         runSeconds(2);
 
         assertBill(first, Reason.HANGUP, 2, false);
         assertBill(second, Reason.PEER_HANGUP, 2, false);
+    }
+
+    @Test
+    void keepsDelayedAnswerThatPrecedesHangupOfPeerByLessThanOneSecond() {
+        CommandResult caller = originateCall("talk-1600", "");
+        CommandResult agent = originateCall("no-answer", "");
+        scenario.joinCalls(caller.getCallId(), "bridge", agent.getCallId());
+        runSeconds(1);
+        var trunk = scenario.phones.getTrunk();
+
+        trunk.sendSignal(
+                Objects.requireNonNull(trunk.getLeg(agent.getLegId())),
+                Signal.newBuilder().setType(Signal.Type.ANSWER));
+        delaySignals(agent, 1);
+        runSeconds(1);
+
+        assertBill(agent, Reason.PEER_HANGUP, 0.6, false);
     }
 
     @Test
@@ -182,6 +194,15 @@ class BillingScenariosTest {
 
     private CommandResult originateCall(String number, String fields) {
         return scenario.sendCommand("", "{'type':'originate','to':'" + number + "'" + fields + "}");
+    }
+
+    private void delaySignals(CommandResult leg, double seconds) {
+        MessageInterceptor interceptor = envelope -> !(envelope.message() instanceof TrunkMessage message
+                && message.getSignalsList().stream()
+                        .anyMatch(signal -> signal.getLegId().equals(leg.getLegId())));
+        scenario.simulation.getNetwork().addInterceptor(interceptor);
+        runSeconds(seconds);
+        scenario.simulation.getNetwork().removeInterceptor(interceptor);
     }
 
     private void runSeconds(double seconds) {
