@@ -24,6 +24,24 @@ import java.util.function.IntToLongFunction;
  * Releases events in causal order, given each shard's events in log order. A join waits until each source's shard is
  * taken through the index that the join names, and no event of that source is held. Every call that descends from a
  * waiting event waits with it. Calls with no held event have no state here.
+ *
+ * <p><b>A call's events keep their order.</b> A call is in {@code heldCalls} for as long as any of its events is held. Its later
+ * events then join the same queue, which is released from its head.
+ *
+ * <p><b>A join follows every event of its sources.</b> A source emits nothing after {@code last_event_index}. Once {@code
+ * lastIndexOfShard} has reached that index, each of its events has arrived, so a source that is not in {@code heldCalls} is
+ * released whole. A source in the join's own shard precedes the join in that log. The join is its target's first event, so the
+ * argument extends to all ancestors. The only exception is a source whose events {@code lostSources} reports as lost.
+ *
+ * <p><b>A split precedes its targets' events.</b> They follow it in one log, and a held split puts them in {@code heldCalls} with
+ * {@code awaitsSplit}.
+ *
+ * <p><b>Every held event is released.</b> An event waits only for events that were created before it, so waits form no cycle. The
+ * end of each wait adds the call to {@code callsToRecheck}: through {@code indexWaitsByShard} for an index, through {@code
+ * joinTargetsBySource} for a held source, and directly for a split.
+ *
+ * <p><b>Replicas release in the same order.</b> Those two indexes are sorted, no hash order is used, and {@code
+ * heldEventsByArrival} alone rebuilds every field from a snapshot.
  */
 final class HoldbackQueue {
     private final Map<String, HeldCall> heldCalls = new HashMap<>();
@@ -145,6 +163,11 @@ final class HoldbackQueue {
     private void recheckCalls(EventBlockBuilder released) {
         while (!callsToRecheck.isEmpty()) {
             releaseHeldEvents(callsToRecheck.remove(), released);
+        }
+        if (heldEventsByArrival.isEmpty()
+                && (heldBytes != 0 || !heldCalls.isEmpty() || !joinTargetsBySource.isEmpty())) {
+            throw new IllegalStateException("No event is held, but heldBytes is " + heldBytes + ", heldCalls has "
+                    + heldCalls.keySet() + " and joinTargetsBySource is " + joinTargetsBySource);
         }
     }
 

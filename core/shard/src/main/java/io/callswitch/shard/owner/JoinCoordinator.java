@@ -33,6 +33,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The addressed call's side of a join across shards. A transaction is running, then either proposed and decided, or
  * dropped. Its {@code call.joined} entry is the only decision, and a transaction with no trace is aborted.
+ *
+ * <p><b>A transaction is decided at most once.</b> Its id has this owner's epoch, so no other owner runs it. Both a decision
+ * and an abort first remove it from {@code runningJoins}, to which it never returns: a retry is a new transaction.
+ *
+ * <p><b>No abort releases the lock of a transaction that commits.</b> From its start, such a transaction is in {@code
+ * runningJoins}, in {@code proposedTransactions} or in {@code unacknowledgedDecisions}, and it moves between them within one
+ * task. A new owner has applied every entry of earlier epochs that can still commit, so {@code state} gives it their decisions. A
+ * deposed owner knows nothing of later epochs, and does not answer for them. If a recovery may have lost the decision, the answer
+ * is {@code in_doubt}, which {@link ShardReconciler} resolves from the feed. A decision is forgotten only after the participant
+ * has reported that its call is closed, when there is no lock left to release.
+ *
+ * <p><b>The join names the last sequence of both sources.</b> The decision's entry itself supersedes the addressed call, and is
+ * proposed only while {@code locks} has no lock on that call. For the other source, see {@link JoinParticipant}.
  */
 final class JoinCoordinator {
     private final NodeContext node;
@@ -115,8 +128,6 @@ final class JoinCoordinator {
                             JoinChannel.createMessage(message.getSenderShard(), transaction)
                                     .setInDoubt(true));
         } else if (transaction.getEpoch() <= proposer.getEpoch() && !proposedTransactions.contains(transaction)) {
-            // This owner has applied every decision of earlier epochs. A decision is forgotten only after the
-            // participant has committed its unlock, so no lock remains that this answer could wrongly release.
             node.incrementCounter(Name.PRESUMED_ABORTS);
             node.joins()
                     .sendToNode(
@@ -134,7 +145,9 @@ final class JoinCoordinator {
 
     void onDecisionApplied(Decision decision) {
         node.incrementCounter(Name.JOINS_COMMITTED);
-        proposedTransactions.remove(decision.getTransaction());
+        if (!proposedTransactions.remove(decision.getTransaction())) {
+            throw new IllegalStateException("proposedTransactions lacks the applied decision " + decision);
+        }
         announceDecision(decision);
     }
 

@@ -28,6 +28,18 @@ import java.util.Set;
 /**
  * The other source's side of a join across shards. It locks the call, and unlocks it only on a message of the
  * coordinator that names the lock's transaction, never on a timer.
+ *
+ * <p><b>The source emits nothing after the sequence that the join names.</b> Every command, signal and timer consults {@code
+ * locks} before it changes a call, and {@link ShardState} stops on a change under a lock. An active source is sent to the
+ * coordinator only once its lock is applied, so every later owner starts with that lock. The entry that unlocks for a commit also
+ * supersedes the call, so the call is never both unlocked and active after a decision.
+ *
+ * <p><b>A call is the source of at most one join.</b> It has at most one lock, and another transaction waits for that lock. A
+ * message releases only the lock of its own transaction, so a late or repeated one has no effect. A prepare that arrives after its
+ * abort can take a lock, but the coordinator no longer runs that transaction, and answers the vote or the inquiry with an abort.
+ *
+ * <p><b>A resend to the successor finds its outcome.</b> Commands wait for the lock before they store one, so the inheritance
+ * that is exported under the lock is final.
  */
 final class JoinParticipant {
     private final NodeContext node;
@@ -110,6 +122,9 @@ final class JoinParticipant {
             return;
         }
         WireCall source = Objects.requireNonNull(proposer.findCall(lock.getCallNumber()));
+        if (!source.isActive()) {
+            throw new IllegalStateException("Call " + source.getCallId() + " closed under the lock " + lock);
+        }
         List<ChangedCall> changes = successorId.isEmpty()
                 ? List.of()
                 : List.of(ChangedCall.ofClosedCall(
