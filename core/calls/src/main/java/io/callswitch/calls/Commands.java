@@ -23,6 +23,9 @@ public final class Commands {
      * white space of the JSON body do not affect it.
      */
     public static int computeFingerprint(Command command) {
+        if (command.hasOriginalFingerprint()) {
+            return command.getOriginalFingerprint();
+        }
         byte[] bytes = command.toByteArray();
         // The request id is the first field.
         int start = command.getRequestId().isEmpty() ? 0 : Wire.skipField(bytes, 0);

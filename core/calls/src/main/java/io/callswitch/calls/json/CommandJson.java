@@ -73,7 +73,20 @@ public final class CommandJson {
                 .setUserData(fields.readText("user_data"));
         readArguments(fields, command);
         fields.rejectUnknownFields();
-        return command.build();
+        return normalizeNumbers(command.build(), body.hasNonNull("to"));
+    }
+
+    /** A retry is compared as it was sent, so its outcome does not depend on the normalization of the release that stored it. */
+    private static Command normalizeNumbers(Command original, boolean hasExplicitTo) {
+        String to = hasExplicitTo ? Names.normalizeNumber("to", original.getTo()) : original.getTo();
+        String from = Names.normalizeNumber("from", original.getFrom());
+        return to.equals(original.getTo()) && from.equals(original.getFrom())
+                ? original
+                : original.toBuilder()
+                        .setTo(to)
+                        .setFrom(from)
+                        .setOriginalFingerprint(Commands.computeFingerprint(original))
+                        .build();
     }
 
     private static void readArguments(FieldReader fields, Command.Builder command) {
@@ -81,7 +94,7 @@ public final class CommandJson {
             case ORIGINATE, INCOMING -> readCreation(fields, command);
             case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE ->
                 command.setLegId(fields.requireName("leg_id"));
-            case DIAL -> readLegOptions(fields, command.setTo(fields.requireNumber("to")));
+            case DIAL -> readLegOptions(fields, command.setTo(fields.requireName("to")));
             case HANGUP -> command.setLegId(fields.readName("leg_id")).setCause(fields.readCause());
             case PLAY -> readPlayback(fields, command);
             case STOP_PLAYBACK ->
@@ -124,7 +137,7 @@ public final class CommandJson {
     }
 
     private static void readCreation(FieldReader fields, Command.Builder command) {
-        readLegOptions(fields, command.setTo(fields.requireNumber("to")));
+        readLegOptions(fields, command.setTo(fields.requireName("to")));
         command.setQueue(fields.readLabel("queue"))
                 .setInteractionId(fields.readLabel("interaction_id"))
                 .setMaxDurationMs(fields.readTimeoutMillis("max_duration_ms"));
@@ -135,7 +148,7 @@ public final class CommandJson {
     }
 
     private static void readLegOptions(FieldReader fields, Command.Builder command) {
-        command.setFrom(fields.readNumber("from"))
+        command.setFrom(fields.readName("from"))
                 .setAgentId(fields.readLabel("agent_id"))
                 .setTrunk(fields.readLabel("trunk"))
                 .setKeepAlone(fields.readBoolean("keep_alone"))
@@ -171,7 +184,7 @@ public final class CommandJson {
 
     private static void readBlindTransfer(FieldReader fields, Command.Builder command) {
         command.setLegId(fields.requireName("leg_id"))
-                .setTo(fields.readNumber("to"))
+                .setTo(fields.readName("to"))
                 .setQueue(fields.readLabel("queue"))
                 .setKeepOnFailure(fields.readBoolean("keep_on_failure"));
         readLegOptions(fields, command);

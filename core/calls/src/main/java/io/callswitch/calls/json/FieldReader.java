@@ -67,15 +67,6 @@ final class FieldReader {
         return Names.requireLabel(field, requireName(field));
     }
 
-    /** Reads a phone number or another address, in its normal form. */
-    String readNumber(String field) {
-        return Names.normalizeNumber(field, readName(field));
-    }
-
-    String requireNumber(String field) {
-        return Names.normalizeNumber(field, requireName(field));
-    }
-
     int readTimeoutMillis(String field) {
         JsonNode node = readNode(field);
         return node == null ? 0 : (int) convertPositiveInteger(field, node, CallLimits.MAX_TIMEOUT_MILLIS);

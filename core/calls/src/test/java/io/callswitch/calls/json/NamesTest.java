@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.callswitch.calls.Commands;
 import io.callswitch.protocol.proto.Command;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,18 @@ class NamesTest {
                     .as(value)
                     .hasMessageContaining(field + " ");
         }
+    }
+
+    @Test
+    void computesFingerprintFromNumbersAsTyped() {
+        Command stored = Command.newBuilder()
+                .setType(Command.Type.ORIGINATE)
+                .setTo("+1 (202) 555-0177")
+                .setFrom("20-41")
+                .build();
+
+        assertThat(Commands.computeFingerprint(parseCommand("'originate','to':'+1 (202) 555-0177','from':'20-41'")))
+                .isEqualTo(Commands.computeFingerprint(stored));
     }
 
     @Test
