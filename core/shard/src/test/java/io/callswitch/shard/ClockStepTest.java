@@ -4,11 +4,15 @@ import static io.callswitch.shard.TestCluster.GATEWAY;
 import static io.callswitch.shard.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.shard.state.Conference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +87,44 @@ class ClockStepTest {
         assertThat(cluster.createCall(GATEWAY, originate).awaitError()).isEqualTo(ErrorCode.INVALID_REQUEST);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3000 * SECOND, -30 * DAY})
+    void expiresOnlyOldOutcomesOfLiveConference(long skewMicros) {
+        String conferenceId = cluster.sendCommand(
+                        cluster.createCallIn(0).getCallId(),
+                        cluster.createJoin(Command.Type.CONFERENCE, cluster.createCallIn(0)))
+                .awaitValue()
+                .getConferenceId();
+        Conference conference =
+                cluster.getOwnerState(0).getCalls().findConference(CallIds.parseCallNumber(conferenceId));
+        var updates = new ArrayList<Command.Builder>();
+        var results = new ArrayList<CommandResult>();
+        for (int second = 0; second < 100; second++) {
+            jumpClocks(second == 10 ? skewMicros : second == 15 ? -skewMicros : 0);
+            var batch = Stream.generate(() -> cluster.createUpdate().setRequestId(cluster.createUuidV7(0)))
+                    .limit(150)
+                    .toList();
+            var responses = batch.stream()
+                    .map(update -> cluster.sendCommand(conferenceId, update))
+                    .toList();
+            cluster.runFor(SECOND);
+            updates.add(batch.getFirst());
+            results.add(responses.getFirst().awaitValue());
+            int recentIndex = Math.max(0, second - 18);
+            assertThat(cluster.sendCommand(conferenceId, updates.get(recentIndex))
+                            .awaitValue())
+                    .isEqualTo(results.get(recentIndex));
+            cluster.sendCommand(conferenceId, cluster.createJoin(Command.Type.CONFERENCE, cluster.createCallIn(0)))
+                    .awaitValue();
+        }
+
+        // 25 s of outcomes, at 50 bytes each.
+        assertThat(conference.getOutcomes().getSizeBytes()).isLessThan(25 * 150 * 50);
+        assertThat(updates.subList(0, 70))
+                .extracting(update -> cluster.sendCommand(conferenceId, update).awaitError())
+                .containsOnly(ErrorCode.REQUEST_EXPIRED);
+    }
+
     /** Creates and ends calls in every shard. Half of the ids are UUIDv7s, {@code offsetMicros} ahead of the cluster. */
     private void runCalls(long offsetMicros) {
         for (int index = 0; index < 40; index++) {
@@ -105,6 +147,6 @@ class ClockStepTest {
     }
 
     private void setCreationLifetime(long micros) {
-        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).setCreationLifetime(micros));
+        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).setSetting(ClusterSetting.CREATION_ID_LIFETIME, micros));
     }
 }

@@ -21,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InheritanceTest {
     private static final int GUARANTEED_OUTCOME_COUNT = 128;
 
+    /** Less than the calls' ring timeout. */
+    private static final long SKEW_MICROS = 3000 * SECOND;
+
     private final TestCluster cluster = new TestCluster();
     private int maxJoinMessageBytes;
 
@@ -121,6 +124,46 @@ class InheritanceTest {
         runCommand(conferenceId, cluster.createJoin(Command.Type.CONFERENCE, cluster.createCallIn(3)));
 
         assertThat(cluster.sendCommand(conferenceId, delayed).awaitError()).isNull();
+    }
+
+    @Test
+    void runsNewIdsAfterDroppingIdsFromWhenAllClocksWereAhead() {
+        CommandResult source = cluster.createCallIn(0);
+        jumpClocks(SKEW_MICROS);
+        var dropped = createUpdate();
+        runCommand(source.getCallId(), dropped);
+        jumpClocks(-SKEW_MICROS);
+
+        assertExpiresOnly(source, List.of(dropped));
+    }
+
+    @Test
+    void runsNewIdsBetweenTwoDroppedFutureIds() {
+        CommandResult source = cluster.createCallIn(0);
+        var dropped = Stream.of(2 * SECOND, SKEW_MICROS)
+                .map(offsetMicros -> cluster.createUpdate().setRequestId(cluster.createUuidV7(offsetMicros)))
+                .toList();
+        dropped.forEach(update -> runCommand(source.getCallId(), update));
+        cluster.runFor(3 * SECOND);
+
+        assertExpiresOnly(source, dropped);
+    }
+
+    /** Makes a successor of {@code source} drop the outcomes of {@code dropped}. */
+    private void assertExpiresOnly(CommandResult source, List<Command.Builder> dropped) {
+        Stream.generate(this::createUpdate).limit(200).forEach(update -> runCommand(source.getCallId(), update));
+        String joinedId = runCommand(
+                        cluster.createCallIn(3).getCallId(), cluster.createJoin(Command.Type.BRIDGE, source))
+                .getCallId();
+        assertThat(dropped)
+                .extracting(update -> cluster.sendCommand(joinedId, update).awaitError())
+                .containsOnly(ErrorCode.REQUEST_EXPIRED);
+        assertThat(cluster.sendCommand(joinedId, createUpdate()).awaitError()).isNull();
+    }
+
+    private void jumpClocks(long micros) {
+        TestCluster.NODE_IDS.forEach(id -> cluster.getMachine(id).jumpWallClock(micros));
+        cluster.runFor(5 * SECOND);
     }
 
     /** No resend runs again, and the latest ones return their results. */

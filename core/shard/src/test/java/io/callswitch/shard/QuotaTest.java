@@ -6,6 +6,7 @@ import static io.callswitch.shard.TestCluster.createSignal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.Command;
@@ -14,9 +15,11 @@ import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.proto.JoinBatch;
 import io.callswitch.shard.state.RequestIds;
+import io.callswitch.shard.trunk.TrunkEndpoint;
 import io.callswitch.testkit.MessageInterceptor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +139,54 @@ class QuotaTest {
         cluster.runFor(3 * SECOND);
         assertThat(cluster.sendCommandAs("crm", "", cluster.createOriginate()).awaitError())
                 .isNull();
+    }
+
+    /** The nodes' own budgets admit over 30 such calls. */
+    @Test
+    void limitsLiveCallsOfWholeCluster() {
+        int maxBytes = 600_000;
+        TestCluster.NODE_IDS.forEach(
+                id -> cluster.getNode(id).setSetting(ClusterSetting.MAX_LIVE_CALL_MEMORY, maxBytes));
+        int acceptedCount = 0;
+        for (int index = 0; index < 60; index++) {
+            var response =
+                    cluster.sendCommandAs("crm", "", cluster.createOriginate().addAttributes(LARGE_ATTRIBUTE));
+            acceptedCount += response.awaitError() == null ? 1 : 0;
+            cluster.runFor(SECOND);
+        }
+
+        assertThat(acceptedCount * LARGE_ATTRIBUTE.getSerializedSize()).isBetween(maxBytes / 2, maxBytes);
+        cluster.sendCommand(cluster.createCallIn(0).getCallId(), cluster.createUpdate())
+                .awaitValue();
+    }
+
+    @Test
+    void limitsTrunksThatNeverConnected() {
+        var errors = IntStream.range(0, 100)
+                .mapToObj(index ->
+                        cluster.createCommand(Command.Type.DIAL).setTo("200").setTrunk("trunk-" + index))
+                .map(dial -> cluster.sendCommand(call.getCallId(), dial).awaitError())
+                .toList();
+
+        assertThat(errors.subList(0, TrunkEndpoint.MAX_UNKNOWN_TRUNK_COUNT)).containsOnlyNulls();
+        assertThat(errors.subList(TrunkEndpoint.MAX_UNKNOWN_TRUNK_COUNT, 100)).containsOnly(ErrorCode.OVERLOADED);
+        cluster.createCallIn(0);
+    }
+
+    @Test
+    void appendsNothingOnFollowerWhileItsDiskIsExhausted() {
+        var disk = cluster.getMachine("switch-1").getDisk();
+        var log = cluster.getNode("switch-1").replication.getLog(0);
+        disk.setCapacityBytes(disk.getUsedBytes() + (long) getGauge("switch-1", "disk_reserve_bytes") / 4);
+        cluster.runFor(SECOND);
+        long appliedIndex = log.getAppliedIndex();
+        sendUpdates(20, 1000);
+        cluster.runFor(SECOND);
+        assertThat(log.getAppliedIndex()).isEqualTo(appliedIndex);
+
+        disk.setCapacityBytes(disk.getTotalBytes());
+        cluster.runFor(3 * SECOND);
+        assertThat(log.getAppliedIndex()).isGreaterThanOrEqualTo(appliedIndex + 20);
     }
 
     /** Of the replicas of shard 3, only its follower switch-0 also has shard 0. */

@@ -117,7 +117,6 @@ class RequestIdTest {
 
     @Test
     void retainsUuidV7FromItsOwnTimeAndNeverRunsItAgain() {
-
         var old = cluster.createOriginate().setRequestId(cluster.createUuidV7(-49 * SECOND));
         var aged = cluster.createOriginate().setRequestId(cluster.createUuidV7(-40 * SECOND));
         var future = cluster.createOriginate().setRequestId(cluster.createUuidV7(30 * SECOND));
@@ -264,7 +263,7 @@ class RequestIdTest {
                         .getConferenceId())
                 .toList();
         CommandResult party = cluster.createCallIn(1);
-        var update = cluster.createUpdate();
+        var update = cluster.createUpdate().setRequestId(cluster.createUuidV7(0));
         CommandResult updated = cluster.sendCommand(party.getCallId(), update).awaitValue();
         String callId = party.getCallId();
         var outcomeBytes = new ArrayList<Long>();
@@ -279,8 +278,10 @@ class RequestIdTest {
                             cluster.createCommand(Command.Type.LEAVE_CONFERENCE).setLegId(party.getLegId()))
                     .awaitValue()
                     .getSuccessors(0);
-            if (move < 63) {
-                assertThat(cluster.sendCommand(callId, update).awaitValue()).isEqualTo(updated);
+            // Each move adds two outcomes, and a successor must recognize 128.
+            var resend = cluster.sendCommand(callId, update);
+            if (move < 63 || resend.awaitError() != ErrorCode.REQUEST_EXPIRED) {
+                assertThat(resend.awaitValue()).isEqualTo(updated);
             }
             outcomeBytes.add(cluster.getOwnerState(0).getCalls().getOutcomeBytes());
         }

@@ -58,8 +58,8 @@ final class TestNode implements ClusterView {
         listeners.forEach(Runnable::run);
     }
 
-    void setCreationLifetime(long micros) {
-        clusterSettings = clusterSettings.withValue(ClusterSetting.CREATION_ID_LIFETIME, micros);
+    void setSetting(ClusterSetting setting, long value) {
+        clusterSettings = clusterSettings.withValue(setting, value);
     }
 
     @Override

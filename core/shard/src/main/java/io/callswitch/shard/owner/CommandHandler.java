@@ -42,7 +42,7 @@ final class CommandHandler {
         if (outcomes.handleKnownCreation(task)) {
             return;
         }
-        Failure refusal = quotas.checkCreation(task.getRequest().getApplicationKey());
+        Failure refusal = quotas.checkCreation(task.getRequest());
         if (refusal != null) {
             task.onRefused(refusal);
             return;

@@ -1,5 +1,7 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterView;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
@@ -7,10 +9,12 @@ import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.BudgetStatus;
 import io.callswitch.shard.proto.BudgetStatus.Level;
 import io.callswitch.shard.proto.JoinMessage;
-import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.CallTable;
+import io.callswitch.shard.state.MemoryUsage;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Collection;
+import java.util.function.Function;
 
 /**
  * Compares the memory and the backlog of all of a node's replicas with its budgets. An application is limited to a
@@ -24,20 +28,30 @@ public final class NodeBudget {
     private static final int MAX_BACKLOG_DISK_PERCENT = 40;
 
     private final String nodeId;
+    private final ClusterView cluster;
     private final ShardSettings.Limits limits;
     private final DiskBudget disk;
     private BudgetStatus status = BudgetStatus.getDefaultInstance();
     private long memoryBytes;
+    private long liveCallBytes;
+    private long liveCallBudgetBytes;
     private long backlogBytes;
 
-    public NodeBudget(Environment environment, ShardSettings.Limits limits, DiskBudget disk) {
+    public NodeBudget(Environment environment, ClusterView cluster, ShardSettings.Limits limits, DiskBudget disk) {
         this.nodeId = environment.nodeId();
+        this.cluster = cluster;
         this.limits = limits;
         this.disk = disk;
         Metrics metrics = environment.metrics();
         metrics.registerGauge(
                 "shard_memory_bytes", "Estimated heap of this node's replicas and their snapshots.", () -> memoryBytes);
         metrics.registerGauge("shard_memory_budget_bytes", "The limit of shard_memory_bytes.", limits::memoryBytes);
+        metrics.registerGauge(
+                "shard_live_call_bytes", "The states of the live calls in this node's replicas.", () -> liveCallBytes);
+        metrics.registerGauge(
+                "shard_live_call_budget_bytes",
+                "This node's share of max_live_call_memory.",
+                () -> liveCallBudgetBytes);
         metrics.registerGauge(
                 "shard_backlog_log_bytes", "Log entries that this node keeps for the feed.", () -> backlogBytes);
         metrics.registerGauge(
@@ -54,19 +68,19 @@ public final class NodeBudget {
 
     /** Recomputes the status. While that refuses anything, the owner of each replica's shard is told. */
     public void updateStatus(Collection<ShardReplica> replicas, JoinChannel channel) {
-        var bytesByApplication = new Int2LongOpenHashMap();
-        memoryBytes = 0;
-        backlogBytes = 0;
-        for (ShardReplica replica : replicas) {
-            ShardState state = replica.peekState();
-            backlogBytes += state.getBacklog().getLogBytes();
-            for (Int2LongMap.Entry usage :
-                    state.getCalls().getMemoryUsage().getBytesByApplication().int2LongEntrySet()) {
-                bytesByApplication.addTo(usage.getIntKey(), usage.getLongValue());
-                memoryBytes += usage.getLongValue();
-            }
-        }
-        status = computeStatus(bytesByApplication);
+        BudgetStatus.Builder computed = BudgetStatus.newBuilder();
+        backlogBytes = replicas.stream()
+                .mapToLong(replica -> replica.peekState().getBacklog().getLogBytes())
+                .sum();
+        long backlogBudgetBytes = getBacklogBudgetBytes();
+        computed.setBacklog(selectLevel(backlogBytes, backlogBudgetBytes / 2, backlogBudgetBytes));
+        memoryBytes = applyBudget(replicas, CallTable::getMemoryUsage, limits.memoryBytes(), computed);
+        // If each node keeps within the share of its replicas, the cluster keeps within the whole.
+        liveCallBudgetBytes = cluster.getSettings().getValue(ClusterSetting.MAX_LIVE_CALL_MEMORY)
+                * replicas.size()
+                / Math.max(1, cluster.getShardCount());
+        liveCallBytes = applyBudget(replicas, CallTable::getLiveCallUsage, liveCallBudgetBytes, computed);
+        status = computed.build();
         if (status.getSerializedSize() > 0) {
             status = status.toBuilder().setNodeId(nodeId).build();
             replicas.forEach(replica -> channel.sendToOwner(JoinMessage.newBuilder()
@@ -75,22 +89,35 @@ public final class NodeBudget {
         }
     }
 
-    private BudgetStatus computeStatus(Int2LongMap bytesByApplication) {
-        long freeBytes = limits.memoryBytes() - memoryBytes;
-        long backlogBudgetBytes = getBacklogBudgetBytes();
-        BudgetStatus.Builder computed = BudgetStatus.newBuilder()
-                .setMemory(freeBytes > 0 ? Level.ACCEPTS_ALL : Level.REFUSES_COMMANDS)
-                .setBacklog(selectLevel(backlogBytes, backlogBudgetBytes / 2, backlogBudgetBytes));
+    /** Adds what {@code budgetBytes} refuses to {@code computed}, and returns the total usage of {@code replicas}. */
+    private static long applyBudget(
+            Collection<ShardReplica> replicas,
+            Function<CallTable, MemoryUsage> getUsage,
+            long budgetBytes,
+            BudgetStatus.Builder computed) {
+        var bytesByApplication = new Int2LongOpenHashMap();
+        long freeBytes = budgetBytes;
+        for (ShardReplica replica : replicas) {
+            MemoryUsage replicaUsage = getUsage.apply(replica.peekState().getCalls());
+            for (Int2LongMap.Entry usage : replicaUsage.getBytesByApplication().int2LongEntrySet()) {
+                bytesByApplication.addTo(usage.getIntKey(), usage.getLongValue());
+                freeBytes -= usage.getLongValue();
+            }
+        }
+        if (freeBytes <= 0) {
+            computed.setMemory(Level.REFUSES_COMMANDS);
+        }
         for (Int2LongMap.Entry usage : bytesByApplication.int2LongEntrySet()) {
             Level level = selectLevel(
                     usage.getLongValue(),
                     CREATION_USAGE_TO_FREE_RATIO * freeBytes,
                     COMMAND_USAGE_TO_FREE_RATIO * freeBytes);
-            if (level != Level.ACCEPTS_ALL) {
+            if (level.getNumber()
+                    > computed.getMemoryByApplicationValueOrDefault(usage.getIntKey(), Level.ACCEPTS_ALL_VALUE)) {
                 computed.putMemoryByApplication(usage.getIntKey(), level);
             }
         }
-        return computed.build();
+        return budgetBytes - freeBytes;
     }
 
     /** Other files can lower the budget, but not below one shard's limit, which a healthy feed's backlog never nears. */

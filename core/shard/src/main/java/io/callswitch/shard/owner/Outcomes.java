@@ -13,7 +13,7 @@ import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.state.CallRecord;
-import io.callswitch.shard.state.CallTable;
+import io.callswitch.shard.state.Conference;
 import io.callswitch.shard.state.CreationTable;
 import io.callswitch.shard.state.NewOutcome;
 import io.callswitch.shard.state.Outcome;
@@ -86,10 +86,10 @@ final class Outcomes {
         long key = request.getKey();
         long callNumber = call.getNumber();
         boolean addressesConference = CallIds.isConferenceId(request.getTargetId());
-        CallTable.Conference conference = addressesConference
+        Conference conference = addressesConference
                 ? state.getCalls().findConference(CallIds.parseCallNumber(request.getTargetId()))
                 : null;
-        CallRecord applied = state.getCalls().findCall(conference == null ? callNumber : conference.callNumber());
+        CallRecord applied = state.getCalls().findCall(conference == null ? callNumber : conference.getCallNumber());
         // While a conference's join or split is in flight, the original may be in flight on any of its calls.
         if (applied == null
                 || (applied.getNumber() == callNumber
@@ -98,7 +98,7 @@ final class Outcomes {
             deferTask(task);
             return true;
         }
-        Outcome outcome = (conference == null ? applied.getOutcomes() : conference.outcomes()).findOutcome(key);
+        Outcome outcome = (conference == null ? applied.getOutcomes() : conference.getOutcomes()).findOutcome(key);
         if (outcome == null) {
             outcome = state.getInheritedOutcomes()
                     .findOutcome(applied, key, request.getFingerprint(), addressesConference);
@@ -109,11 +109,20 @@ final class Outcomes {
                                 + " was ended by a recovery, which may have lost the outcome of this request_id.");
                 return true;
             }
-            if (outcome == null && applied.mayHaveDropped(request, addressesConference)) {
+            if (outcome == null && applied.mayHaveDropped(request, addressesConference, proposer.getClockMicros())) {
                 reportExpiry(
                         task,
                         "request_id may have run in a source of " + call.getCallId()
                                 + ", which no longer has that outcome. Retry with the id that the command first addressed.");
+                return true;
+            }
+            if (outcome == null
+                    && conference != null
+                    && conference.mayHaveExpired(request, proposer.getClockMicros())) {
+                reportExpiry(
+                        task,
+                        "request_id is a UUIDv7 that is no newer than one which " + request.getTargetId()
+                                + " no longer stores.");
                 return true;
             }
             if (outcome == null) {

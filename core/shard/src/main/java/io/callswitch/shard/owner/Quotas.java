@@ -8,6 +8,7 @@ import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.trunk.TrunkEndpoint;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +46,11 @@ final class Quotas {
 
     /** New calls are refused first, which leaves capacity for the live ones. */
     @Nullable
-    Failure checkCreation(int applicationKey) {
+    Failure checkCreation(Request request) {
         if (state.getCreations().getEntryCount() >= limits.creationCount()) {
             return createShardRefusal(state.getCreations().getEntryCount() + " stored creation ids");
         }
-        return checkBudgets(applicationKey, Level.REFUSES_CREATIONS);
+        return checkRequest(request, Level.REFUSES_CREATIONS);
     }
 
     /** A command that {@code closesCall}, such as a join, is never refused for the outcomes that its call has stored. */
@@ -62,13 +63,22 @@ final class Quotas {
                         + " bytes of stored outcomes.");
             }
         }
-        return checkBudgets(request.getApplicationKey(), Level.REFUSES_COMMANDS);
+        return checkRequest(request, Level.REFUSES_COMMANDS);
     }
 
     /** Checks a signal, or the lock of a join's other source. */
     @Nullable
     Failure checkBacklog() {
         return checkBudgets(NO_APPLICATION, Level.REFUSES_COMMANDS);
+    }
+
+    private @Nullable Failure checkRequest(Request request, Level refusingLevel) {
+        String trunk = request.getCommand().getTrunk();
+        if (!trunk.isEmpty() && !node.trunks().admitTrunk(trunk)) {
+            return createRefusal("Trunk " + trunk + " is not connected, and node " + node.nodeId()
+                    + " already waits for " + TrunkEndpoint.MAX_UNKNOWN_TRUNK_COUNT + " other trunks.");
+        }
+        return checkBudgets(request.getApplicationKey(), refusingLevel);
     }
 
     private @Nullable Failure checkBudgets(int applicationKey, Level refusingLevel) {
@@ -96,7 +106,7 @@ final class Quotas {
         Level memoryLevel = status.getMemoryByApplicationOrDefault(applicationKey, status.getMemory());
         return applicationKey != NO_APPLICATION && reachesLevel(memoryLevel, refusingLevel)
                 ? createRefusal("This application's calls and request ids are at their share of the memory budget of"
-                        + " node " + status.getNodeId() + ".")
+                        + " node " + status.getNodeId() + ", or of max_live_call_memory.")
                 : null;
     }
 

@@ -111,19 +111,15 @@ public final class CallRecord extends ResizableBytes {
         return inheritance;
     }
 
-    /** Returns whether the outcome of {@code request}, which is not stored, may have been dropped by this call's lineage. */
-    public boolean mayHaveDropped(Request request, boolean addressesConference) {
-        if (firstParent == 0) {
-            return false;
-        }
-        long idTimeMicros = inheritance.droppedIds().isEmpty()
-                ? RequestIds.NO_TIME
-                : RequestIds.parseTimeMicros(request.getCommand().getRequestId());
-        return inheritance.containsHash(request.getKey(), request.getFingerprint())
-                || (idTimeMicros != RequestIds.NO_TIME
-                        && inheritance
-                                .droppedIds()
-                                .coversId(request.getApplicationKey(), addressesConference, idTimeMicros / 1000));
+    /**
+     * Returns whether the outcome of {@code request}, which is not stored, may have been dropped by this call's lineage. If it
+     * {@code addressesConference}, dropped commands to conferences do not count: they would expire each delayed first attempt
+     * to a busy conference.
+     */
+    public boolean mayHaveDropped(Request request, boolean addressesConference, long clockMicros) {
+        return firstParent != 0
+                && (inheritance.containsHash(request.getKey(), request.getFingerprint())
+                        || inheritance.droppedIds().coversId(request, !addressesConference, clockMicros));
     }
 
     long getClosedAtMicros() {

@@ -20,6 +20,7 @@ public final class CallTable {
     private final ClosedCalls closedCalls = new ClosedCalls();
     private final Long2ObjectLinkedOpenHashMap<Conference> conferences = new Long2ObjectLinkedOpenHashMap<>();
     private final MemoryUsage memoryUsage = new MemoryUsage();
+    private final MemoryUsage liveCallUsage = new MemoryUsage();
     private long callNumberBase;
     private long lastCallNumber;
     private long outcomeBytes;
@@ -40,7 +41,7 @@ public final class CallTable {
             return number;
         }
         Conference conference = conferences.get(number);
-        return conference == null ? 0 : conference.callNumber();
+        return conference == null ? 0 : conference.getCallNumber();
     }
 
     public boolean isActive(long number) {
@@ -70,7 +71,7 @@ public final class CallTable {
         long number = CallIds.parseCallNumber(targetId);
         if (CallIds.isConferenceId(targetId)) {
             Conference conference = conferences.get(number);
-            return conference == null ? 0 : conference.outcomes().getSizeBytes();
+            return conference == null ? 0 : conference.getOutcomes().getSizeBytes();
         }
         CallRecord call = findCall(number);
         return call == null ? 0 : call.getOutcomes().getSizeBytes();
@@ -78,6 +79,11 @@ public final class CallTable {
 
     public MemoryUsage getMemoryUsage() {
         return memoryUsage;
+    }
+
+    /** Returns the size of the active calls' states, of which every replica of the feed has a copy. */
+    public MemoryUsage getLiveCallUsage() {
+        return liveCallUsage;
     }
 
     public CallRecord getCall(long number) {
@@ -99,6 +105,8 @@ public final class CallTable {
             call.attributeBytes(applicationKey, call.getSizeBytes() - previousBytes);
             memoryUsage.addBytes(call.getApplicationKey(), call.estimateMemoryBytes());
             memoryUsage.addBytes(previousKey, -previousMemoryBytes);
+            liveCallUsage.addBytes(call.getApplicationKey(), call.getSizeBytes());
+            liveCallUsage.addBytes(previousKey, -previousBytes);
         }
     }
 
@@ -116,12 +124,9 @@ public final class CallTable {
 
     /** Makes the call {@code callNumber} the newest of its conference. */
     void moveConference(long conferenceNumber, long callNumber) {
-        Conference previous = conferences.get(conferenceNumber);
-        conferences.put(
-                conferenceNumber,
-                previous == null
-                        ? new Conference(conferenceNumber, callNumber, OutcomeLog.EMPTY, 0)
-                        : new Conference(conferenceNumber, callNumber, previous.outcomes(), previous.attribution()));
+        conferences
+                .computeIfAbsent(conferenceNumber, _ -> new Conference(conferenceNumber))
+                .setCallNumber(callNumber);
     }
 
     /** Makes a call active until the next change replaces its state, whether it is active, closed or not stored. */
@@ -160,7 +165,10 @@ public final class CallTable {
         if (conferenceNumber == 0) {
             call.addOutcome(outcome);
         } else {
-            addConferenceOutcome(conferences.get(conferenceNumber), applicationKey, outcome);
+            Conference conference = conferences.get(conferenceNumber);
+            countConference(conference, -1);
+            conference.addOutcome(applicationKey, outcome);
+            countConference(conference, 1);
             // An entry of release 0.1.0, which has no application key, passes on no rejection.
             if (applicationKey == 0 ? !outcome.rejected() : outcome.isInheritable()) {
                 call.addImportedOutcome(outcome);
@@ -173,13 +181,13 @@ public final class CallTable {
         }
     }
 
-    private void addConferenceOutcome(Conference previous, int applicationKey, Outcome outcome) {
-        countConference(previous, -1);
-        int previousBytes = previous.outcomes().getSizeBytes();
-        OutcomeLog outcomes = previous.outcomes().appendOutcome(outcome);
-        long attribution = MemoryUsage.updateAttribution(
-                previous.attribution(), applicationKey, outcomes.getSizeBytes() - previousBytes);
-        putConference(new Conference(previous.number(), previous.callNumber(), outcomes, attribution));
+    void expireConferenceOutcomes(long conferenceNumber, ShardClock clock) {
+        Conference conference = conferences.get(conferenceNumber);
+        if (conference != null) {
+            countConference(conference, -1);
+            conference.expireOutcomes(clock);
+            countConference(conference, 1);
+        }
     }
 
     /** The same as {@link ClosedCalls#expireCalls}. It also removes the conferences that ended with those calls. */
@@ -191,8 +199,8 @@ public final class CallTable {
         WireCall state = call.wrapState();
         countCall(call, -1);
         Conference conference = conferences.get(CallIds.parseCallNumber(state.getConferenceId()));
-        if (conference != null && conference.callNumber() == call.getNumber()) {
-            conferences.remove(conference.number());
+        if (conference != null && conference.getCallNumber() == call.getNumber()) {
+            conferences.remove(conference.getNumber());
             countConference(conference, -1);
         }
         return state;
@@ -203,14 +211,8 @@ public final class CallTable {
         activeCalls.values().forEach(call -> calls.add(call.copyRecord()));
         calls.addAll(closedCalls.getUnpackedCalls());
         ByteString closedRecords = closedCalls.encodeRecords();
-        List<StoredConference> capturedConferences = conferences.values().stream()
-                .map(conference -> StoredConference.newBuilder()
-                        .setNumber(conference.number())
-                        .setCallNumber(conference.callNumber())
-                        .setOutcomes(conference.outcomes().encodeLog())
-                        .setAttribution(conference.attribution())
-                        .build())
-                .toList();
+        List<StoredConference> capturedConferences =
+                conferences.values().stream().map(Conference::captureState).toList();
         long capturedCallNumber = lastCallNumber;
         long capturedBase = callNumberBase;
         return snapshot -> {
@@ -237,11 +239,9 @@ public final class CallTable {
         }
         closedCalls.forEachCall(call -> countCall(call, 1));
         for (StoredConference stored : snapshot.getConferencesList()) {
-            putConference(new Conference(
-                    stored.getNumber(),
-                    stored.getCallNumber(),
-                    OutcomeLog.decodeLog(stored.getOutcomes()),
-                    stored.getAttribution()));
+            var conference = new Conference(stored);
+            conferences.put(conference.getNumber(), conference);
+            countConference(conference, 1);
         }
     }
 
@@ -251,29 +251,18 @@ public final class CallTable {
         countCall(call, 1);
     }
 
-    private void putConference(Conference conference) {
-        conferences.put(conference.number(), conference);
-        countConference(conference, 1);
-    }
-
     /** Adds the sizes of {@code call} to the totals if {@code sign} is 1, and subtracts them if it is -1. */
     private void countCall(CallRecord call, long sign) {
         outcomeBytes += sign * call.getOutcomeBytes();
         memoryUsage.addBytes(call.getApplicationKey(), sign * call.estimateMemoryBytes());
+        if (call.isActive()) {
+            liveCallUsage.addBytes(call.getApplicationKey(), sign * call.getSizeBytes());
+        }
     }
 
     private void countConference(Conference conference, long sign) {
-        outcomeBytes += sign * conference.outcomes().getSizeBytes();
+        outcomeBytes += sign * conference.getOutcomes().getSizeBytes();
         memoryUsage.addBytes(
-                MemoryUsage.getApplicationKey(conference.attribution()),
-                sign * conference.outcomes().estimateMemoryBytes());
+                conference.getApplicationKey(), sign * conference.getOutcomes().estimateMemoryBytes());
     }
-
-    /**
-     * A conference id, which is its own request-id scope.
-     *
-     * @param callNumber the newest call that has the id
-     * @param attribution as in {@link MemoryUsage}
-     */
-    public record Conference(long number, long callNumber, OutcomeLog outcomes, long attribution) {}
 }

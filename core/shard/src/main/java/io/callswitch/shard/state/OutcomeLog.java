@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,20 @@ public final class OutcomeLog {
         Tail latest = advanceTail();
         droppedIds.addAll(latest.earlierIds);
         return listOutcomesFrom(latest.startOffset);
+    }
+
+    Outcome getOldestOutcome() {
+        return readOutcome(0);
+    }
+
+    /** Returns a log of at least {@code minBytes} without the oldest expired outcomes, which it adds to {@code droppedIds}. */
+    OutcomeLog dropOldestOutcomes(Predicate<Outcome> isExpired, int minBytes, DroppedIds droppedIds) {
+        int offset = 0;
+        while (size - getNextOffset(offset) >= minBytes && isExpired.test(readOutcome(offset))) {
+            droppedIds.addOutcome(readOutcome(offset));
+            offset = getNextOffset(offset);
+        }
+        return new OutcomeLog(Arrays.copyOfRange(bytes, offset, size), size - offset);
     }
 
     private List<Outcome> listOutcomesFrom(int startOffset) {

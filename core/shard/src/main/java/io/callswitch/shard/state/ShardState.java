@@ -252,6 +252,10 @@ public final class ShardState {
                 applicationKey,
                 new Outcome(
                         key, fingerprint, Outcome.toSeconds(getClockMicros()), rejected, body, idGroup, idTimeMillis));
+        // An entry of release 0.1.0, which has no application key, expires none.
+        if (conferenceNumber != 0 && applicationKey != 0) {
+            calls.expireConferenceOutcomes(conferenceNumber, clock);
+        }
     }
 
     private void applyCallChanges(WireEntry entry, int applicationKey) {

@@ -42,6 +42,9 @@ public final class TrunkEndpoint {
     /** The link's timeout, plus the time to find a relay. A trunk that is silent for longer gets no directives. */
     public static final long REACHABILITY_TIMEOUT_MICROS = 3_500_000;
 
+    /** A node asks every other about each trunk from which it has had no message, and searches all calls at its timeout. */
+    public static final int MAX_UNKNOWN_TRUNK_COUNT = 32;
+
     private static final long PROGRESS_INTERVAL_MICROS = 200_000;
 
     /** A ringing phone may have been answered during a cut, so its call waits for this many trunk timeouts. */
@@ -147,6 +150,18 @@ public final class TrunkEndpoint {
         } else if (trunk.isReachable()) {
             relayMessage(trunk.relayNodeId, trunk, TrunkMessage.newBuilder().addProgressRequests(request));
         }
+    }
+
+    /** Returns whether a new leg may use the trunk, which this node then tracks. */
+    public boolean admitTrunk(String trunkName) {
+        if (trunkName.equals(Trunks.MANUAL) || trunks.containsKey(trunkName)) {
+            return true;
+        }
+        if (trunks.values().stream().filter(trunk -> !trunk.hasSentMessage()).count() >= MAX_UNKNOWN_TRUNK_COUNT) {
+            return false;
+        }
+        getTrunk(trunkName);
+        return true;
     }
 
     public boolean isReachable(String trunkName) {
