@@ -69,7 +69,16 @@ export function registerOperationTests(api: Application): void {
       for (const node of gateways) process.kill(node.pid, "SIGCONT");
       await api.requireSuccess("GET", "/v1/snapshot");
       const journal = await sendRequest("GET", `${api.url}/v1/calls/${call.call_id}/events`, api);
-      assertProblem(journal, 503, "call_offline", "refused");
+      // An owner that had not yet noticed the pause has sent the event to the paused leader, which may commit it now.
+      if (journal.status === 200)
+        assert.deepEqual(
+          (journal.body.events as { type: string }[]).map(({ type }) => type),
+          ["call.created"],
+        );
+      else assertProblem(journal, 503, "call_offline", "refused");
+      // The feed has no event of this id in either case, and cannot tell it from an unpublished call.
+      const unknownJournal = await sendRequest("GET", `${api.url}/v1/calls/c0-1/events`, api);
+      assertProblem(unknownJournal, 503, "call_offline", "refused");
     });
     assert.equal((await api.waitForResultEvent(call)).type, "call.created");
   });
