@@ -164,8 +164,7 @@ final class ActiveSegment implements Segment {
                     .addPagePositions(
                             file.appendRecord(SegmentRecord.newBuilder().setIndexPage(page)));
         }
-        summary.setLineagePosition(file.appendRecord(
-                SegmentRecord.newBuilder().setLineage(LineageState.newBuilder().addAllEdges(readLineage()))));
+        summary.setLineagePosition(file.appendRecord(SegmentRecord.newBuilder().setLineage(readLineage())));
         summary.setClosedCallsPosition(
                 file.appendRecord(SegmentRecord.newBuilder().setClosedCalls(closedCalls)));
         // Recovery trusts the records before a valid summary, so they must be durable first.
@@ -226,8 +225,8 @@ final class ActiveSegment implements Segment {
     }
 
     @Override
-    public List<LineageState.Edge> readLineage() {
-        return lineage.getEdges();
+    public LineageState readLineage() {
+        return lineage.captureEdges();
     }
 
     private void addClosedCall(String callId) {

@@ -23,6 +23,10 @@ final class EncodedCalls {
 
     private final Long2ObjectLinkedOpenHashMap<EncodedCall> callsByKey = new Long2ObjectLinkedOpenHashMap<>();
 
+    static boolean hasCallKey(String id) {
+        return CallIds.isCallId(id) && CallIds.parseCallNumber(id) >>> CALL_NUMBER_BITS == 0;
+    }
+
     /** Returns the shard and number of a call in one value. Part of the file format. */
     static long toCallKey(String callId) {
         long callNumber = CallIds.parseCallNumber(callId);
@@ -126,7 +130,7 @@ final class EncodedCalls {
         file.sync();
     }
 
-    private static String toCallId(long callKey) {
+    static String toCallId(long callKey) {
         return CallIds.formatCallId((int) (callKey >>> CALL_NUMBER_BITS), toCallNumber(callKey));
     }
 

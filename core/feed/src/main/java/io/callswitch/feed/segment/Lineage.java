@@ -19,6 +19,7 @@ import java.util.Set;
 final class Lineage {
     private static final int FORMAT_VERSION = 3;
 
+    private final LineageState packedEdges;
     private final List<Edge> edges;
     private final Set<String> liveTargetCallIds;
 
@@ -27,6 +28,7 @@ final class Lineage {
     }
 
     private Lineage(LineageState state) {
+        packedEdges = state.toBuilder().clearEdges().clearLiveTargetCallIds().build();
         edges = new ArrayList<>(state.getEdgesList());
         liveTargetCallIds = new LinkedHashSet<>(state.getLiveTargetCallIdsList());
     }
@@ -40,11 +42,12 @@ final class Lineage {
     }
 
     /** One pass finds every descendant, because an edge follows the edges that created its sources. */
-    static Descendants findDescendants(List<Edge> edges, Filter filter) {
+    static Descendants findDescendants(LineageState state, Filter filter) {
         Set<String> interactionIds = new HashSet<>(filter.getInteractionIdsList());
-        Set<String> ofCallIds = new LinkedHashSet<>(filter.getCallIdsList());
-        Set<String> ofInteractionIds = new LinkedHashSet<>();
-        for (Edge edge : edges) {
+        Set<String> ofCallIds = PackedEdges.findSuccessors(state, filter.getCallIdsList(), List.of());
+        ofCallIds.addAll(filter.getCallIdsList());
+        Set<String> ofInteractionIds = PackedEdges.findSuccessors(state, List.of(), filter.getInteractionIdsList());
+        for (Edge edge : state.getEdgesList()) {
             if (!Collections.disjoint(ofCallIds, edge.getSourceCallIdsList())) {
                 ofCallIds.addAll(edge.getTargetCallIdsList());
             }
@@ -73,25 +76,16 @@ final class Lineage {
         }
     }
 
-    List<Edge> getEdges() {
-        return Collections.unmodifiableList(edges);
+    LineageState captureEdges() {
+        return packedEdges.toBuilder().addAllEdges(edges).build();
     }
 
     /** Returns the first record of the segment at {@code firstOffset}, with only the edges that lead to a live call. */
     Checkpoint createCheckpoint(long firstOffset) {
-        Set<String> requiredCallIds = new HashSet<>(liveTargetCallIds);
-        List<Edge> requiredEdges = new ArrayList<>();
-        for (Edge edge : edges.reversed()) {
-            if (!Collections.disjoint(requiredCallIds, edge.getTargetCallIdsList())) {
-                requiredEdges.add(edge);
-                requiredCallIds.addAll(edge.getSourceCallIdsList());
-            }
-        }
         return Checkpoint.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setFirstOffset(firstOffset)
-                .setLineage(LineageState.newBuilder()
-                        .addAllEdges(requiredEdges.reversed())
+                .setLineage(PackedEdges.packRequiredEdges(captureEdges(), liveTargetCallIds)
                         .addAllLiveTargetCallIds(liveTargetCallIds))
                 .build();
     }

@@ -85,8 +85,8 @@ final class SealedSegment implements Segment {
     }
 
     @Override
-    public List<LineageState.Edge> readLineage() {
-        return readRecord(summary.getLineagePosition()).getLineage().getEdgesList();
+    public LineageState readLineage() {
+        return readRecord(summary.getLineagePosition()).getLineage();
     }
 
     private void collectBlocks(SegmentFile file, int hash, IntSet blockNumbers) {

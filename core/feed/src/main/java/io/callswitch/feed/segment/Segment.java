@@ -31,7 +31,7 @@ sealed interface Segment permits ActiveSegment, SealedSegment {
     IntSortedSet findBlocks(Collection<String> callIds, int firstBlockNumber);
 
     /** Returns this segment's joins and splits, after the earlier ones that lead to a call that is live at its start. */
-    List<LineageState.Edge> readLineage();
+    LineageState readLineage();
 
     /** Returns the index of the last element of {@code ascending} that is at most {@code value}, or else 0. */
     static int findFloorIndex(List<Long> ascending, long value) {

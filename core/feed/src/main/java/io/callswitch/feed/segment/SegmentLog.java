@@ -12,6 +12,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,6 +134,9 @@ public final class SegmentLog {
     }
 
     public Descendants findDescendants(Filter filter, long afterOffset) {
+        if (filter.getCallIdsCount() == 0 && filter.getInteractionIdsCount() == 0) {
+            return new Descendants(Set.of(), Set.of());
+        }
         return Lineage.findDescendants(run.findSegment(afterOffset + 1).readLineage(), filter);
     }
 

@@ -19,6 +19,7 @@ import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -161,6 +162,42 @@ class SegmentLogTest {
             assertThat(new CallQueries(log, 0).readJournal(callId, 0, 10).entries())
                     .hasSize(1);
         }
+    }
+
+    @Test
+    void followsEachAncestorThroughLongChurnAt48BytesPerEdge() {
+        var conferenceIds = new ArrayList<>(List.of(script.createCall(0)));
+        var partyIds = new ArrayList<String>();
+        var departedIds = new ArrayList<String>();
+        for (int move = 0; move < 300; move++) {
+            partyIds.add(script.createCall(1));
+            List<String> targets = script.splitCall(script.joinCalls(conferenceIds.getLast(), partyIds.getLast()));
+            departedIds.add(targets.get(move % 2));
+            conferenceIds.add(targets.get(1 - move % 2));
+            if (move != 100) {
+                script.endCall(departedIds.getLast());
+            }
+        }
+        expireEvents(appendScript(openLog()), script.getEvents().size());
+        SegmentLog log = openLog();
+
+        for (int move = 0; move < 300; move++) {
+            var filter = Filter.newBuilder()
+                    .addCallIds(conferenceIds.get(move))
+                    .addInteractionIds(script.getInteractionId(partyIds.get(move)))
+                    .build();
+            Descendants descendants =
+                    log.findDescendants(filter, script.getEvents().size());
+            var expectedIds = new ArrayList<>(List.of(conferenceIds.getLast()));
+            if (move <= 100) {
+                expectedIds.add(departedIds.get(100));
+            }
+            assertThat(descendants.ofInteractionIds()).hasSameElementsAs(expectedIds);
+            expectedIds.add(conferenceIds.get(move));
+            assertThat(descendants.ofCallIds()).hasSameElementsAs(expectedIds);
+        }
+        assertThat(log.getPlanner().readFirstCheckpoint().getLineage().getSerializedSize())
+                .isLessThan(600 * 48 + 100);
     }
 
     @Test
