@@ -41,7 +41,8 @@ reader, which always belonged to the larger application. Each application now ha
 - A merged save that fails is bisected, so that an invalid acknowledgment fails alone.
 - An index of sent events in each stream would avoid the store, but would cost the live path, and would not serve an acknowledgment
   that is posted to another gateway. The search instead starts at the cursor's block (it had read each call's blocks from the start of
-  the segment), applies the filter, and runs in steps of 64 blocks.
+  the segment), applies the filter, and runs in steps of 64 blocks. The simulation found that retention can delete a call's later
+  events between two steps, which made a valid sequence look unreached.
 - Applying the filter was not enough: 70,000 *matching* events between excluded ones also passed the limit above the cursor, although the
   cursor was about to pass them. The new cursor is now found before the save.
 

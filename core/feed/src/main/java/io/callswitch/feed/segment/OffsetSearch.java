@@ -48,15 +48,19 @@ public final class OffsetSearch {
 
     /** Returns the ascending offsets after the last step, and nothing before. Throws a {@link ProblemException} for an invalid request. */
     public Optional<LongList> runStep(SegmentLog log) {
+        long readOffset =
+                unreadBlocks.isEmpty() ? searchedOffset : unreadBlocks.element().afterOffset();
+        if (readOffset < log.getFirstOffset() - 1) {
+            // Retention has deleted unread events since the previous step. They may have held any later sequence.
+            lastSequences.clear();
+            unreadBlocks.clear();
+        }
         if (unreadBlocks.isEmpty()) {
             searchNextIndex(log);
         }
         for (int count = 0; count < BLOCKS_PER_STEP && !unreadBlocks.isEmpty() && !sequences.isEmpty(); count++) {
             OffsetRange block = unreadBlocks.remove();
-            // Retention may have deleted the segment since the previous step.
-            if (block.lastOffset() >= log.getFirstOffset()) {
-                collectOffsets(log.readEvents(block.afterOffset(), block.lastOffset(), Integer.MAX_VALUE));
-            }
+            collectOffsets(log.readEvents(block.afterOffset(), block.lastOffset(), Integer.MAX_VALUE));
         }
         if (!sequences.isEmpty() && !(reachedEnd && unreadBlocks.isEmpty())) {
             return Optional.empty();

@@ -149,6 +149,21 @@ class SegmentLogTest {
     }
 
     @Test
+    void acceptsASequenceWhoseEventExpiresBetweenTheStepsOfASearch() {
+        String callId = script.createCall(0);
+        for (int sequence = 2; sequence <= 1000; sequence++) {
+            script.updateCall(callId);
+        }
+        SegmentLog log = appendScript(openLog());
+        var search = new OffsetSearch(Map.of(callId, 1000L), 0, _ -> true, 1000);
+        assertThat(search.runStep(log)).isEmpty();
+
+        log.abandonThrough(log.getLastOffset() + 1);
+
+        assertThat(search.runStep(log)).isPresent();
+    }
+
+    @Test
     void findsEveryCallInASealedIndexOfManyPages() {
         for (int count = 0; count < 3000; count++) {
             script.createCall(0);
