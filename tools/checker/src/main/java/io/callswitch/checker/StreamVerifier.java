@@ -1,8 +1,5 @@
 package io.callswitch.checker;
 
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
-import java.util.ArrayDeque;
-
 /**
  * Compares one ascending run of a consumer's deliveries with the recorded events. A step beyond the head of the window
  * waits for its event. Thread-safe.
@@ -15,8 +12,8 @@ final class StreamVerifier {
     private final EventWindow window;
     private final Acknowledgments acknowledgments;
     private final Findings findings;
-    private final LongArrayFIFOQueue expectedOffsets = new LongArrayFIFOQueue();
-    private final ArrayDeque<Step> waitingSteps = new ArrayDeque<>();
+    private final LongQueue expectedOffsets = new LongQueue();
+    private final LongQueue waitingSteps = new LongQueue();
     /** The offset through which this filtered stream's matches are unknown. */
     private long matchFloor;
 
@@ -44,15 +41,19 @@ final class StreamVerifier {
 
     /** Adds a match of the filter, before the window's head reaches it. Offsets never descend. */
     synchronized void expectOffset(long offset) {
-        if (isFinished() || offset <= (expectedOffsets.isEmpty() ? verifiedOffset : expectedOffsets.lastLong())) {
+        if (isFinished()
+                || offset
+                        <= (expectedOffsets.isEmpty()
+                                ? verifiedOffset
+                                : expectedOffsets.get(expectedOffsets.size() - 1))) {
             return;
         }
-        expectedOffsets.enqueue(offset);
-        if (expectedOffsets.firstLong() <= window.getHashFloor()) {
+        expectedOffsets.add(offset);
+        if (expectedOffsets.get(0) <= window.getHashFloor()) {
             verifyWaitingSteps();
         }
-        if (!expectedOffsets.isEmpty() && expectedOffsets.firstLong() <= window.getHashFloor()) {
-            matchFloor = expectedOffsets.dequeueLong();
+        if (!expectedOffsets.isEmpty() && expectedOffsets.get(0) <= window.getHashFloor()) {
+            matchFloor = expectedOffsets.remove();
             findings.countUnverified(UnverifiedCause.HASH_WINDOW);
         }
     }
@@ -92,24 +93,26 @@ final class StreamVerifier {
         if (offset != 0) {
             report(Rule.TRUNCATED_TAIL, "never got offset " + offset + " of " + requiredOffset);
         }
-        waitingSteps.stream()
-                .filter(Step::delivered)
-                .forEach(_ -> findings.countUnverified(UnverifiedCause.BEYOND_HEAD));
+        while (!waitingSteps.isEmpty()) {
+            if (Step.removeFrom(waitingSteps).delivered) {
+                findings.countUnverified(UnverifiedCause.BEYOND_HEAD);
+            }
+        }
     }
 
     private void addStep(Step step) {
-        waitingSteps.add(step);
+        step.addTo(waitingSteps);
         verifyWaitingSteps();
-        if (waitingSteps.size() > MAX_WAITING_STEP_COUNT) {
-            skipThrough(waitingSteps.remove().offset);
+        if (waitingSteps.size() > Step.FIELD_COUNT * MAX_WAITING_STEP_COUNT) {
+            skipThrough(Step.removeFrom(waitingSteps).offset);
             findings.countUnverified(UnverifiedCause.BEYOND_HEAD);
         }
     }
 
     private void verifyWaitingSteps() {
         long headOffset = window.getHeadOffset();
-        while (!waitingSteps.isEmpty() && waitingSteps.getFirst().offset <= headOffset) {
-            Step step = waitingSteps.remove();
+        while (!waitingSteps.isEmpty() && waitingSteps.get(0) <= headOffset) {
+            Step step = Step.removeFrom(waitingSteps);
             long skippedThrough = step.delivered ? step.offset - 1 : step.offset;
             long missingOffset = findRequiredOffset(skippedThrough);
             if (missingOffset != 0) {
@@ -141,7 +144,7 @@ final class StreamVerifier {
         }
         if (filtered && step.offset <= matchFloor) {
             findings.countUnverified(UnverifiedCause.REPLAY_WINDOW);
-        } else if (filtered && (expectedOffsets.isEmpty() || expectedOffsets.firstLong() != step.offset)) {
+        } else if (filtered && (expectedOffsets.isEmpty() || expectedOffsets.get(0) != step.offset)) {
             report(Rule.NON_MATCH_DELIVERED, "got " + describeEvent(step.offset) + ", which its filter excludes");
         }
     }
@@ -156,19 +159,12 @@ final class StreamVerifier {
             }
             return 0;
         }
-        if (expectedOffsets.isEmpty() || expectedOffsets.firstLong() > lastOffset) {
-            return 0;
-        }
-        // The queue has no iterator, so one full rotation visits its elements.
-        long requiredOffset = 0;
-        for (int count = expectedOffsets.size(); count > 0; count--) {
-            long offset = expectedOffsets.dequeueLong();
-            expectedOffsets.enqueue(offset);
-            if (requiredOffset == 0 && offset <= lastOffset && isRequired(offset)) {
-                requiredOffset = offset;
+        for (int index = 0; index < expectedOffsets.size() && expectedOffsets.get(index) <= lastOffset; index++) {
+            if (isRequired(expectedOffsets.get(index))) {
+                return expectedOffsets.get(index);
             }
         }
-        return requiredOffset;
+        return 0;
     }
 
     private boolean isRequired(long offset) {
@@ -185,8 +181,8 @@ final class StreamVerifier {
 
     private void skipThrough(long offset) {
         verifiedOffset = offset;
-        while (!expectedOffsets.isEmpty() && expectedOffsets.firstLong() <= offset) {
-            expectedOffsets.dequeueLong();
+        while (!expectedOffsets.isEmpty() && expectedOffsets.get(0) <= offset) {
+            expectedOffsets.remove();
         }
     }
 
@@ -200,5 +196,19 @@ final class StreamVerifier {
         findings.report(rule, "consumer " + consumerName + " " + detail);
     }
 
-    private record Step(long offset, boolean delivered, int contentHash, long connectionNumber) {}
+    /** Nearly every delivery waits for the head, so steps are queued as numbers, with the offset first. */
+    private record Step(long offset, boolean delivered, int contentHash, long connectionNumber) {
+        static final int FIELD_COUNT = 4;
+
+        static Step removeFrom(LongQueue queue) {
+            return new Step(queue.remove(), queue.remove() == 1, (int) queue.remove(), queue.remove());
+        }
+
+        void addTo(LongQueue queue) {
+            queue.add(offset);
+            queue.add(delivered ? 1 : 0);
+            queue.add(contentHash);
+            queue.add(connectionNumber);
+        }
+    }
 }
