@@ -61,10 +61,10 @@ public final class SoakMonitor implements AutoCloseable {
         samples = executor.scheduleWithFixedDelay(this::takeSamples, 0, SAMPLE_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** The consumers end with the cluster's client. */
     @Override
     public void close() {
         executor.close();
+        consumersByName.values().forEach(EventConsumer::close);
         if (samples.state() == Future.State.FAILED) {
             listener.onStatus(samplesFile + " is incomplete: " + samples.exceptionNow());
         }
