@@ -1,7 +1,5 @@
 package io.callswitch.checker;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -25,18 +23,6 @@ record Event(
         String requestId,
         long signalSequence,
         Data data) {
-    Event {
-        if (callId == null || owner == null || type == null || time == null || data == null) {
-            throw new IllegalArgumentException("call_id, owner, type, time and data are required");
-        }
-        interactionId = requireNonNullElse(interactionId, "");
-        legId = requireNonNullElse(legId, "");
-        agentIds = copyList(agentIds);
-        queue = requireNonNullElse(queue, "");
-        otherQueue = requireNonNullElse(otherQueue, "");
-        requestId = requireNonNullElse(requestId, "");
-    }
-
     /** Returns the time since the Unix epoch, or 0 for an absent one. */
     static long toMicros(@Nullable Instant instant) {
         return instant == null ? 0 : ChronoUnit.MICROS.between(Instant.EPOCH, instant);
@@ -58,10 +44,6 @@ record Event(
     @Override
     public String toString() {
         return type + " " + callId + "#" + sequence + " at offset " + offset;
-    }
-
-    private static <T> List<T> copyList(@Nullable List<T> list) {
-        return list == null ? List.of() : List.copyOf(list);
     }
 
     /** An event's {@code data}, or an object nested in a call's context, which has a subset of the same fields. */
@@ -94,14 +76,6 @@ record Event(
             @Nullable String gatherId,
             @Nullable String recordingId,
             @Nullable String stayId) {
-        Data {
-            reason = requireNonNullElse(reason, "");
-            sources = copyList(sources);
-            targets = copyList(targets);
-            legs = copyList(legs);
-            playbacks = copyList(playbacks);
-        }
-
         /** Returns the activity whose id this object has. */
         Activity getActivity() {
             if (playbackId != null) {
@@ -142,13 +116,5 @@ record Event(
             List<String> legIds,
             String interactionId,
             List<String> agentIds,
-            String queue) {
-        RelatedCall {
-            callId = requireNonNullElse(callId, "");
-            legIds = copyList(legIds);
-            interactionId = requireNonNullElse(interactionId, "");
-            agentIds = copyList(agentIds);
-            queue = requireNonNullElse(queue, "");
-        }
-    }
+            String queue) {}
 }

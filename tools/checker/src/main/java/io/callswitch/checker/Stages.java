@@ -55,9 +55,11 @@ final class Stages {
         } else if (input instanceof Input.FeedEvent event) {
             try {
                 parseEvent(event);
-            } catch (JacksonException cause) {
+            } catch (JacksonException | IllegalArgumentException | DateTimeException cause) {
                 long offset = PublicJson.parseOffset(event.json);
-                findings.report(Rule.MALFORMED_MESSAGE, "offset " + offset + ": " + cause.getOriginalMessage());
+                String detail =
+                        cause instanceof JacksonException syntax ? syntax.getOriginalMessage() : cause.getMessage();
+                findings.report(Rule.MALFORMED_MESSAGE, "offset " + offset + ": " + detail);
             }
         }
     }
@@ -139,14 +141,14 @@ final class Stages {
 
     private void parseEvent(Input.FeedEvent event) {
         if (isDelegated != null) {
-            Event envelope = PublicJson.parseEnvelope(event.json);
+            Event envelope = EventParser.parseEnvelope(event.json);
             event.delegated = isDelegated.test(envelope.interactionId());
             if (event.delegated && !envelope.isJoinOrSplit()) {
                 event.parsed = envelope;
                 return;
             }
         }
-        event.parsed = PublicJson.parseEvent(event.json);
+        event.parsed = EventParser.parseEvent(event.json);
     }
 
     private void checkEvent(Input.FeedEvent event, Consumer<Event> rules) {

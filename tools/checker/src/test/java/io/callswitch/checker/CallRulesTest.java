@@ -27,6 +27,10 @@ class CallRulesTest extends CheckerFixture {
             ACTIVITY_REPEATED      | F 2 call.dequeued {'data':{'stay_id':'s'}}
             MALFORMED_MESSAGE      | F 2 leg.muted {'leg_id':'f'}
             MALFORMED_MESSAGE      | F 2 leg.answered {'leg_id':'f','time':'noon','data':{}}
+            MALFORMED_MESSAGE      | F 2 leg.muted {'leg_id':'f','data':{'occurred_at':'noon'}}
+            MALFORMED_MESSAGE      | F 2 leg.muted {'leg_id':'f','epoch':'two','data':{}}
+            MALFORMED_MESSAGE      | F 2 leg.muted {'leg_id':'f','agent_ids':[{}],'data':{}}
+            MALFORMED_MESSAGE      | F 2 leg.muted {'leg_id':'f','data':[]}
             """)
     void detectsInvalidNextEvent(Rule expectedRule, String row) {
         history.addEvent(row);
