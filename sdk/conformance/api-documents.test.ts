@@ -264,6 +264,21 @@ test("the official CloudEvents SDK accepts every event, on both transports", asy
   }
 });
 
+test("only a call's owner lists its shard", async () => {
+  const { call_id } = await createManualCall();
+  assert.deepEqual((await http.sendRequest<api.OwnedShards>("listOwnedShards")).owned_shards, []);
+  const headers = { authorization: `Bearer ${cluster.token}` };
+  const fetchShards = async (url: string) =>
+    (await (await fetch(`${url}/v1/shards`, { headers })).json()) as api.OwnedShards;
+  // A new cluster may still be balancing its leaders.
+  await waitUntil("the owner alone lists the shard", async () => {
+    const { owner } = await http.sendRequest<api.Call>("getCall", { parameters: { call_id } });
+    const responses = await Promise.all(cluster.nodes.map(({ url }) => fetchShards(url)));
+    const owners = responses.filter(({ owned_shards }) => owned_shards.includes(Number.parseInt(call_id.slice(1))));
+    return owners.length === 1 && owners[0]?.node_id === owner;
+  });
+});
+
 test("a healthy cluster has nothing to recover", async () => {
   const { plan_id, groups } = await http.sendRequest<api.RecoveryPlan>("getRecoveryPlan");
   assert.deepEqual(groups, []);

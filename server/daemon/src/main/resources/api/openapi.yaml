@@ -88,6 +88,18 @@ paths:
       responses:
         '101': {$ref: '#/components/responses/WebSocket'}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/shards:
+    get:
+      operationId: listOwnedShards
+      summary: List the shards that this node owns
+      description: A hint for routing. Every node accepts every command, and forwards it if another node owns the call.
+      tags: [calls]
+      security: [{token: [commands]}, {token: [trunk]}]
+      responses:
+        '200':
+          description: The shards, as this node knows them.
+          content: {application/json: {schema: {$ref: '#/components/schemas/OwnedShards'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/calls/{call_id}/events:
     parameters:
       - $ref: '#/components/parameters/call_id'

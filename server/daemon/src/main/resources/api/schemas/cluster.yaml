@@ -96,6 +96,15 @@ SettingChange:
       type: string
       minLength: 1
       maxLength: 64
+OwnedShards:
+  type: object
+  required: [node_id, owned_shards]
+  properties:
+    node_id: {$ref: '#/components/schemas/Name'}
+    owned_shards:
+      description: The shard of a call or conference is the number between the first letter of its id and the hyphen.
+      type: array
+      items: {type: integer, minimum: 0}
 SettingList:
   type: object
   required: [settings, current]

@@ -18,6 +18,7 @@ import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.server.commands.CommandRoutes;
+import io.callswitch.server.commands.ShardRoutes;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.server.documents.ApiDocumentRoutes;
@@ -186,6 +187,7 @@ final class NodeServer implements AutoCloseable {
         var router = new Router();
         Controller controller = node.getController();
         new CommandRoutes(core, node.getCallRequests(), access.quotas(), commandLatency).register(router);
+        new ShardRoutes(core, config.nodeId(), controller, node.getReplication()).register(router);
         Gateway gateway = node.getGateway();
         if (gateway != null) {
             new ConsoleRoutes().register(router);
