@@ -7,6 +7,7 @@ import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.Sockets;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
@@ -65,9 +66,10 @@ public final class HttpServer {
 
     /** Starts listening and returns the bound port. Call it from a thread that is not one of the schedulers. */
     public int listen(HostPort address) {
-        var bootstrap = Sockets.createServerBootstrap(schedulers.getFirst(), _ -> {})
-                .handler(Sockets.createInitializer(
-                        listener -> listener.pipeline().addLast(limiter, new Acceptor())));
+        var bootstrap = Sockets.createServerBootstrap(schedulers.getFirst(), _ -> {});
+        var acceptor = new Acceptor(bootstrap.config().childHandler());
+        bootstrap.handler(
+                Sockets.createInitializer(listener -> listener.pipeline().addLast(limiter, acceptor)));
         return ((InetSocketAddress) Sockets.bindListener(bootstrap, address).localAddress()).getPort();
     }
 
@@ -110,14 +112,22 @@ public final class HttpServer {
 
     /** Registers accepted sockets with the schedulers in turn, which are not a Netty event loop group. */
     private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private final ChannelHandler commonInitializer;
         private int nextIndex;
+
+        Acceptor(ChannelHandler commonInitializer) {
+            this.commonInitializer = commonInitializer;
+        }
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             EventLoopScheduler scheduler = schedulers.get(nextIndex);
             nextIndex = (nextIndex + 1) % schedulers.size();
             var channel = (Channel) accepted;
-            channel.pipeline().addLast(Sockets.createInitializer(_ -> initializeConnection(channel, scheduler)));
+            channel.pipeline()
+                    .addLast(
+                            commonInitializer,
+                            Sockets.createInitializer(_ -> initializeConnection(channel, scheduler)));
             scheduler.getEventLoop().register(channel);
         }
     }

@@ -14,6 +14,7 @@ import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
+import io.callswitch.transport.IoCounters;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
@@ -127,6 +128,13 @@ class HttpServerTest {
         assertThat(sendRequest(target, "Authorization: Bearer " + token + "\r\n", body))
                 .startsWith("HTTP/1.1 " + status)
                 .contains("application/problem+json", "\"code\":\"" + code + "\"", "\"outcome\":");
+    }
+
+    @Test
+    void countsWritesToClients() throws IOException {
+        long startCount = IoCounters.SOCKET_WRITES.sum();
+        sendRequest("GET /v1/names/a", ADMIN, "");
+        assertThat(IoCounters.SOCKET_WRITES.sum()).isGreaterThan(startCount);
     }
 
     @Test
