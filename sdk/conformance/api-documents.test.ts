@@ -283,7 +283,7 @@ test("a healthy cluster has nothing to recover", async () => {
   const { plan_id, groups } = await http.sendRequest<api.RecoveryPlan>("getRecoveryPlan");
   assert.deepEqual(groups, []);
   await http.sendRequest("executeRecoveryPlan", { body: { plan_id, force: false } });
-  const forcedPlan = await http.sendRequest<api.RecoveryPlan>("getRecoveryPlan", { parameters: { force: "true" } });
+  const forcedPlan = await http.sendRequest<api.RecoveryPlan>("getRecoveryPlan", { parameters: { force: true } });
   assert.ok(forcedPlan.groups.some((group) => group.name === "the feed"));
   assert.deepEqual(await http.sendRequest("confirmMove"), { node_ids: [] });
 });

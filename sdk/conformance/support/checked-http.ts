@@ -26,7 +26,7 @@ export interface OpenApiDocument extends ApiDocument {
 }
 
 export interface RequestInput {
-  parameters?: Record<string, string | number | string[]>;
+  parameters?: Record<string, string | boolean | number | string[]>;
   body?: object;
   token?: string;
   expectedStatus?: number;

@@ -55,7 +55,7 @@ class ArchitectureTest {
                 "shard",
                 "feed",
                 "delivery",
-                "node",
+                "assembly",
                 "phones"
             })
     void keepsThreadsSocketsFilesAndClocksOutOfCore(String module) {
