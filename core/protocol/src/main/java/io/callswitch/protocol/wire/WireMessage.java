@@ -21,13 +21,21 @@ public class WireMessage {
     /** Clear in the tags of varints (type 0) and of length-delimited fields (type 2) only. */
     private static final int FIXED_OR_GROUP_TYPE_BITS = 0b101;
 
+    /** The offsets of the header, of the unknown fields and of the end. */
+    private static final int EXTRA_OFFSET_COUNT = 3;
+
     final byte[] bytes;
     /** Field {@code n} occupies {@code offsets[n]} to {@code offsets[n + 1]}. Element 0 is the offset of the header. */
     final int[] offsets;
 
     /** Reads the message from {@code start} to {@code end}, whose highest readable field is {@code lastField}. */
     public WireMessage(byte[] bytes, int start, int end, int lastField) {
-        this(bytes, indexFields(bytes, start, end, lastField));
+        this(bytes, start, end, createIndex(lastField));
+    }
+
+    /** Overwrites {@code index}, a result of {@link #createIndex}, which invalidates the previous message that used it. */
+    public WireMessage(byte[] bytes, int start, int end, int[] index) {
+        this(bytes, indexFields(bytes, start, end, index));
     }
 
     /** Reads the content of the length-delimited field at {@code fieldOffset}. */
@@ -43,6 +51,11 @@ public class WireMessage {
     WireMessage(byte[] bytes, int[] offsets) {
         this.bytes = bytes;
         this.offsets = offsets;
+    }
+
+    /** Returns the storage for the field offsets of a message whose highest readable field is {@code lastField}. */
+    public static int[] createIndex(int lastField) {
+        return new int[lastField + EXTRA_OFFSET_COUNT];
     }
 
     /** Returns a view that shares the memory of {@code content}, if that is one array. */
@@ -198,8 +211,8 @@ public class WireMessage {
         }
     }
 
-    private static int[] indexFields(byte[] bytes, int start, int end, int lastField) {
-        int[] offsets = new int[lastField + 3];
+    private static int[] indexFields(byte[] bytes, int start, int end, int[] offsets) {
+        int lastField = offsets.length - EXTRA_OFFSET_COUNT;
         int previousField = 0;
         int offset = start;
         while (offset < end) {
