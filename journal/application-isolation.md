@@ -50,7 +50,8 @@ Parsing is the remaining cost of a flood. The first throttle paused a socket *af
 to flood together, each still had one read, all in one cycle: another application's events waited 1,015 and 1,948 ms. A socket that has
 closed is also read to its end, paused or not. The throttle now holds a read undecoded until its turn, and charges the greater of its size
 and three times the time that it took. Its first version also charged the dropped reads of closed sockets, which kept the
-same application's next consumer waiting for more than 9 s.
+same application's next consumer waiting for more than 9 s. It also held all that Netty read from a reset socket: when 7,000 flooding
+clients disconnected together, that took 1 GB and delayed events by 1,682 ms. Such a socket is now closed at its first further read.
 
 ## Truncated journals
 

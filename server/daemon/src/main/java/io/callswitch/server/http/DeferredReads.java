@@ -25,7 +25,15 @@ final class DeferredReads extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        reads.add((ByteBuf) message);
+        var bytes = (ByteBuf) message;
+        if (!reads.isEmpty() && bytes.readableBytes() > MAX_FINAL_READ_BYTES) {
+            // Netty reads a paused socket only after its client has disconnected, and would then copy the whole
+            // backlog.
+            bytes.release();
+            context.close();
+            return;
+        }
+        reads.add(bytes);
         scheduleRead.accept(() -> deliverRead(context));
         setHolding.accept(!reads.isEmpty());
     }

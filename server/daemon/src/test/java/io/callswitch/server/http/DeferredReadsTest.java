@@ -31,10 +31,10 @@ class DeferredReadsTest {
         ByteBuf backlog = Unpooled.wrappedBuffer(new byte[50_000]);
         channel.writeInbound(Unpooled.wrappedBuffer(new byte[50]), backlog);
 
-        channel.finish();
+        assertThat(channel.isOpen()).isFalse();
 
         assertThat(channel.inboundMessages()).hasSize(1);
         assertThat(backlog.refCnt()).isZero();
-        assertThat(handlers).map(IntSupplier::getAsInt).containsExactly(0, 0);
+        assertThat(handlers).map(IntSupplier::getAsInt).containsExactly(0);
     }
 }
