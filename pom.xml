@@ -22,15 +22,15 @@
     <module>server/console</module>
     <module>server/conversion</module>
     <module>server/daemon</module>
-    <module>server/launcher</module>
-    <module>server/cli</module>
     <module>sdk/java</module>
     <module>sdk/java-shaded</module>
     <module>tools/testkit</module>
     <module>tools/phones</module>
     <module>tools/checker</module>
     <module>tools/simulation</module>
+    <module>tools/launcher</module>
     <module>tools/bench</module>
+    <module>tools/cli</module>
     <module>tools/comparison</module>
   </modules>
 
@@ -43,6 +43,11 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>at.yawk.lz4</groupId>
+        <artifactId>lz4-java</artifactId>
+        <version>1.14.1</version>
+      </dependency>
       <dependency>
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
@@ -232,7 +237,7 @@
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
               <compilerArgs>
-                <arg>-Xlint:all,-processing,-serial</arg>
+                <arg>-Xlint:all,-path,-processing,-serial</arg>
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

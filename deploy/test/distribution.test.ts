@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
 import { existsSync, mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { basename, dirname, join } from "node:path";
@@ -60,6 +60,27 @@ test("an example runs from the archive with its TypeScript SDK", async (context)
     router.kill();
     await client.close();
   }
+});
+
+test("a node's class path in the archive is complete, and has no tool or SDK", () => {
+  const result = spawnSync(join(installDirectory, "callswitch"), ["node", "--config", "missing.yaml"], {
+    env: { ...process.env, CALLSWITCH_JAVA_OPTS: "-XshowSettings:properties" },
+    encoding: "utf8",
+  });
+  assert.equal(result.status, 2);
+  assert.match(result.stderr, /^error: .*missing\.yaml/m);
+
+  const serverJar = /java\.class\.path = (.*)/.exec(result.stderr)![1]!;
+  const manifest = runCommand(["unzip", "-p", serverJar, "META-INF/MANIFEST.MF"]).replaceAll("\r\n ", "");
+  const jars = /^Class-Path: (.*)/m.exec(manifest)![1]!.split(" ");
+  assert.deepEqual(
+    jars.filter(
+      (jar) =>
+        !existsSync(join(installDirectory, "lib", jar)) ||
+        /^callswitch-(bench|checker|cli|client|launcher|phones|simulation|testkit)-/.test(jar),
+    ),
+    [],
+  );
 });
 
 test("the systemd unit is valid", () => {

@@ -51,7 +51,7 @@ for (const proxy of proxies) {
 }
 const java = spawn(
   cluster.nodes[0]!.command[0],
-  ["-cp", "server/cli/target/lib/*", "deploy/test/ProxyClients.java", ...javaArguments],
+  ["-cp", "tools/cli/target/lib/*", "deploy/test/ProxyClients.java", ...javaArguments],
   {
     cwd: ROOT_DIRECTORY,
     env: { ...process.env, CALLSWITCH_TOKEN: token },

@@ -64,4 +64,19 @@
       <artifactId>zstd-jni</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- A node's class path is this jar, whose manifest names its dependencies in the same directory. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addClasspath>true</addClasspath>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -20,7 +20,8 @@ public final class ProcessLifecycle {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ProcessLifecycle.class);
     private static final int FATAL_ERROR_STATUS = 1;
-    private static final int START_ERROR_STATUS = 2;
+    /** A restart cannot fix this error, so the systemd unit does not try one. */
+    private static final int CONFIG_ERROR_STATUS = 2;
 
     private ProcessLifecycle() {}
 
@@ -28,7 +29,7 @@ public final class ProcessLifecycle {
     public static void runMain(String[] configFiles, Consumer<List<Path>> body) {
         if (configFiles.length == 0) {
             System.err.println("Expected arguments: CONFIG_FILE [OVERRIDES_FILE...]");
-            haltProcess(START_ERROR_STATUS);
+            haltProcess(CONFIG_ERROR_STATUS);
         }
         if (System.getenv(EXIT_WITH_PARENT_VARIABLE) != null) {
             Thread.ofPlatform().name("parent-monitor").daemon().start(ProcessLifecycle::exitAtEndOfInput);
@@ -36,8 +37,8 @@ public final class ProcessLifecycle {
         try {
             body.accept(Arrays.stream(configFiles).map(Path::of).toList());
         } catch (ConfigException | UncheckedIOException exception) {
-            System.err.println(exception.getMessage());
-            haltProcess(START_ERROR_STATUS);
+            System.err.println("error: " + exception.getMessage());
+            haltProcess(exception instanceof ConfigException ? CONFIG_ERROR_STATUS : FATAL_ERROR_STATUS);
         }
     }
 

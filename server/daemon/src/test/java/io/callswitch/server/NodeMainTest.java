@@ -39,7 +39,7 @@ class NodeMainTest {
         try {
             assertThat(node.waitFor(30, TimeUnit.SECONDS)).isTrue();
             assertThat(node.getInputStream()).asString(UTF_8).contains("Cannot load Zstandard", "java.io.tmpdir");
-            assertThat(node.exitValue()).isEqualTo(2);
+            assertThat(node.exitValue()).isEqualTo(1);
         } finally {
             node.destroyForcibly().waitFor();
         }

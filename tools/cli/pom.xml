@@ -49,7 +49,10 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <resources>
                 <resource>
-                  <directory>../launcher/src/main/resources/io/callswitch/launcher</directory>
+                  <directory>../../server/daemon/src/main/resources/io/callswitch/server</directory>
+                  <includes>
+                    <include>node-jvm.options</include>
+                  </includes>
                 </resource>
               </resources>
             </configuration>

@@ -14,9 +14,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** The command lines of a cluster's processes, on this process's JDK and class path. */
+/** The command lines of a cluster's processes, on this process's JDK. */
 public final class JvmCommands {
     private static final String OPTIONS_RESOURCE = "node-jvm.options";
+    private static final String TOOL_CLASS_PATH = System.getProperty("java.class.path");
+
+    /** The {@code callswitch} script sets this property to the server's jar. Maven's tests run before that jar exists. */
+    private static final String NODE_CLASS_PATH = System.getProperty("callswitch.node.class.path", TOOL_CLASS_PATH);
+
     private static final int SWITCH_HEAP_MIB = 112;
     private static final int FEED_REPLICA_HEAP_MIB = 384;
 
@@ -32,17 +37,19 @@ public final class JvmCommands {
 
     /** {@code jvmOptions} come last, so they override the defaults. */
     static List<String> createNodeCommand(List<Path> configFiles, List<String> jvmOptions) {
-        return createCommand(NodeMain.class, jvmOptions, configFiles);
+        return createCommand(NODE_CLASS_PATH, NodeMain.class, jvmOptions, configFiles);
     }
 
     static List<String> createPhonesCommand(List<Path> configFiles) {
-        return createCommand(PhonesMain.class, List.of(), configFiles);
+        return createCommand(TOOL_CLASS_PATH, PhonesMain.class, List.of(), configFiles);
     }
 
-    private static List<String> createCommand(Class<?> mainClass, List<String> jvmOptions, List<Path> configFiles) {
+    private static List<String> createCommand(
+            String classPath, Class<?> mainClass, List<String> jvmOptions, List<Path> configFiles) {
         List<String> options = new ArrayList<>(readCommonOptions());
         options.addAll(jvmOptions);
         return createJavaCommand(
+                classPath,
                 options,
                 mainClass.getName(),
                 configFiles.stream()
@@ -51,16 +58,21 @@ public final class JvmCommands {
     }
 
     public static List<String> createJavaCommand(List<String> jvmOptions, String mainClass, List<String> arguments) {
+        return createJavaCommand(TOOL_CLASS_PATH, jvmOptions, mainClass, arguments);
+    }
+
+    private static List<String> createJavaCommand(
+            String classPath, List<String> jvmOptions, String mainClass, List<String> arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvmOptions);
-        command.addAll(List.of("-cp", getAbsoluteClassPath(), mainClass));
+        command.addAll(List.of("-cp", toAbsoluteClassPath(classPath), mainClass));
         command.addAll(arguments);
         return command;
     }
 
     private static List<String> readCommonOptions() {
-        try (InputStream input = Objects.requireNonNull(JvmCommands.class.getResourceAsStream(OPTIONS_RESOURCE))) {
+        try (InputStream input = Objects.requireNonNull(NodeMain.class.getResourceAsStream(OPTIONS_RESOURCE))) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> line.startsWith("-"))
@@ -70,8 +82,8 @@ public final class JvmCommands {
         }
     }
 
-    private static String getAbsoluteClassPath() {
-        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+    private static String toAbsoluteClassPath(String classPath) {
+        return Arrays.stream(classPath.split(File.pathSeparator))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
     }

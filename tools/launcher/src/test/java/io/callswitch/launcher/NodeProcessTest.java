@@ -68,7 +68,7 @@ class NodeProcessTest {
 
     @Test
     void refusesASecondProcessAndEndsWithItsParent() throws Exception {
-        assertThat(startProcess("second.log").waitFor()).isEqualTo(2);
+        assertThat(startProcess("second.log").waitFor()).isEqualTo(1);
         assertThat(root.resolve("second.log"))
                 .content()
                 .contains(node.dataDir(), "another node is using it")
