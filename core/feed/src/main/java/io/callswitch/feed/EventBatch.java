@@ -1,12 +1,12 @@
 package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.protocol.EventBlockBuilder;
+import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
-import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,12 @@ public final class EventBatch {
 
     /** Takes ownership of {@code block}, which has the format of {@link EventBlockBuilder}. */
     public EventBatch(long firstOffset, int eventCount, byte[] block) {
-        this(firstOffset, block, findPositions(block, eventCount), 0, eventCount, null);
+        this(firstOffset, eventCount, block, 0, block.length);
+    }
+
+    /** Shares the block from {@code start} to {@code end} of {@code array}, which must not change. */
+    public EventBatch(long firstOffset, int eventCount, byte[] array, int start, int end) {
+        this(firstOffset, array, findPositions(array, start, end, eventCount), 0, eventCount, null);
     }
 
     public EventBatch(long firstOffset, List<ByteString> events) {
@@ -54,9 +59,11 @@ public final class EventBatch {
         if (batches.size() == 1) {
             return batches.getFirst();
         }
-        byte[] block = new byte
-                [Math.toIntExact(
-                        batches.stream().mapToLong(EventBatch::countBytes).sum())];
+        long blockBytes = 0;
+        for (EventBatch batch : batches) {
+            blockBytes += batch.countBytes();
+        }
+        byte[] block = new byte[Math.toIntExact(blockBytes)];
         int position = 0;
         int eventCount = 0;
         for (EventBatch batch : batches) {
@@ -88,6 +95,15 @@ public final class EventBatch {
     /** Returns a view of the event at {@code index}, whose highest readable field is {@code lastField}. */
     public WireMessage wrapEvent(int index, int lastField) {
         return new WireMessage(array, getStart(index), getPrefixPosition(index + 1), lastField);
+    }
+
+    public EventHeader readHeader(int index) {
+        return new EventHeader(array, getStart(index), getPrefixPosition(index + 1));
+    }
+
+    /** Returns the position of the length of the event at {@code index} in the array, or the block's end for the event count. */
+    public int getPrefixPosition(int index) {
+        return positions[2 * (firstIndex + index)];
     }
 
     public ByteString getEvent(int index) {
@@ -172,33 +188,26 @@ public final class EventBatch {
         return getPrefixPosition(index + 1) - getStart(index);
     }
 
-    private int getPrefixPosition(int index) {
-        return positions[2 * (firstIndex + index)];
-    }
-
     private static byte[] encodeBlock(List<ByteString> events) {
         var block = new EventBlockBuilder();
         events.forEach(block::addEvent);
         return block.takeBlock();
     }
 
-    private static int[] findPositions(byte[] block, int eventCount) {
-        int[] positions = new int[2 * Math.min(eventCount, block.length) + 1];
-        CodedInputStream input = CodedInputStream.newInstance(block);
-        try {
-            for (int index = 0; index < eventCount; index++) {
-                int length = input.readRawVarint32();
-                positions[2 * index + 1] = input.getTotalBytesRead();
-                input.skipRawBytes(length);
-                positions[2 * index + 2] = input.getTotalBytesRead();
-            }
-        } catch (IOException exception) {
-            throw new IllegalStateException(
-                    "A block of " + block.length + " bytes holds fewer than " + eventCount + " events", exception);
+    private static int[] findPositions(byte[] array, int start, int end, int eventCount) {
+        int[] positions = new int[2 * Math.min(eventCount, end - start) + 1];
+        positions[0] = start;
+        long position = start;
+        int index = 0;
+        for (; index < eventCount && position < end; index++) {
+            int eventStart = Wire.skipVarint(array, (int) position);
+            position = eventStart + Integer.toUnsignedLong((int) Wire.readVarint(array, (int) position));
+            positions[2 * index + 1] = eventStart;
+            positions[2 * index + 2] = (int) position;
         }
-        if (input.getTotalBytesRead() != block.length) {
+        if (index != eventCount || position != end) {
             throw new IllegalStateException(
-                    "A block of " + block.length + " bytes holds more than " + eventCount + " events");
+                    "A block of " + (end - start) + " bytes does not hold exactly " + eventCount + " events");
         }
         return positions;
     }

@@ -8,7 +8,7 @@ import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterView;
-import io.callswitch.protocol.PublishedEntry;
+import io.callswitch.protocol.PublicationReader;
 import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
@@ -71,10 +71,17 @@ final class FeedLeader {
     }
 
     void handlePublications(String senderId, PublicationMessage message) {
-        for (PublishedEntry entry : PublishedEntry.decodeEntries(message.getPublication())) {
-            if (!proposer.isFull() && !space.isRefusingEvents() && intake.acceptEntry(senderId, entry)) {
+        boolean hasAcceptedEntry = false;
+        var entry = new PublicationReader(message.getPublication());
+        boolean refusingEvents = space.isRefusingEvents();
+        while (!refusingEvents && !proposer.isFull() && entry.readEntry()) {
+            if (intake.acceptEntry(senderId, entry)) {
                 proposer.addShardEntry(entry);
+                hasAcceptedEntry = true;
             }
+        }
+        if (hasAcceptedEntry) {
+            proposer.finishPublication(senderId);
         }
         if (message.getReconciliationNeeded()) {
             reconciliation.requestStart();

@@ -1,15 +1,16 @@
 package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.feed.codec.ReleasedEvents;
+import io.callswitch.feed.codec.WireFeedEntry;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
+import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.sequencer.Sequencer;
 import io.callswitch.feed.subscription.SubscriptionTable;
-import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.runtime.Messages;
@@ -97,12 +98,12 @@ final class FeedState {
     }
 
     /**
-     * Moves the events and cursors if {@code entry} starts a cluster or a generation, and returns whether it starts a
+     * Moves the events and cursors if an entry with the recovery {@code steps} starts a cluster or a generation, and returns whether it starts a
      * generation.
      */
-    boolean applyOffsetBase(long term, FeedEntry entry) {
+    boolean applyOffsetBase(long term, List<RecoveryStep> steps) {
         Generation previousGeneration = offsets.getGeneration();
-        OffsetMap newOffsets = offsets.applyEntry(term, entry, floorOffset, endOffset);
+        OffsetMap newOffsets = offsets.applyEntry(term, steps, floorOffset, endOffset);
         if (!newOffsets.equals(offsets)) {
             subscriptionTable.moveCursors(
                     moveEvents(newOffsets), newOffsets.getGeneration().getFirstTerm());
@@ -141,10 +142,9 @@ final class FeedState {
         return scheduler.getMonotonicMicros() + clockOffsetMicros;
     }
 
-    /** Takes the events out of {@code events}. */
-    EventBatch assignOffsets(EventBlockBuilder events, long timeMicros) {
-        var batch = new EventBatch(endOffset + 1, events.getEventCount(), events.takeBlock());
-        timeline.recordTime(batch.getFirstOffset(), timeMicros);
+    EventBatch assignOffsets(ReleasedEvents events, WireFeedEntry entry) {
+        EventBatch batch = events.toBatch(endOffset + 1, entry.getCompressedEvents());
+        timeline.recordTime(batch.getFirstOffset(), entry.getTimeMicros());
         endOffset = batch.getLastOffset();
         return batch;
     }

@@ -1,19 +1,18 @@
 package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.feed.codec.BlockRuns;
 import io.callswitch.feed.codec.EventHeader;
-import io.callswitch.feed.codec.FeedEntries;
-import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.feed.codec.ReleasedEvents;
+import io.callswitch.feed.codec.WireFeedEntry;
 import io.callswitch.feed.proto.FeedGeneration;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
+import io.callswitch.feed.proto.Retention;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
 import io.callswitch.protocol.ClusterView;
-import io.callswitch.protocol.EventBlockBuilder;
-import io.callswitch.protocol.PublishedEntry;
+import io.callswitch.protocol.PublicationReader;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
@@ -36,7 +35,7 @@ final class FeedStateMachine implements StateMachine {
     private final Availability availability;
     private final FeedListener listener;
     private final Worker compressor;
-    private final EventBlockBuilder releasedEvents = new EventBlockBuilder();
+
     private FeedState state;
     private @Nullable ReplicatedLog log;
     private @Nullable FeedLeader leader;
@@ -93,24 +92,28 @@ final class FeedStateMachine implements StateMachine {
 
     @Override
     public void applyEntry(long index, long term, ByteString payload) {
-        FeedEntry entry = FeedEntries.decodeEntry(
-                payload, leader == null ? null : leader.getProposer().takePlainEvents(payload));
+        var entry = new WireFeedEntry(payload);
+        List<RecoveryStep> recoverySteps = entry.getRecoverySteps();
+        List<OperationBatch> operationBatches = entry.getOperationBatches();
+        Retention retention = entry.getRetention();
+        PublicationReader publication = entry.readPublication(
+                leader == null ? null : leader.getProposer().takePlainEvents(payload));
         state.setClock(entry.getTimeMicros());
-        if (state.applyOffsetBase(term, entry)) {
+        if (state.applyOffsetBase(term, recoverySteps)) {
             state.getSequencer().startGeneration();
             discardSupersededEvents();
         }
-        applyPublications(entry);
-        for (OperationBatch batch : entry.getOperationBatchesList()) {
+        applyPublications(entry, publication, recoverySteps);
+        for (OperationBatch batch : operationBatches) {
             var results = state.applyOperations(batch);
             if (!results.isEmpty() && batch.getNodeId().equals(environment.nodeId())) {
                 forwarder.onBatchApplied(batch.getBatchId(), results);
             }
         }
-        if (entry.hasRetention()) {
+        if (retention != null) {
             // Cursors are checked here, not when proposing, because a seek or a put may have been applied in between.
-            state.raiseFloor(entry.getRetention().getForcedOffset());
-            state.raiseFloor(state.limitToCursors(entry.getRetention().getAgedOffset()));
+            state.raiseFloor(retention.getForcedOffset());
+            state.raiseFloor(state.limitToCursors(retention.getAgedOffset()));
             store.removeThrough(state.getOffsets().toStored(state.getFloorOffset()));
         }
     }
@@ -122,23 +125,16 @@ final class FeedStateMachine implements StateMachine {
         }
     }
 
-    private void applyPublications(FeedEntry entry) {
-        var runs = new BlockRuns();
-        int sourcePosition = 0;
-        for (PublishedEntry published : PublishedEntry.decodeEntries(entry.getPublication())) {
-            if (published.gap() != null
-                    && published.previousIndex() == state.getSequencer().getLastIndex(published.shard())) {
+    private void applyPublications(WireFeedEntry entry, PublicationReader published, List<RecoveryStep> recoverySteps) {
+        var releasedEvents = new ReleasedEvents(published.getEventArray());
+        long maxHoldbackBytes = entry.getMaxHoldbackBytes();
+        while (published.readEntry()) {
+            if (published.getGap() != null
+                    && published.getPreviousIndex() == state.getSequencer().getLastIndex(published.getShard())) {
                 availability.reset();
                 state.expireAllOffsets();
             }
-            int blockPosition = releasedEvents.getByteCount();
-            EventHeader refusedEvent =
-                    state.getSequencer().takeEntry(published, entry.getMaxHoldbackBytes(), releasedEvents);
-            int publishedBytes = published.events().size();
-            if (releasedEvents.getByteCount() - blockPosition >= publishedBytes) {
-                runs.addRun(blockPosition, sourcePosition, publishedBytes);
-            }
-            sourcePosition += publishedBytes;
+            EventHeader refusedEvent = state.getSequencer().takeEntry(published, maxHoldbackBytes, releasedEvents);
             if (refusedEvent != null) {
                 refusedEntryCount++;
             }
@@ -146,17 +142,15 @@ final class FeedStateMachine implements StateMachine {
                 leader.getIntake().onEntryApplied(published, refusedEvent);
             }
         }
-        for (RecoveryStep step : entry.getRecoveryStepsList()) {
+        for (RecoveryStep step : recoverySteps) {
             state.getSequencer().applyRecoveryStep(step, releasedEvents);
         }
         if (leader != null) {
             leader.getIntake().resumeShards();
         }
-        if (releasedEvents.getEventCount() > 0) {
-            EventBatch batch = state.assignOffsets(releasedEvents, entry.getTimeMicros());
-            store.appendEvents(state.getOffsets()
-                    .toStoredBatch(batch)
-                    .withCompressedBlock(runs.encodeBlock(batch.getBlock(), entry)));
+        if (!releasedEvents.isEmpty()) {
+            EventBatch batch = state.assignOffsets(releasedEvents, entry);
+            store.appendEvents(state.getOffsets().toStoredBatch(batch));
             listener.onEvents(batch);
         }
     }

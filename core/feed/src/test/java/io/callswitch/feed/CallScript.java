@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.PublicationBuilder;
-import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
@@ -112,8 +111,8 @@ public final class CallScript {
         return shardLogs.get(shard).size();
     }
 
-    /** Returns up to {@code maxEntries} entries after {@code previousIndex}. */
-    public List<PublishedEntry> getEntries(int shard, long previousIndex, int maxEntries) {
+    /** Returns a publication of up to {@code maxEntries} entries after {@code previousIndex}. */
+    public ByteString getEntries(int shard, long previousIndex, int maxEntries) {
         var publication = new PublicationBuilder();
         for (long index = previousIndex; index < Math.min(getLastIndex(shard), previousIndex + maxEntries); index++) {
             List<ByteString> entry = shardLogs.get(shard).get((int) index);
@@ -124,7 +123,7 @@ public final class CallScript {
             publication.addEntry(
                     shard, index, index + 1, hasRemoteSource, ByteString.copyFrom(block.takeBlock()), entry.size());
         }
-        return PublishedEntry.decodeEntries(publication.takePublication());
+        return publication.takePublication();
     }
 
     /** Returns all events in the order of their actions, which is a causal order. */

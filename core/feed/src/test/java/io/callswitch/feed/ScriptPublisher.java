@@ -2,11 +2,10 @@ package io.callswitch.feed;
 
 import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.protocol.PublicationBuilder;
-import io.callswitch.protocol.PublishedEntry;
+import io.callswitch.protocol.PublicationReader;
 import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.runtime.Environment;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -52,14 +51,16 @@ final class ScriptPublisher {
         var publication = new PublicationBuilder();
         for (int shard = 0; shard < sentIndexes.length; shard++) {
             if (!stoppedShards[shard] && !isCommitted(shard)) {
-                List<PublishedEntry> entries = script.getEntries(
+                var entry = new PublicationReader(script.getEntries(
                         shard,
                         sentIndexes[shard],
-                        environment.scheduler().getRandom().nextInt(1, 12));
-                entries.forEach(publication::addEntry);
-                sentIndexes[shard] += entries.size();
-                if (entries.isEmpty()) {
+                        environment.scheduler().getRandom().nextInt(1, 12)));
+                if (sentIndexes[shard] >= script.getLastIndex(shard)) {
                     publication.addProbe(shard, sentIndexes[shard]);
+                }
+                while (entry.readEntry()) {
+                    publication.addEntry(entry);
+                    sentIndexes[shard]++;
                 }
             }
         }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.PublishedEntry;
+import io.callswitch.protocol.PublicationReader;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.PublicationMessage;
@@ -38,8 +38,10 @@ final class TestFeed {
         network.registerReceiver(FeedChannel.CHANNEL, (senderId, message) -> {
             if (available) {
                 var reply = PublicationMessage.newBuilder();
-                PublishedEntry.decodeEntries(message.getPublication())
-                        .forEach(entry -> reply.addProgress(takeEntry(entry)));
+                var entry = new PublicationReader(message.getPublication());
+                while (entry.readEntry()) {
+                    reply.addProgress(takeEntry(entry));
+                }
                 network.send(senderId, FeedChannel.PROGRESS_CHANNEL, reply.build());
             }
         });
@@ -76,28 +78,28 @@ final class TestFeed {
         assertThat(getEvents(EventType.LEG_HANGUP)).extracting(Event::getLegId).doesNotHaveDuplicates();
     }
 
-    private ShardProgress.Builder takeEntry(PublishedEntry entry) {
-        int shard = entry.shard();
+    private ShardProgress.Builder takeEntry(PublicationReader entry) {
+        int shard = entry.getShard();
         var progress = ShardProgress.newBuilder().setShard(shard);
-        if (entry.previousIndex() == lastIndexes[shard]) {
+        if (entry.getPreviousIndex() == lastIndexes[shard]) {
             holdEvents(entry);
             releaseEvents();
-            lastIndexes[shard] = entry.index();
+            lastIndexes[shard] = entry.getIndex();
         } else {
             progress.setResendAfterIndex(lastIndexes[shard]);
         }
         return progress.setCommittedIndex(lastIndexes[shard]);
     }
 
-    private void holdEvents(PublishedEntry entry) {
-        try (InputStream input = entry.events().newInput()) {
-            for (int index = 0; index < entry.eventCount(); index++) {
+    private void holdEvents(PublicationReader entry) {
+        try (InputStream input = entry.getEvents().newInput()) {
+            for (int index = 0; index < entry.getEventCount(); index++) {
                 Event event = Event.parseDelimitedFrom(input);
                 heldEvents.add(event);
-                lastIndexesByCall.put(event.getCallId(), entry.index());
+                lastIndexesByCall.put(event.getCallId(), entry.getIndex());
                 if (!entry.hasRemoteSource()) {
                     assertThat(event.getSourcesList())
-                            .allMatch(source -> CallIds.parseShard(source.getCallId()) == entry.shard());
+                            .allMatch(source -> CallIds.parseShard(source.getCallId()) == entry.getShard());
                 }
             }
         } catch (IOException exception) {

@@ -1,74 +1,115 @@
 package io.callswitch.feed.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.DiscardUnknownFieldsParser;
-import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
-import io.callswitch.feed.proto.RelatedCalls;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.RelatedCall;
-import io.callswitch.runtime.Messages;
-import java.io.IOException;
+import io.callswitch.protocol.wire.Wire;
+import io.callswitch.protocol.wire.WireMessage;
+import java.util.Arrays;
 import java.util.List;
 
-/**
- * The fields of an event that determine its order.
- *
- * @param liveSequence the call's sequence after the event, or 0 if the event closes the call
- */
-public record EventHeader(
-        String callId,
-        long sequence,
-        long liveSequence,
-        int typeNumber,
-        List<RelatedCall> sources,
-        List<RelatedCall> targets) {
-    private static final Parser<RelatedCalls> RELATED_CALLS_PARSER =
-            DiscardUnknownFieldsParser.wrap(RelatedCalls.parser());
+/** A view of an encoded event that reads only the fields up to its type, unless it is asked for the sources or targets. */
+public final class EventHeader {
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    /** Reads fields up to {@code type}, which is encoded after the id and sequence. Only a join or split is decoded further. */
-    public static EventHeader parse(ByteString event) {
-        CodedInputStream input = event.newCodedInput();
-        String callId = "";
-        long sequence = 0;
-        int typeNumber = 0;
-        try {
-            while (typeNumber == 0 && !input.isAtEnd()) {
-                int tag = input.readTag();
-                switch (WireFormat.getTagFieldNumber(tag)) {
-                    case Event.CALL_ID_FIELD_NUMBER -> callId = input.readString();
-                    case Event.SEQUENCE_FIELD_NUMBER -> sequence = input.readUInt64();
-                    case Event.TYPE_FIELD_NUMBER -> typeNumber = input.readEnum();
-                    default -> input.skipField(tag);
+    private final byte[] array;
+    private final int start;
+    private final int end;
+    private int callIdStart;
+    private int callIdEnd;
+    private long sequence;
+    private int typeNumber;
+
+    /** Reads the event from {@code start} to {@code end}. */
+    public EventHeader(byte[] array, int start, int end) {
+        this.array = array;
+        this.start = start;
+        this.end = end;
+        int position = start;
+        while (typeNumber == 0 && position < end) {
+            int nextPosition = Wire.skipField(array, position);
+            switch (WireFormat.getTagFieldNumber(array[position])) {
+                case Event.CALL_ID_FIELD_NUMBER -> {
+                    callIdStart = Wire.skipHeader(array, position);
+                    callIdEnd = nextPosition;
                 }
+                case Event.SEQUENCE_FIELD_NUMBER -> sequence = Wire.readVarint(array, position + 1);
+                case Event.TYPE_FIELD_NUMBER -> typeNumber = (int) Wire.readVarint(array, position + 1);
+                default -> {}
             }
-        } catch (IOException exception) {
-            throw new IllegalStateException("An event of " + event.size() + " bytes is malformed", exception);
+            position = nextPosition;
         }
-        if (typeNumber == EventType.CALL_JOINED_VALUE || typeNumber == EventType.CALL_SPLIT_VALUE) {
-            RelatedCalls decoded = Messages.parseMessage(RELATED_CALLS_PARSER, event);
-            return new EventHeader(
-                    callId,
-                    sequence,
-                    typeNumber == EventType.CALL_SPLIT_VALUE ? 0 : sequence,
-                    typeNumber,
-                    decoded.getSourcesList(),
-                    decoded.getTargetsList());
+        if (position > end) {
+            throw new IllegalStateException("An event of " + (end - start) + " bytes is malformed");
         }
-        long liveSequence = switch (typeNumber) {
-            case EventType.CALL_ENDED_VALUE -> 0;
-            case EventType.CALL_RESYNCHRONIZED_VALUE ->
-                Messages.parseMessage(Event.parser(), event).getCall().getSequence();
-            default -> sequence;
-        };
-        return new EventHeader(callId, sequence, liveSequence, typeNumber, List.of(), List.of());
     }
 
-    public boolean hasSource(String sourceCallId) {
-        return !sources.isEmpty()
-                && sources.stream().anyMatch(source -> source.getCallId().equals(sourceCallId));
+    /** Returns a view of a copy of {@code event}, which keeps no larger array alive. */
+    public static EventHeader copyEvent(ByteString event) {
+        return new EventHeader(event.toByteArray(), 0, event.size());
+    }
+
+    /** Part of the file format. {@link String#hashCode} would not do: base-36 numbers collide under its multiplier 31. */
+    public static int hashCallId(String callId) {
+        byte[] encoded = callId.getBytes(UTF_8);
+        return hashRange(encoded, 0, encoded.length);
+    }
+
+    public ByteString getEvent() {
+        return UnsafeByteOperations.unsafeWrap(array, start, end - start);
+    }
+
+    public String getCallId() {
+        return new String(array, callIdStart, callIdEnd - callIdStart, UTF_8);
+    }
+
+    public boolean hasCallId(byte[] encodedCallId) {
+        return Arrays.equals(array, callIdStart, callIdEnd, encodedCallId, 0, encodedCallId.length);
+    }
+
+    public long getCallKey() {
+        return CallKeys.toCallKey(array, callIdStart, callIdEnd);
+    }
+
+    /** Returns the {@link #hashCallId} of the call's id. */
+    public int getCallIdHash() {
+        return hashRange(array, callIdStart, callIdEnd);
+    }
+
+    public long getSequence() {
+        return sequence;
+    }
+
+    /** Returns the call's sequence after the event, or 0 if the event closes the call. */
+    public long getLiveSequence() {
+        return switch (typeNumber) {
+            case EventType.CALL_ENDED_VALUE, EventType.CALL_SPLIT_VALUE -> 0;
+            case EventType.CALL_RESYNCHRONIZED_VALUE -> decodeCall().getSequence();
+            default -> sequence;
+        };
+    }
+
+    /** Returns the state that a creation, join or resynchronization holds. */
+    public CallState decodeCall() {
+        return new WireMessage(array, start, end, Event.CALL_FIELD_NUMBER)
+                .parseField(Event.CALL_FIELD_NUMBER, CallState.parser());
+    }
+
+    public List<WireRelatedCall> readSources() {
+        return readRelatedCalls(Event.SOURCES_FIELD_NUMBER);
+    }
+
+    public List<WireRelatedCall> readTargets() {
+        return readRelatedCalls(Event.TARGETS_FIELD_NUMBER);
+    }
+
+    public boolean isEnd() {
+        return typeNumber == EventType.CALL_ENDED_VALUE;
     }
 
     public boolean isJoin() {
@@ -81,5 +122,19 @@ public record EventHeader(
 
     public boolean isResynchronization() {
         return typeNumber == EventType.CALL_RESYNCHRONIZED_VALUE;
+    }
+
+    private List<WireRelatedCall> readRelatedCalls(int field) {
+        return isJoin() || isSplit()
+                ? new WireMessage(array, start, end, field).listElements(field, WireRelatedCall::new)
+                : List.of();
+    }
+
+    private static int hashRange(byte[] array, int start, int end) {
+        long hash = 0;
+        for (int position = start; position < end; position++) {
+            hash = (hash + array[position]) * HASH_MULTIPLIER;
+        }
+        return (int) (hash >>> Integer.SIZE);
     }
 }

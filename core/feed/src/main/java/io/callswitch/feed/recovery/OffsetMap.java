@@ -4,8 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
-import io.callswitch.feed.codec.FeedEntries;
-import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.feed.codec.FeedEntryBuilder;
 import io.callswitch.feed.proto.FeedGeneration;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.OffsetBase;
@@ -31,8 +30,9 @@ public record OffsetMap(OffsetHistory history) {
 
     /** Returns the first payload of a new cluster's feed. It has no base, because one genesis can be deployed twice. */
     public static ByteString createGenesisPayload() {
-        return FeedEntries.encodeEntry(FeedEntry.newBuilder()
-                .addRecoverySteps(RecoveryStep.newBuilder().setNewCluster(true)));
+        var entry = new FeedEntryBuilder(/* maxHoldbackBytes= */ 0);
+        entry.addRecoveryStep(RecoveryStep.newBuilder().setNewCluster(true).build());
+        return entry.takePayload(/* timeMicros= */ 0);
     }
 
     public Generation getGeneration() {
@@ -58,12 +58,12 @@ public record OffsetMap(OffsetHistory history) {
                                 replication.getRecovery().getCause(Groups.FEED) == RecoveryCause.FORCED));
     }
 
-    /** Returns the map in which the events of {@code entry} get their offsets. For most entries that is this map. */
-    public OffsetMap applyEntry(long term, FeedEntry entry, long floorOffset, long endOffset) {
+    /** Returns the map in which the events of an entry with the recovery {@code steps} get their offsets. For most entries that is this map. */
+    public OffsetMap applyEntry(long term, List<RecoveryStep> steps, long floorOffset, long endOffset) {
         if (needsBase(term)) {
-            return applyBase(Generation.ofTerm(term), entry, toStored(floorOffset), toStored(endOffset));
+            return applyBase(Generation.ofTerm(term), steps, toStored(floorOffset), toStored(endOffset));
         }
-        return entry.getRecoveryStepsCount() > 0 && entry.getRecoverySteps(0).getNewCluster()
+        return !steps.isEmpty() && steps.getFirst().getNewCluster()
                 ? new OffsetMap(history.toBuilder().setBasePending(true).build())
                 : this;
     }
@@ -130,7 +130,8 @@ public record OffsetMap(OffsetHistory history) {
                 .build());
     }
 
-    private OffsetMap applyBase(Generation generation, FeedEntry entry, long storedFloorOffset, long storedEndOffset) {
+    private OffsetMap applyBase(
+            Generation generation, List<RecoveryStep> steps, long storedFloorOffset, long storedEndOffset) {
         OffsetHistory.Builder next = history.toBuilder().clearBasePending();
         if (getGeneration().isBefore(generation)) {
             next.addGenerations(FeedGeneration.newBuilder()
@@ -138,11 +139,11 @@ public record OffsetMap(OffsetHistory history) {
                     .setPreviousShift(history.getShift())
                     .setStoredEndOffset(storedEndOffset));
         }
-        if (entry.getRecoveryStepsCount() == 0 || !entry.getRecoverySteps(0).hasOffsetBase()) {
+        if (steps.isEmpty() || !steps.getFirst().hasOffsetBase()) {
             return new OffsetMap(next.setShift(generation.number() * LEGACY_SHIFT_PER_GENERATION)
                     .build());
         }
-        OffsetBase base = entry.getRecoverySteps(0).getOffsetBase();
+        OffsetBase base = steps.getFirst().getOffsetBase();
         if (base.getEarlierOffsetsAmbiguous()) {
             next.setForcedGeneration(generation.number());
         }

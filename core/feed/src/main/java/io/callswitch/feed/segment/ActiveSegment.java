@@ -1,7 +1,9 @@
 package io.callswitch.feed.segment;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.codec.WireRelatedCall;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.ClosedCalls;
 import io.callswitch.feed.proto.EventBlock;
@@ -10,7 +12,6 @@ import io.callswitch.feed.proto.LineageState;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.SegmentSummary;
 import io.callswitch.feed.segment.SegmentFile.StoredRecord;
-import io.callswitch.protocol.proto.RelatedCall;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -90,7 +91,7 @@ final class ActiveSegment implements Segment {
                 if (record.content().getBlock().getFirstOffset() != segment.lastOffset + 1) {
                     throw new CorruptSegmentException(firstOffset, position);
                 }
-                segment.indexBlock(position, record.toBatch());
+                segment.indexBlock(position, List.of(record.toBatch()));
                 position = record.endPosition();
             }
         } catch (CorruptSegmentException exception) {
@@ -113,17 +114,26 @@ final class ActiveSegment implements Segment {
         }
     }
 
-    void appendBlock(EventBatch events) {
-        EventBlock compressed = events.getCompressedBlock();
-        var block = compressed == null ? EventBlock.newBuilder().setEvents(events.getBlock()) : compressed.toBuilder();
-        block.setFirstOffset(lastOffset + 1).setEventCount(events.getEventCount());
-        indexBlock(file.appendRecord(SegmentRecord.newBuilder().setBlock(block)), events);
+    /** Appends {@code parts}, which are consecutive, as one block. */
+    void appendBlock(List<EventBatch> parts) {
+        ByteString events = ByteString.EMPTY;
+        int eventCount = 0;
+        for (EventBatch part : parts) {
+            events = events.concat(part.getBlock());
+            eventCount += part.getEventCount();
+        }
+        EventBlock compressed = parts.size() == 1 ? parts.getFirst().getCompressedBlock() : null;
+        var block = compressed == null ? EventBlock.newBuilder().setEvents(events) : compressed.toBuilder();
+        block.setFirstOffset(lastOffset + 1).setEventCount(eventCount);
+        indexBlock(file.appendRecord(SegmentRecord.newBuilder().setBlock(block)), parts);
         if (file.getSize() - syncedBytes >= MAX_SYNC_BYTES) {
             sync();
         }
     }
 
+    /** Makes the appended blocks readable. */
     void finishAppend() {
+        file.flush();
         if (file.getSize() - syncedBytes >= USUAL_SYNC_BYTES) {
             sync();
         }
@@ -229,25 +239,29 @@ final class ActiveSegment implements Segment {
         return lineage.captureEdges();
     }
 
-    private void addClosedCall(String callId) {
-        closedCalls.addCallKeys(EncodedCalls.toCallKey(callId)).addOffsets(lastOffset);
+    private void addClosedCall(long callKey) {
+        closedCalls.addCallKeys(callKey).addOffsets(lastOffset);
     }
 
-    private void indexBlock(long position, EventBatch events) {
-        int blockNumber = blockPositions.size();
+    private void indexBlock(long position, List<EventBatch> parts) {
         blockFirstOffsets.add(lastOffset + 1);
         blockPositions.add(position);
+        parts.forEach(this::indexEvents);
+    }
+
+    private void indexEvents(EventBatch events) {
+        int blockNumber = blockPositions.size() - 1;
         for (int index = 0; index < events.getEventCount(); index++) {
-            EventHeader event = EventHeader.parse(events.getEvent(index));
+            EventHeader event = events.readHeader(index);
             lastOffset++;
             lineage.applyEvent(event);
-            callIndex.addCall(event.callId(), blockNumber);
-            if (event.liveSequence() == 0) {
-                addClosedCall(event.callId());
+            callIndex.addCall(event.getCallIdHash(), blockNumber);
+            if (event.getLiveSequence() == 0) {
+                addClosedCall(event.getCallKey());
             } else if (event.isJoin()) {
-                for (RelatedCall source : event.sources()) {
-                    callIndex.addCall(source.getCallId(), blockNumber);
-                    addClosedCall(source.getCallId());
+                for (WireRelatedCall source : event.readSources()) {
+                    callIndex.addCall(EventHeader.hashCallId(source.getCallId()), blockNumber);
+                    addClosedCall(source.getCallKey());
                 }
             }
         }

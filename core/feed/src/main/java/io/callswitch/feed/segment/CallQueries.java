@@ -3,10 +3,11 @@ package io.callswitch.feed.segment;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.codec.WireRelatedCall;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
-import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.runtime.Messages;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +24,7 @@ public final class CallQueries {
 
     public JournalPage readJournal(String callId, long afterSequence, int maxEvents) {
         List<JournalPage.Entry> entries = new ArrayList<>();
+        byte[] encodedCallId = callId.getBytes(StandardCharsets.UTF_8);
         List<String> successors = List.of();
         boolean found = false;
         long byteCount = 0;
@@ -30,24 +32,26 @@ public final class CallQueries {
         for (BlockAddress address : findJournalBlocks(callId, afterSequence)) {
             EventBatch block = address.readBlock().sliceAfter(afterOffset);
             for (int index = 0; index < block.getEventCount(); index++) {
-                EventHeader header = EventHeader.parse(block.getEvent(index));
-                if (header.hasSource(callId)) {
-                    found = true;
-                    lastSequence = Math.max(lastSequence, getSourceSequence(header, callId));
-                    successors = header.targets().stream()
-                            .map(RelatedCall::getCallId)
-                            .toList();
+                EventHeader header = block.readHeader(index);
+                for (WireRelatedCall source : header.readSources()) {
+                    if (source.getCallId().equals(callId)) {
+                        found = true;
+                        lastSequence = Math.max(lastSequence, source.getLastSequence());
+                        successors = header.readTargets().stream()
+                                .map(WireRelatedCall::getCallId)
+                                .toList();
+                    }
                 }
-                if (!header.callId().equals(callId)) {
+                if (!header.hasCallId(encodedCallId)) {
                     continue;
                 }
                 found = true;
-                if (header.sequence() > afterSequence) {
+                if (header.getSequence() > afterSequence) {
                     if (entries.size() == maxEvents || byteCount >= JournalPage.MAX_BYTES) {
                         return new JournalPage(
                                 List.copyOf(entries), true, lastSequence - afterSequence > entries.size(), List.of());
                     }
-                    lastSequence = header.sequence();
+                    lastSequence = header.getSequence();
                     byteCount += block.getEvent(index).size();
                     entries.add(new JournalPage.Entry(
                             block.getFirstOffset() + index, Messages.copyField(block.getEvent(index))));
@@ -58,14 +62,6 @@ public final class CallQueries {
             throw new ProblemException(ErrorCode.CALL_NOT_FOUND, "The feed retains no event of call '" + callId + "'");
         }
         return new JournalPage(List.copyOf(entries), false, lastSequence - afterSequence > entries.size(), successors);
-    }
-
-    private static long getSourceSequence(EventHeader header, String callId) {
-        return header.sources().stream()
-                .filter(source -> source.getCallId().equals(callId))
-                .findFirst()
-                .orElseThrow()
-                .getLastSequence();
     }
 
     /** Returns the call's blocks, oldest first, from one that begins at or before the first requested sequence. */
@@ -96,11 +92,17 @@ public final class CallQueries {
 
     /** Returns true only if no earlier block holds an event of the call after {@code afterSequence}. */
     private static boolean canStartAt(BlockAddress address, String callId, long afterSequence) {
-        return address.readBlock().getEvents().stream()
-                .map(EventHeader::parse)
-                .anyMatch(header -> header.callId().equals(callId)
-                        && !header.isResynchronization()
-                        && header.sequence() - 1 <= afterSequence);
+        byte[] encodedCallId = callId.getBytes(StandardCharsets.UTF_8);
+        EventBatch block = address.readBlock();
+        for (int index = 0; index < block.getEventCount(); index++) {
+            EventHeader header = block.readHeader(index);
+            if (header.hasCallId(encodedCallId)
+                    && !header.isResynchronization()
+                    && header.getSequence() - 1 <= afterSequence) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private record BlockAddress(Segment segment, int blockNumber) {

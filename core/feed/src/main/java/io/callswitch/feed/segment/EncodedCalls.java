@@ -4,11 +4,11 @@ import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.StoredCalls;
-import io.callswitch.protocol.CallIds;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
@@ -18,23 +18,10 @@ import java.util.function.Consumer;
 /** The live calls after a prefix of the feed, oldest first. */
 final class EncodedCalls {
     private static final int FORMAT_VERSION = 2;
-    private static final int CALL_NUMBER_BITS = 46;
+
     private static final int RECORD_BYTES = 160 << 10;
 
     private final Long2ObjectLinkedOpenHashMap<EncodedCall> callsByKey = new Long2ObjectLinkedOpenHashMap<>();
-
-    static boolean hasCallKey(String id) {
-        return CallIds.isCallId(id) && CallIds.parseCallNumber(id) >>> CALL_NUMBER_BITS == 0;
-    }
-
-    /** Returns the shard and number of a call in one value. Part of the file format. */
-    static long toCallKey(String callId) {
-        long callNumber = CallIds.parseCallNumber(callId);
-        if (callNumber >>> CALL_NUMBER_BITS != 0) {
-            throw new IllegalStateException("A stored event has the invalid call id '" + callId + "'");
-        }
-        return ((long) CallIds.parseShard(callId) << CALL_NUMBER_BITS) | callNumber;
-    }
 
     /** Passes each record that {@link #writeCalls} wrote to {@code consumer}. */
     static void readRecords(SegmentFile file, Consumer<StoredCalls> consumer) {
@@ -62,19 +49,19 @@ final class EncodedCalls {
      */
     void applyEvents(EventBatch batch, Long2LongMap closingOffsets) {
         for (int index = 0; index < batch.getEventCount(); index++) {
-            EventHeader header = EventHeader.parse(batch.getEvent(index));
-            long callKey = toCallKey(header.callId());
+            EventHeader header = batch.readHeader(index);
+            long callKey = header.getCallKey();
             if (batch.getFirstOffset() + index <= closingOffsets.get(callKey)) {
                 continue;
             }
             // A resynchronization has sequence 0.
-            if (header.sequence() <= 1) {
+            if (header.getSequence() <= 1) {
                 callsByKey.put(callKey, new EncodedCall());
             }
             EncodedCall call = callsByKey.get(callKey);
             // A call is unknown after its first event only if that event was lost on every replica.
             if (call != null) {
-                call.applyEvent(toCallNumber(callKey), batch.wrapEvent(index, WireEvent.LAST_FIELD));
+                call.applyEvent(CallKeys.toCallNumber(callKey), batch.wrapEvent(index, WireEvent.LAST_FIELD));
             }
         }
     }
@@ -90,10 +77,10 @@ final class EncodedCalls {
             long callKey = entry.getLongKey();
             if ((agentBits.length == 0 || call.mayHaveKey(agentBits))
                     && (queueBits.length == 0 || call.mayHaveKey(queueBits))
-                    && (filter.getCallIdsCount() == 0 || descendants.ofCallIds().contains(toCallId(callKey)))
+                    && (filter.getCallIdsCount() == 0 || descendants.ofCallIds().contains(CallKeys.toCallId(callKey)))
                     && (interactionBits.length == 0
                             || call.mayHaveKey(interactionBits)
-                            || descendants.ofInteractionIds().contains(toCallId(callKey)))) {
+                            || descendants.ofInteractionIds().contains(CallKeys.toCallId(callKey)))) {
                 candidates.add(call.captureCall());
             }
         });
@@ -128,14 +115,6 @@ final class EncodedCalls {
     private static void writeRecord(SegmentFile file, StoredCalls.Builder stored) {
         file.appendRecord(SegmentRecord.newBuilder().setCalls(stored.setFormatVersion(FORMAT_VERSION)));
         file.sync();
-    }
-
-    static String toCallId(long callKey) {
-        return CallIds.formatCallId((int) (callKey >>> CALL_NUMBER_BITS), toCallNumber(callKey));
-    }
-
-    private static long toCallNumber(long callKey) {
-        return callKey & ((1L << CALL_NUMBER_BITS) - 1);
     }
 
     private static long[] selectKeyBits(List<String> keys) {

@@ -1,17 +1,18 @@
 package io.callswitch.feed.segment;
 
 import io.callswitch.feed.Descendants;
+import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.codec.WireRelatedCall;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LineageState;
 import io.callswitch.feed.proto.LineageState.Edge;
-import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.RelatedCall;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -21,7 +22,7 @@ final class Lineage {
 
     private final LineageState packedEdges;
     private final List<Edge> edges;
-    private final Set<String> liveTargetCallIds;
+    private final LongSet liveTargetKeys = new LongOpenHashSet();
 
     Lineage() {
         this(LineageState.getDefaultInstance());
@@ -30,7 +31,7 @@ final class Lineage {
     private Lineage(LineageState state) {
         packedEdges = state.toBuilder().clearEdges().clearLiveTargetCallIds().build();
         edges = new ArrayList<>(state.getEdgesList());
-        liveTargetCallIds = new LinkedHashSet<>(state.getLiveTargetCallIdsList());
+        state.getLiveTargetCallIdsList().forEach(callId -> liveTargetKeys.add(CallKeys.toCallKey(callId)));
     }
 
     static Lineage restoreLineage(Checkpoint checkpoint) {
@@ -60,17 +61,17 @@ final class Lineage {
     }
 
     void applyEvent(EventHeader event) {
-        if (event.typeNumber() == EventType.CALL_ENDED_VALUE) {
-            liveTargetCallIds.remove(event.callId());
+        if (event.isEnd()) {
+            liveTargetKeys.remove(event.getCallKey());
         } else if (event.isJoin() || event.isSplit()) {
             var edge = Edge.newBuilder();
-            for (RelatedCall source : event.sources()) {
+            for (WireRelatedCall source : event.readSources()) {
                 edge.addSourceCallIds(source.getCallId()).addSourceInteractionIds(source.getInteractionId());
-                liveTargetCallIds.remove(source.getCallId());
+                liveTargetKeys.remove(source.getCallKey());
             }
-            for (RelatedCall target : event.targets()) {
+            for (WireRelatedCall target : event.readTargets()) {
                 edge.addTargetCallIds(target.getCallId());
-                liveTargetCallIds.add(target.getCallId());
+                liveTargetKeys.add(target.getCallKey());
             }
             edges.add(edge.build());
         }
@@ -82,6 +83,11 @@ final class Lineage {
 
     /** Returns the first record of the segment at {@code firstOffset}, with only the edges that lead to a live call. */
     Checkpoint createCheckpoint(long firstOffset) {
+        List<String> liveTargetCallIds = liveTargetKeys
+                .longStream()
+                .sorted()
+                .mapToObj(CallKeys::toCallId)
+                .toList();
         return Checkpoint.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setFirstOffset(firstOffset)

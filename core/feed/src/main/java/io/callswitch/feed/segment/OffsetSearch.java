@@ -87,19 +87,20 @@ public final class OffsetSearch {
 
     private void collectOffsets(EventBatch block) {
         for (int index = 0; index < block.getEventCount(); index++) {
-            EventHeader header = EventHeader.parse(block.getEvent(index));
-            Long throughSequence = sequences.get(header.callId());
+            EventHeader header = block.readHeader(index);
+            Long throughSequence = sequences.get(header.getCallId());
             if (throughSequence == null) {
                 continue;
             }
-            lastSequences.merge(header.callId(), Math.max(header.sequence(), header.liveSequence()), Math::max);
-            if (header.sequence() <= throughSequence) {
+            lastSequences.merge(
+                    header.getCallId(), Math.max(header.getSequence(), header.getLiveSequence()), Math::max);
+            if (header.getSequence() <= throughSequence) {
                 if (eventFilter.test(block.getEvent(index))) {
                     offsets.add(block.getFirstOffset() + index);
                 }
             } else if (throughSequence > 0) {
                 // Sequence 0 acknowledges a resynchronization, which may follow any event.
-                sequences.remove(header.callId());
+                sequences.remove(header.getCallId());
             }
         }
         if (offsets.size() > maxOffsets) {

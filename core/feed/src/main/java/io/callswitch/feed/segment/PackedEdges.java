@@ -2,6 +2,7 @@ package io.callswitch.feed.segment;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.proto.LineageState;
 import io.callswitch.feed.proto.LineageState.Edge;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -31,9 +32,9 @@ final class PackedEdges {
     static LineageState.Builder packRequiredEdges(LineageState state, Collection<String> liveCallIds) {
         LineageState.Builder unpacked = LineageState.newBuilder();
         for (Edge edge : state.getEdgesList()) {
-            addPair(unpacked, edge.getSourceCallIdsList(), EncodedCalls::toCallKey);
+            addPair(unpacked, edge.getSourceCallIdsList(), CallKeys::toCallKey);
             addPair(unpacked, edge.getSourceInteractionIdsList(), PackedEdges::hashInteractionId);
-            addPair(unpacked, edge.getTargetCallIdsList(), EncodedCalls::toCallKey);
+            addPair(unpacked, edge.getTargetCallIdsList(), CallKeys::toCallKey);
         }
         LineageState later = unpacked.build();
         LongSet requiredKeys = toCallKeys(liveCallIds);
@@ -61,7 +62,7 @@ final class PackedEdges {
             }
         }
         Set<String> successorIds = new LinkedHashSet<>();
-        callKeys.forEach(callKey -> successorIds.add(EncodedCalls.toCallId(callKey)));
+        callKeys.forEach(callKey -> successorIds.add(CallKeys.toCallId(callKey)));
         return successorIds;
     }
 
@@ -99,7 +100,7 @@ final class PackedEdges {
 
     private static LongSet toCallKeys(Collection<String> callIds) {
         return LongOpenHashSet.toSet(
-                callIds.stream().filter(EncodedCalls::hasCallKey).mapToLong(EncodedCalls::toCallKey));
+                callIds.stream().filter(CallKeys::hasCallKey).mapToLong(CallKeys::toCallKey));
     }
 
     /** Part of the file format. */

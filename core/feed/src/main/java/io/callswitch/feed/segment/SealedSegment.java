@@ -1,6 +1,7 @@
 package io.callswitch.feed.segment;
 
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.ClosedCalls;
 import io.callswitch.feed.proto.IndexPage;
 import io.callswitch.feed.proto.LineageState;
@@ -79,7 +80,7 @@ final class SealedSegment implements Segment {
     public IntSortedSet findBlocks(Collection<String> callIds, int firstBlockNumber) {
         IntSortedSet blockNumbers = new IntAVLTreeSet();
         try (SegmentFile file = directory.openSegment(firstOffset)) {
-            callIds.forEach(callId -> collectBlocks(file, CallIndex.hashCallId(callId), blockNumbers));
+            callIds.forEach(callId -> collectBlocks(file, EventHeader.hashCallId(callId), blockNumbers));
         }
         return blockNumbers.tailSet(firstBlockNumber);
     }

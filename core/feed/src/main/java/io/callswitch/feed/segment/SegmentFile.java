@@ -2,11 +2,12 @@ package io.callswitch.feed.segment;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.feed.EventBatch;
-import io.callswitch.feed.codec.BlockRuns;
+import io.callswitch.feed.codec.ReleasedEvents;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Messages;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
@@ -19,13 +20,19 @@ final class SegmentFile implements AutoCloseable {
     private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
+    /** A write costs far less per byte at this size than at the size of a block; see journal/feed-storage.md. */
+    private static final int WRITE_BYTES = 1 << 20;
+
     private final DiskFile file;
     private final long firstOffset;
     private long size;
 
     // Reused by each append.
     private byte[] contentBuffer = {};
-    private byte[] recordBuffer = {};
+    private byte[] writeBuffer = {};
+
+    /** The size of the records in {@code writeBuffer}, which end the file. */
+    private int unwrittenBytes;
 
     SegmentFile(DiskFile file, long firstOffset) {
         this.file = file;
@@ -37,25 +44,43 @@ final class SegmentFile implements AutoCloseable {
         return size;
     }
 
-    /** Appends a record and returns its position. */
+    /** Appends a record and returns its position. It can be read only after {@link #flush} or {@link #sync}. */
     long appendRecord(SegmentRecord.Builder record) {
         SegmentRecord content = record.build();
         int contentBytes = content.getSerializedSize();
-        if (contentBuffer.length < contentBytes) {
-            contentBuffer = new byte[contentBytes];
-            recordBuffer = new byte[HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(contentBytes)];
-        }
+        contentBuffer = ByteArrays.grow(contentBuffer, contentBytes, 0);
         Messages.putMessage(ByteBuffer.wrap(contentBuffer), content);
-        int compressedBytes = LZ4.fastCompressor().compress(contentBuffer, 0, contentBytes, recordBuffer, HEADER_BYTES);
-        ByteBuffer buffer = ByteBuffer.wrap(recordBuffer, 0, HEADER_BYTES + compressedBytes);
-        buffer.putInt(Integer.BYTES, compressedBytes).putInt(2 * Integer.BYTES, contentBytes);
-        buffer.putInt(0, computeChecksum(size, recordBuffer, buffer.limit()));
-        return appendBytes(buffer);
+        int blockStart = unwrittenBytes + HEADER_BYTES;
+        writeBuffer = ByteArrays.grow(
+                writeBuffer, blockStart + LZ4.fastCompressor().maxCompressedLength(contentBytes), unwrittenBytes);
+        int compressedBytes = LZ4.fastCompressor().compress(contentBuffer, 0, contentBytes, writeBuffer, blockStart);
+        int recordBytes = HEADER_BYTES + compressedBytes;
+        long position = size;
+        ByteBuffer header = ByteBuffer.wrap(writeBuffer).slice(unwrittenBytes, HEADER_BYTES);
+        header.putInt(Integer.BYTES, compressedBytes).putInt(2 * Integer.BYTES, contentBytes);
+        header.putInt(0, computeChecksum(position, writeBuffer, unwrittenBytes, recordBytes));
+        size += recordBytes;
+        unwrittenBytes += recordBytes;
+        if (unwrittenBytes >= WRITE_BYTES) {
+            flush();
+        }
+        return position;
+    }
+
+    /** Writes the appended records. */
+    void flush() {
+        if (unwrittenBytes > 0) {
+            file.write(size - unwrittenBytes, ByteBuffer.wrap(writeBuffer, 0, unwrittenBytes));
+            unwrittenBytes = 0;
+        }
     }
 
     /** Appends the last record of the file, followed by its position. */
     void appendTrailer(SegmentRecord.Builder record) {
-        appendBytes(ByteBuffer.allocate(Long.BYTES).putLong(0, appendRecord(record)));
+        long position = appendRecord(record);
+        flush();
+        file.write(size, ByteBuffer.allocate(Long.BYTES).putLong(0, position));
+        size += Long.BYTES;
     }
 
     SegmentRecord readTrailer() {
@@ -75,7 +100,7 @@ final class SegmentFile implements AutoCloseable {
     byte[] readEncodedRecord(long position) {
         byte[] encoded = readBytes(position, readRecordSize(position));
         if (encoded.length == HEADER_BYTES
-                || ByteBuffer.wrap(encoded).getInt(0) != computeChecksum(position, encoded, encoded.length)) {
+                || ByteBuffer.wrap(encoded).getInt(0) != computeChecksum(position, encoded, 0, encoded.length)) {
             throw new CorruptSegmentException(firstOffset, position);
         }
         return encoded;
@@ -101,19 +126,13 @@ final class SegmentFile implements AutoCloseable {
     }
 
     void sync() {
+        flush();
         file.sync();
     }
 
     @Override
     public void close() {
         file.close();
-    }
-
-    private long appendBytes(ByteBuffer buffer) {
-        long position = size;
-        size += buffer.remaining();
-        file.write(position, buffer);
-        return position;
     }
 
     byte[] readBytes(long position, long byteCount) {
@@ -125,20 +144,23 @@ final class SegmentFile implements AutoCloseable {
         return content;
     }
 
-    private int computeChecksum(long position, byte[] encoded, int byteCount) {
+    private int computeChecksum(long position, byte[] array, int start, int byteCount) {
         var checksum = new CRC32C();
         checksum.update(ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(firstOffset)
                 .putLong(position)
                 .flip());
-        checksum.update(encoded, Integer.BYTES, byteCount - Integer.BYTES);
+        checksum.update(array, start + Integer.BYTES, byteCount - Integer.BYTES);
         return (int) checksum.getValue();
     }
 
     record StoredRecord(SegmentRecord content, long endPosition) {
         EventBatch toBatch() {
             EventBlock block = content.getBlock();
-            return new EventBatch(block.getFirstOffset(), block.getEventCount(), BlockRuns.decodeBlock(block));
+            return new EventBatch(
+                    block.getFirstOffset(),
+                    block.getEventCount(),
+                    block.getRunsCount() == 0 ? block.getEvents().toByteArray() : ReleasedEvents.decodeBlock(block));
         }
     }
 }

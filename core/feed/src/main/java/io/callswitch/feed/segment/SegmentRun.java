@@ -129,7 +129,7 @@ final class SegmentRun {
     }
 
     void appendBlock(List<EventBatch> parts) {
-        getActive().appendBlock(EventBatch.concatenateBatches(getLastOffset() + 1, parts));
+        getActive().appendBlock(parts);
         if (getLastOffset() + 1 == detachedOffset) {
             getActive().seal();
             active = recover(Long.MAX_VALUE);

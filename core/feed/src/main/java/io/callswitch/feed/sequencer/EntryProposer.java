@@ -2,36 +2,26 @@ package io.callswitch.feed.sequencer;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.FeedSettings;
-import io.callswitch.feed.codec.FeedEntries;
-import io.callswitch.feed.proto.FeedEntry;
+import io.callswitch.feed.codec.FeedEntryBuilder;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.Retention;
-import io.callswitch.protocol.PublicationBuilder;
-import io.callswitch.protocol.PublishedEntry;
+import io.callswitch.protocol.PublicationReader;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Packs what the leader of one term receives in a cycle into one entry. */
+/** Packs what the leader of one term receives in a round into one entry, or into several if it exceeds their size. */
 public final class EntryProposer {
     private static final int MAX_ENTRY_BYTES = 192 << 10;
     private static final int MAX_QUEUED_BYTES = 32 << 20;
-    private static final int MAX_COMPRESSING_ENTRIES = 32;
-
-    /** At a high rate, input waits this long for more, because each entry costs wake-ups, a sync and socket writes. */
-    private static final long COMPRESSION_INTERVAL_MICROS = 2_000;
-
     private static final long RATE_WINDOW_MICROS = 100_000;
-
     private static final long MICROS_PER_SECOND = 1_000_000;
 
     private final Scheduler scheduler;
@@ -42,20 +32,23 @@ public final class EntryProposer {
     private final Worker compressor;
     private final BooleanSupplier canStoreEvents;
     private final CycleEndTask proposal;
-    private final ArrayDeque<PublishedEntry> shardEntries = new ArrayDeque<>();
-    private final PublicationBuilder publication = new PublicationBuilder();
-    private final ArrayDeque<OperationBatch> operationBatches = new ArrayDeque<>();
+    private final RoundGatherer gatherer;
+    private final FeedEntryBuilder openEntry;
     private final Map<String, BatchIdentity> lastBatchesByNode = new HashMap<>();
-    private final Set<RecoveryStep> recoverySteps = new LinkedHashSet<>();
+
+    /** The closed entries that wait for room in the log or the event store. */
     private final ArrayDeque<ByteString> payloads = new ArrayDeque<>();
-    private final ArrayDeque<CompressedEntry> unappliedEntries = new ArrayDeque<>();
-    private @Nullable Retention retention;
+
+    /** The payload and the plain events of each unapplied entry that was compressed here. */
+    private final ArrayDeque<Map.Entry<ByteString, byte[]>> compressedEntries = new ArrayDeque<>();
+
+    /** The size of the entries that are closed and not proposed. */
     private long queuedBytes;
+
     private long windowStartMicros;
     private long windowBytes;
     private boolean rateHigh;
     private int compressingCount;
-    private Scheduler.@Nullable Timer compressionDelay;
 
     public EntryProposer(
             Scheduler scheduler,
@@ -73,6 +66,8 @@ public final class EntryProposer {
         term = log.getTerm();
         windowStartMicros = scheduler.getMonotonicMicros();
         proposal = new CycleEndTask(scheduler, this::proposeEntries);
+        gatherer = new RoundGatherer(scheduler, /* roundMicros= */ 0, proposal::requestRun);
+        openEntry = new FeedEntryBuilder(settings.maxHoldbackBytes());
     }
 
     /** Returns whether the caller must drop its input, which the sender then resends. */
@@ -80,9 +75,14 @@ public final class EntryProposer {
         return queuedBytes >= MAX_QUEUED_BYTES;
     }
 
-    public void addShardEntry(PublishedEntry entry) {
-        shardEntries.add(entry);
-        queuedBytes += entry.events().size();
+    /** Copies the current entry of {@code entry}. {@link #finishPublication} must follow the last one of a message. */
+    public void addShardEntry(PublicationReader entry) {
+        closeEntryIfFull();
+        openEntry.addShardEntry(entry);
+    }
+
+    public void finishPublication(String senderId) {
+        gatherer.onPublication(senderId);
         proposal.requestRun();
     }
 
@@ -90,118 +90,99 @@ public final class EntryProposer {
     public void addOperations(OperationBatch batch) {
         var identity = new BatchIdentity(batch.getBatchId(), batch.getPreviousBatchCount());
         if (!identity.equals(lastBatchesByNode.put(batch.getNodeId(), identity))) {
-            operationBatches.add(batch);
-            queuedBytes += batch.getSerializedSize();
+            closeEntryIfFull();
+            openEntry.addOperations(batch);
             proposal.requestRun();
         }
     }
 
-    public void setRetention(Retention nextRetention) {
-        retention = nextRetention;
+    public void setRetention(Retention retention) {
+        openEntry.setRetention(retention);
         proposal.requestRun();
     }
 
     public void addRecoveryStep(RecoveryStep.Builder step) {
-        recoverySteps.add(step.build());
+        openEntry.addRecoveryStep(step.build());
         proposal.requestRun();
     }
 
     /** Proposes the input that waited for room in the log or the event store. */
     public void resumeProposals() {
-        if (!payloads.isEmpty() || hasInput()) {
+        if (!payloads.isEmpty() || !openEntry.isEmpty()) {
             proposal.requestRun();
         }
     }
 
     /** Returns the plain events of the {@code payload} that is being applied, or null if it was not compressed here. */
-    public @Nullable ByteString takePlainEvents(ByteString payload) {
-        CompressedEntry oldest = unappliedEntries.peek();
-        return oldest != null && oldest.payload().equals(payload)
-                ? unappliedEntries.remove().plainEvents()
+    public byte @Nullable [] takePlainEvents(ByteString payload) {
+        return !compressedEntries.isEmpty()
+                        && compressedEntries.element().getKey().equals(payload)
+                ? compressedEntries.remove().getValue()
                 : null;
     }
 
-    private boolean hasInput() {
-        return !shardEntries.isEmpty() || !operationBatches.isEmpty() || retention != null || !recoverySteps.isEmpty();
-    }
-
     private void proposeEntries() {
-        while ((!payloads.isEmpty() || canTakeEntry())
+        // Input that arrives during a compression waits for its end, unless it fills an entry.
+        while ((!payloads.isEmpty() || (compressingCount == 0 && !openEntry.isEmpty() && gatherer.isEntryDue()))
                 && log.getTerm() == term
                 && log.canPropose()
                 && canStoreEvents.getAsBoolean()) {
-            if (!payloads.isEmpty()) {
-                log.propose(payloads.remove());
-            } else if (isRateHigh() || compressingCount > 0) {
-                compressEntry(takeEntry().build());
+            if (payloads.isEmpty()) {
+                gatherer.onEntryClosed();
+                closeEntry();
             } else {
-                log.propose(FeedEntries.encodeEntry(takeEntry()));
+                queuedBytes -= payloads.element().size();
+                log.propose(payloads.remove());
             }
         }
     }
 
-    /** Input that arrives during a compression waits for its end and for the interval, unless it fills an entry. */
-    private boolean canTakeEntry() {
-        return (compressingCount == 0 && compressionDelay == null)
-                ? hasInput()
-                : compressingCount < MAX_COMPRESSING_ENTRIES && queuedBytes >= MAX_ENTRY_BYTES;
+    private void closeEntryIfFull() {
+        if (openEntry.getByteCount() >= MAX_ENTRY_BYTES) {
+            closeEntry();
+        }
     }
 
-    private void compressEntry(FeedEntry entry) {
-        compressingCount++;
-        if (compressionDelay != null) {
-            compressionDelay.cancel();
+    private void closeEntry() {
+        long nowMicros = scheduler.getMonotonicMicros();
+        int plainBytes = openEntry.getByteCount();
+        if (isRateHigh(nowMicros) || compressingCount > 0) {
+            byte[] plainEvents = openEntry.takeEvents();
+            compressEntry(openEntry.takePayload(nowMicros + clockOffsetMicros), plainEvents);
+        } else {
+            queuePayload(openEntry.takePayload(nowMicros + clockOffsetMicros));
         }
-        compressionDelay = scheduler.schedule(COMPRESSION_INTERVAL_MICROS, () -> {
-            compressionDelay = null;
-            resumeProposals();
-        });
-        compressor.submit(() -> FeedEntries.encodeCompressed(entry), payload -> {
+        windowBytes += plainBytes;
+    }
+
+    private void compressEntry(ByteString payloadWithoutEvents, byte[] plainEvents) {
+        int plainBytes = payloadWithoutEvents.size() + plainEvents.length;
+        compressingCount++;
+        queuedBytes += plainBytes;
+        compressor.submit(() -> FeedEntryBuilder.appendCompressedEvents(payloadWithoutEvents, plainEvents), payload -> {
             compressingCount--;
-            payloads.add(payload);
-            unappliedEntries.add(
-                    new CompressedEntry(payload, entry.getPublication().getEvents()));
+            queuedBytes -= plainBytes;
+            queuePayload(payload);
+            compressedEntries.add(Map.entry(payload, plainEvents));
             proposal.requestRun();
         });
     }
 
-    private FeedEntry.Builder takeEntry() {
-        var entry = FeedEntry.newBuilder()
-                .setTimeMicros(scheduler.getMonotonicMicros() + clockOffsetMicros)
-                .setMaxHoldbackBytes(settings.maxHoldbackBytes());
-        long entryBytes = 0;
-        while (entryBytes < MAX_ENTRY_BYTES && !operationBatches.isEmpty()) {
-            entryBytes += operationBatches.element().getSerializedSize();
-            entry.addOperationBatches(operationBatches.remove());
-        }
-        while (entryBytes < MAX_ENTRY_BYTES && !shardEntries.isEmpty()) {
-            entryBytes += shardEntries.element().events().size();
-            publication.addEntry(shardEntries.remove());
-        }
-        entry.setPublication(publication.takePublication());
-        queuedBytes -= entryBytes;
-        entry.addAllRecoverySteps(recoverySteps);
-        recoverySteps.clear();
-        if (retention != null) {
-            entry.setRetention(retention);
-            retention = null;
-        }
-        windowBytes += entryBytes;
-        return entry;
+    private void queuePayload(ByteString payload) {
+        payloads.add(payload);
+        queuedBytes += payload.size();
     }
 
     /** Returns whether the rate of the last complete window calls for compression. */
-    private boolean isRateHigh() {
-        long elapsedMicros = scheduler.getMonotonicMicros() - windowStartMicros;
+    private boolean isRateHigh(long nowMicros) {
+        long elapsedMicros = nowMicros - windowStartMicros;
         if (elapsedMicros >= RATE_WINDOW_MICROS) {
             rateHigh = windowBytes * MICROS_PER_SECOND / elapsedMicros > settings.maxPlainBytesPerSecond();
-            windowStartMicros += elapsedMicros;
+            windowStartMicros = nowMicros;
             windowBytes = 0;
         }
         return rateHigh;
     }
-
-    private record CompressedEntry(ByteString payload, ByteString plainEvents) {}
 
     private record BatchIdentity(long batchId, long previousBatchCount) {}
 }

@@ -2,11 +2,9 @@ package io.callswitch.feed.sequencer;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.codec.ReleasedEvents;
+import io.callswitch.feed.codec.WireRelatedCall;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.EventBlockBuilder;
-import io.callswitch.protocol.proto.Event;
-import io.callswitch.protocol.proto.RelatedCall;
-import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -58,7 +56,7 @@ final class HoldbackQueue {
     HoldbackQueue(Collection<ByteString> heldEvents, IntToLongFunction lastIndexOfShard, LostSources lostSources) {
         this.lastIndexOfShard = lastIndexOfShard;
         this.lostSources = lostSources;
-        heldEvents.forEach(event -> holdEvent(EventHeader.parse(event), event));
+        heldEvents.forEach(this::holdEvent);
     }
 
     boolean holdsCallOfShard(int shard) {
@@ -66,21 +64,24 @@ final class HoldbackQueue {
     }
 
     boolean mustHold(EventHeader header) {
-        return heldCalls.containsKey(header.callId()) || hasUnreleasedSource(header);
+        return (!heldCalls.isEmpty() && heldCalls.containsKey(header.getCallId())) || hasUnreleasedSource(header);
     }
 
-    /** Holds an event, or appends it to {@code released}. */
-    void addEvent(ByteString event, EventBlockBuilder released) {
-        EventHeader header = EventHeader.parse(event);
+    /** Returns true if the caller must release the event now, and holds a copy of it otherwise. */
+    boolean admitEvent(EventHeader header) {
         if (mustHold(header)) {
-            holdEvent(header, event);
-        } else {
-            releaseEvent(header, event, released);
+            holdEvent(header.getEvent());
+            return false;
         }
+        recordMovedLegs(header);
+        return true;
     }
 
     /** Appends to {@code released} the events that waited for {@code shard} to be taken through {@code index}. */
-    void onEntryTaken(int shard, long index, EventBlockBuilder released) {
+    void onEntryTaken(int shard, long index, ReleasedEvents released) {
+        if (heldCalls.isEmpty()) {
+            return;
+        }
         TreeSet<IndexWait> waits = indexWaitsByShard.get(shard);
         while (waits != null && !waits.isEmpty() && waits.first().index() <= index) {
             callsToRecheck.add(waits.removeFirst().joinTargetId());
@@ -89,7 +90,7 @@ final class HoldbackQueue {
     }
 
     /** Appends to {@code released} the events that no longer wait, after a truncation. */
-    void recheckJoins(EventBlockBuilder released) {
+    void recheckJoins(ReleasedEvents released) {
         callsToRecheck.addAll(new TreeSet<>(heldCalls.keySet()));
         recheckCalls(released);
     }
@@ -105,8 +106,8 @@ final class HoldbackQueue {
 
     private boolean hasUnreleasedSource(EventHeader header) {
         if (header.isJoin()) {
-            for (RelatedCall source : header.sources()) {
-                if (heldCalls.containsKey(source.getCallId())
+            for (WireRelatedCall source : header.readSources()) {
+                if ((!heldCalls.isEmpty() && heldCalls.containsKey(source.getCallId()))
                         || (!isTaken(source) && !lostSources.isTruncated(source.getCallId()))) {
                     return true;
                 }
@@ -115,19 +116,20 @@ final class HoldbackQueue {
         return false;
     }
 
-    private boolean isTaken(RelatedCall source) {
-        return lastIndexOfShard.applyAsLong(CallIds.parseShard(source.getCallId())) >= source.getLastEventIndex();
+    private boolean isTaken(WireRelatedCall source) {
+        return lastIndexOfShard.applyAsLong(source.getShard()) >= source.getLastEventIndex();
     }
 
-    private void holdEvent(EventHeader header, ByteString event) {
-        var heldEvent = new HeldEvent(arrivalCount++, header, Messages.copyField(event));
-        heldEventsByArrival.put(heldEvent.arrivalNumber(), heldEvent.event());
+    private void holdEvent(ByteString event) {
+        EventHeader header = EventHeader.copyEvent(event);
+        var heldEvent = new HeldEvent(arrivalCount++, header);
+        heldEventsByArrival.put(heldEvent.arrivalNumber(), header.getEvent());
         heldBytes += event.size();
-        getOrAddCall(header.callId()).events.add(heldEvent);
+        getOrAddCall(header.getCallId()).events.add(heldEvent);
         if (header.isJoin()) {
-            header.sources().forEach(source -> addWait(source, header.callId()));
+            header.readSources().forEach(source -> addWait(source, header.getCallId()));
         } else if (header.isSplit()) {
-            header.targets().forEach(target -> getOrAddCall(target.getCallId()).awaitsSplit = true);
+            header.readTargets().forEach(target -> getOrAddCall(target.getCallId()).awaitsSplit = true);
         }
     }
 
@@ -138,7 +140,7 @@ final class HoldbackQueue {
         });
     }
 
-    private void addWait(RelatedCall source, String joinTargetId) {
+    private void addWait(WireRelatedCall source, String joinTargetId) {
         joinTargetsBySource
                 .computeIfAbsent(source.getCallId(), _ -> new TreeSet<>())
                 .add(joinTargetId);
@@ -147,7 +149,7 @@ final class HoldbackQueue {
         }
     }
 
-    private void removeWait(RelatedCall source, String joinTargetId) {
+    private void removeWait(WireRelatedCall source, String joinTargetId) {
         joinTargetsBySource.computeIfPresent(source.getCallId(), (_, targetIds) -> {
             targetIds.remove(joinTargetId);
             return targetIds.isEmpty() ? null : targetIds;
@@ -155,12 +157,11 @@ final class HoldbackQueue {
         getIndexWaits(source).remove(new IndexWait(source.getLastEventIndex(), joinTargetId));
     }
 
-    private SortedSet<IndexWait> getIndexWaits(RelatedCall source) {
-        return indexWaitsByShard.computeIfAbsent(
-                CallIds.parseShard(source.getCallId()), _ -> new TreeSet<>(IndexWait.ORDER));
+    private SortedSet<IndexWait> getIndexWaits(WireRelatedCall source) {
+        return indexWaitsByShard.computeIfAbsent(source.getShard(), _ -> new TreeSet<>(IndexWait.ORDER));
     }
 
-    private void recheckCalls(EventBlockBuilder released) {
+    private void recheckCalls(ReleasedEvents released) {
         while (!callsToRecheck.isEmpty()) {
             releaseHeldEvents(callsToRecheck.remove(), released);
         }
@@ -171,7 +172,7 @@ final class HoldbackQueue {
         }
     }
 
-    private void releaseHeldEvents(String callId, EventBlockBuilder released) {
+    private void releaseHeldEvents(String callId, ReleasedEvents released) {
         HeldCall call = heldCalls.get(callId);
         if (call == null || call.awaitsSplit) {
             return;
@@ -190,32 +191,31 @@ final class HoldbackQueue {
         }
     }
 
-    private void releaseHeldEvent(HeldEvent heldEvent, EventBlockBuilder released) {
+    private void releaseHeldEvent(HeldEvent heldEvent, ReleasedEvents released) {
         EventHeader header = heldEvent.header();
         heldEventsByArrival.remove(heldEvent.arrivalNumber());
-        heldBytes -= heldEvent.event().size();
-        releaseEvent(header, heldEvent.event(), released);
+        heldBytes -= header.getEvent().size();
+        released.addHeldEvent(header.getEvent());
+        recordMovedLegs(header);
         if (header.isJoin()) {
-            header.sources().forEach(source -> removeWait(source, header.callId()));
+            header.readSources().forEach(source -> removeWait(source, header.getCallId()));
         } else if (header.isSplit()) {
-            for (RelatedCall target : header.targets()) {
+            for (WireRelatedCall target : header.readTargets()) {
                 getOrAddCall(target.getCallId()).awaitsSplit = false;
                 callsToRecheck.add(target.getCallId());
             }
         }
     }
 
-    private void releaseEvent(EventHeader header, ByteString event, EventBlockBuilder released) {
-        released.addEvent(event);
+    private void recordMovedLegs(EventHeader header) {
         if (header.isJoin()
                 && lostSources.hasTruncations()
-                && header.sources().stream().anyMatch(source -> lostSources.isTruncated(source.getCallId()))) {
-            lostSources.addMovedLegs(
-                    Messages.parseMessage(Event.parser(), event).getCall());
+                && header.readSources().stream().anyMatch(source -> lostSources.isTruncated(source.getCallId()))) {
+            lostSources.addMovedLegs(header.decodeCall());
         }
     }
 
-    private record HeldEvent(long arrivalNumber, EventHeader header, ByteString event) {}
+    private record HeldEvent(long arrivalNumber, EventHeader header) {}
 
     private record IndexWait(long index, String joinTargetId) {
         static final Comparator<IndexWait> ORDER =

@@ -1,7 +1,7 @@
 package io.callswitch.feed.sequencer;
 
 import io.callswitch.feed.codec.EventHeader;
-import io.callswitch.protocol.PublishedEntry;
+import io.callswitch.protocol.PublicationReader;
 import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.runtime.Channel;
@@ -46,17 +46,17 @@ public final class PublicationIntake {
     }
 
     /** Returns whether the caller must propose {@code entry}. If not, its sender is told where to continue. */
-    public boolean acceptEntry(String senderId, PublishedEntry entry) {
-        ShardIntake shard = shards.get(entry.shard());
+    public boolean acceptEntry(String senderId, PublicationReader entry) {
+        ShardIntake shard = shards.get(entry.getShard());
         if (shard == null) {
-            shard = new ShardIntake(entry.shard(), sequencer.getLastIndex(entry.shard()));
-            shards.put(entry.shard(), shard);
+            shard = new ShardIntake(entry.getShard(), sequencer.getLastIndex(entry.getShard()));
+            shards.put(entry.getShard(), shard);
         }
         shard.ownerId = senderId;
         boolean paused = shard.refusedEvent != null;
-        boolean contiguous = entry.previousIndex() == shard.proposedIndex;
+        boolean contiguous = entry.getPreviousIndex() == shard.proposedIndex;
         if (!paused && contiguous && !entry.isProbe()) {
-            shard.proposedIndex = entry.index();
+            shard.proposedIndex = entry.getIndex();
             shard.unappliedEntryCount++;
             return true;
         }
@@ -67,9 +67,9 @@ public final class PublicationIntake {
     }
 
     /** Records the result of {@link Sequencer#takeEntry} for an entry that this intake accepted. */
-    public void onEntryApplied(PublishedEntry entry, @Nullable EventHeader refusedEvent) {
-        ShardIntake shard = shards.get(entry.shard());
-        shard.unreportedBytes += entry.events().size();
+    public void onEntryApplied(PublicationReader entry, @Nullable EventHeader refusedEvent) {
+        ShardIntake shard = shards.get(entry.getShard());
+        shard.unreportedBytes += entry.getEventBytes();
         if (shard.unreportedBytes >= MAX_UNREPORTED_BYTES) {
             immediateReport.requestRun();
         }

@@ -1,18 +1,16 @@
 package io.callswitch.feed.sequencer;
 
-import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.codec.ReleasedEvents;
 import io.callswitch.feed.proto.LossState;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.feed.proto.SequencerState.ShardPosition;
-import io.callswitch.protocol.EventBlockBuilder;
-import io.callswitch.protocol.PublishedEntry;
+import io.callswitch.protocol.PublicationReader;
 import io.callswitch.protocol.proto.Truncation;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state that takes each shard's events exactly once and releases them in causal order. */
@@ -35,36 +33,40 @@ public final class Sequencer {
     }
 
     /**
-     * Takes an entry if it continues its shard, and appends the events that get an offset to {@code released}. Its events
+     * Takes the current entry of {@code entry} if it continues its shard, and appends the events that get an offset to {@code released}. Its events
      * are read only if one of them may have to wait.
      *
      * @return the event that found the holdback queue full, which leaves the whole entry untaken, or null
      */
-    public @Nullable EventHeader takeEntry(PublishedEntry entry, long maxHoldbackBytes, EventBlockBuilder released) {
-        if (entry.previousIndex() != getLastIndex(entry.shard())) {
+    public @Nullable EventHeader takeEntry(PublicationReader entry, long maxHoldbackBytes, ReleasedEvents released) {
+        if (entry.getPreviousIndex() != getLastIndex(entry.getShard())) {
             return null;
         }
-        Truncation gap = entry.gap();
-        if (entry.hasRemoteSource() || holdback.holdsCallOfShard(entry.shard()) || lostSources.hasTruncations()) {
-            List<ByteString> events =
-                    new EventBatch(0, entry.eventCount(), entry.events().toByteArray()).getEvents();
+        Truncation gap = entry.getGap();
+        if (entry.hasRemoteSource() || holdback.holdsCallOfShard(entry.getShard()) || lostSources.hasTruncations()) {
+            var events = new EventBatch(
+                    0, entry.getEventCount(), entry.getEventArray(), entry.getEventsStart(), entry.getEventsEnd());
             // The live calls bound the events of a gap, and held joins may be waiting for them.
             EventHeader refusedEvent =
                     gap == null && getHeldBytes() >= maxHoldbackBytes ? findEventToHold(events) : null;
             if (refusedEvent != null) {
                 return refusedEvent;
             }
-            events.forEach(event -> holdback.addEvent(event, released));
+            for (int index = 0; index < events.getEventCount(); index++) {
+                if (holdback.admitEvent(events.readHeader(index))) {
+                    released.addRun(events.getPrefixPosition(index), events.getPrefixPosition(index + 1), 1);
+                }
+            }
         } else {
-            released.addBlock(entry.events(), entry.eventCount());
+            released.addRun(entry.getEventsStart(), entry.getEventsEnd(), entry.getEventCount());
         }
-        lastIndexes.put(entry.shard(), entry.index());
+        lastIndexes.put(entry.getShard(), entry.getIndex());
         if (gap != null) {
             truncateShard(gap, released);
             startReconciliation();
             losses = losses.toBuilder().setEventsLost(true).build();
         }
-        holdback.onEntryTaken(entry.shard(), entry.index(), released);
+        holdback.onEntryTaken(entry.getShard(), entry.getIndex(), released);
         return null;
     }
 
@@ -74,7 +76,7 @@ public final class Sequencer {
         startReconciliation();
     }
 
-    public void applyRecoveryStep(RecoveryStep step, EventBlockBuilder released) {
+    public void applyRecoveryStep(RecoveryStep step, ReleasedEvents released) {
         if (step.getStart() && !losses.getReconciling()) {
             startReconciliation();
         }
@@ -106,15 +108,15 @@ public final class Sequencer {
         return lostSources;
     }
 
-    private @Nullable EventHeader findEventToHold(List<ByteString> events) {
-        return events.stream()
-                .map(EventHeader::parse)
+    private @Nullable EventHeader findEventToHold(EventBatch events) {
+        return events.getEvents().stream()
+                .map(EventHeader::copyEvent)
                 .filter(holdback::mustHold)
                 .findFirst()
                 .orElse(null);
     }
 
-    private void truncateShard(Truncation truncation, EventBlockBuilder released) {
+    private void truncateShard(Truncation truncation, ReleasedEvents released) {
         lostSources.addTruncation(truncation);
         holdback.recheckJoins(released);
     }

@@ -42,6 +42,7 @@ public final class OperationForwarder {
     private boolean batchDue;
     private boolean batchScheduled;
     private @Nullable SentBatch sentBatch;
+    private Scheduler.Timer resendTimer = () -> {};
     private long timeoutCount;
 
     /** Creates the forwarder. {@code appliedBatchCount} is the replicated count of this node's applied batches. */
@@ -93,6 +94,7 @@ public final class OperationForwarder {
             return;
         }
         sentBatch = null;
+        resendTimer.cancel();
         batchStart.requestRun();
         for (int index = 0; index < results.size(); index++) {
             batch.requests().get(index).callback().accept(results.get(index));
@@ -180,7 +182,7 @@ public final class OperationForwarder {
             return;
         }
         sendBatch();
-        scheduler.schedule(RESEND_INTERVAL_MICROS, () -> sendUntilApplied(batchId, deadlineMicros));
+        resendTimer = scheduler.schedule(RESEND_INTERVAL_MICROS, () -> sendUntilApplied(batchId, deadlineMicros));
     }
 
     private record Request(

@@ -2,11 +2,11 @@ package io.callswitch.feed.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.feed.proto.FeedEntry;
 import io.callswitch.feed.proto.OffsetBase;
 import io.callswitch.feed.proto.OffsetHistory;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.protocol.recovery.Generation;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class OffsetMapTest {
@@ -17,17 +17,15 @@ class OffsetMapTest {
     void replaysLegacyRecoveryAndTranslatesItsOffsetsAfterNextOne() {
         var legacyGeneration = new Generation(2);
         OffsetMap legacy = new OffsetMap(OffsetHistory.getDefaultInstance())
-                .applyEntry(legacyGeneration.getFirstTerm(), FeedEntry.getDefaultInstance(), 10, 100);
+                .applyEntry(legacyGeneration.getFirstTerm(), List.of(), 10, 100);
         assertThat(legacy.toPublic(100)).isEqualTo(LEGACY_SHIFT + 100);
 
-        FeedEntry entry = FeedEntry.newBuilder()
-                .addRecoverySteps(RecoveryStep.newBuilder()
-                        .setOffsetBase(OffsetBase.newBuilder()
-                                .setFloorOffset(NOW_MICROS)
-                                .setWallMicros(NOW_MICROS)))
+        RecoveryStep step = RecoveryStep.newBuilder()
+                .setOffsetBase(
+                        OffsetBase.newBuilder().setFloorOffset(NOW_MICROS).setWallMicros(NOW_MICROS))
                 .build();
         OffsetMap current = legacy.applyEntry(
-                legacyGeneration.getNext().getFirstTerm(), entry, LEGACY_SHIFT + 50, LEGACY_SHIFT + 200);
+                legacyGeneration.getNext().getFirstTerm(), List.of(step), LEGACY_SHIFT + 50, LEGACY_SHIFT + 200);
 
         assertThat(current.translateOffset(100)).isEqualTo(NOW_MICROS + 50);
         assertThat(current.translateOffset(LEGACY_SHIFT + 200)).isEqualTo(NOW_MICROS + 150);

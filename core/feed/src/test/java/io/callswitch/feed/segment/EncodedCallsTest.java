@@ -7,6 +7,7 @@ import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.LiveCalls;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.AttributeChanges;
@@ -84,7 +85,7 @@ class EncodedCallsTest {
                     .build();
             expected.applyEvent(event);
             if (event.getType() == EventType.CALL_ENDED) {
-                actual.removeCall(EncodedCalls.toCallKey(event.getCallId()));
+                actual.removeCall(CallKeys.toCallKey(event.getCallId()));
             } else {
                 actual.applyEvents(new EventBatch(1, List.of(event.toByteString())), Long2LongMaps.EMPTY_MAP);
             }

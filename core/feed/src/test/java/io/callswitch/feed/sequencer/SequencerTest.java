@@ -4,11 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.CallScript;
-import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
+import io.callswitch.feed.codec.ReleasedEvents;
 import io.callswitch.feed.proto.SequencerState;
-import io.callswitch.protocol.EventBlockBuilder;
-import io.callswitch.protocol.PublishedEntry;
+import io.callswitch.protocol.PublicationReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -90,7 +89,7 @@ class SequencerTest {
             int shard = random.nextInt(script.getShardCount());
             long previousIndex =
                     Math.clamp(sequencer.getLastIndex(shard) + random.nextInt(-1, 2), 0, script.getLastIndex(shard));
-            List<PublishedEntry> entries = script.getEntries(shard, previousIndex, random.nextInt(1, 30));
+            ByteString entries = script.getEntries(shard, previousIndex, random.nextInt(1, 30));
             var restored = new Sequencer(sequencer.captureState());
             List<ByteString> restoredReleased = new ArrayList<>();
             int previousCount = released.size();
@@ -107,14 +106,15 @@ class SequencerTest {
 
     /** Returns the first refused event, or null. */
     private static EventHeader takeEntries(
-            Sequencer target, List<PublishedEntry> entries, long maxHoldbackBytes, List<ByteString> events) {
-        var block = new EventBlockBuilder();
+            Sequencer target, ByteString entries, long maxHoldbackBytes, List<ByteString> events) {
+        var entry = new PublicationReader(entries);
+        var block = new ReleasedEvents(entry.getEventArray());
         EventHeader refusedEvent = null;
-        for (PublishedEntry entry : entries) {
+        while (entry.readEntry()) {
             EventHeader result = target.takeEntry(entry, maxHoldbackBytes, block);
             refusedEvent = refusedEvent == null ? result : refusedEvent;
         }
-        events.addAll(new EventBatch(1, block.getEventCount(), block.takeBlock()).getEvents());
+        events.addAll(block.toBatch(1, ByteString.EMPTY).getEvents());
         return refusedEvent;
     }
 

@@ -13,7 +13,7 @@ import com.google.protobuf.WireFormat;
  * order. A zero and an empty string are omitted, so the bytes equal those of the generated encoder.
  */
 public final class WireWriter extends ResizableBytes {
-    private static final int MAX_VARINT_BYTES = 10;
+    public static final int MAX_VARINT_BYTES = 10;
 
     public WireWriter(int capacityBytes) {
         super(new byte[capacityBytes], 0);
@@ -22,8 +22,7 @@ public final class WireWriter extends ResizableBytes {
     /** Returns a length-delimited field that shares the memory of {@code content}. */
     public static ByteString wrapField(int field, ByteString content) {
         var header = new WireWriter(2 * MAX_VARINT_BYTES);
-        header.writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        header.appendVarint(content.size());
+        header.writeHeader(field, content.size());
         return header.toByteString().concat(content);
     }
 
@@ -67,6 +66,12 @@ public final class WireWriter extends ResizableBytes {
     public void writeContent(int field, ByteString content) {
         writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
         appendDelimited(content);
+    }
+
+    /** Starts a length-delimited field, whose {@code contentBytes} the caller appends. */
+    public void writeHeader(int field, int contentBytes) {
+        writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        appendVarint(contentBytes);
     }
 
     /** Appends the length of {@code content} and {@code content}, with no tag. */
@@ -143,7 +148,7 @@ public final class WireWriter extends ResizableBytes {
         return size;
     }
 
-    void appendVarint(long value) {
+    public void appendVarint(long value) {
         reserveBytes(MAX_VARINT_BYTES);
         size = Wire.writeVarint(bytes, size, value);
     }
@@ -153,12 +158,11 @@ public final class WireWriter extends ResizableBytes {
     }
 
     private void writeRange(int field, byte[] source, int start, int end) {
-        writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        appendVarint(end - start);
+        writeHeader(field, end - start);
         appendRange(source, start, end);
     }
 
-    private void appendRange(byte[] source, int start, int end) {
+    public void appendRange(byte[] source, int start, int end) {
         reserveBytes(end - start);
         System.arraycopy(source, start, bytes, size, end - start);
         size += end - start;

@@ -1,9 +1,9 @@
 package io.callswitch.comparison.feed;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.PublicationBuilder;
-import io.callswitch.protocol.PublishedEntry;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.ShardProgress;
@@ -36,14 +36,8 @@ final class MockPublisher {
         ShardLog log = getLog(shard);
         long index = log.committedIndex + log.uncommittedEntries.size() + 1;
         block.addEvent(event.toByteString());
-        log.uncommittedEntries.add(new PublishedEntry(
-                shard,
-                index - 1,
-                index,
-                event.getSourcesCount() > 0,
-                1,
-                UnsafeByteOperations.unsafeWrap(block.takeBlock()),
-                null));
+        log.uncommittedEntries.add(
+                new LogEntry(shard, event.getSourcesCount() > 0, UnsafeByteOperations.unsafeWrap(block.takeBlock())));
         return index;
     }
 
@@ -58,7 +52,14 @@ final class MockPublisher {
         for (ShardLog log : logsByShard.values()) {
             int sendableCount = Math.min(log.uncommittedEntries.size(), MAX_UNCOMMITTED_SENT_ENTRIES);
             for (; log.sentIndex - log.committedIndex < sendableCount; log.sentIndex++) {
-                publication.addEntry(log.uncommittedEntries.get((int) (log.sentIndex - log.committedIndex)));
+                LogEntry entry = log.uncommittedEntries.get((int) (log.sentIndex - log.committedIndex));
+                publication.addEntry(
+                        entry.shard(),
+                        log.sentIndex,
+                        log.sentIndex + 1,
+                        entry.hasRemoteSource(),
+                        entry.eventBlock(),
+                        1);
             }
         }
         if (!publication.isEmpty()) {
@@ -87,8 +88,10 @@ final class MockPublisher {
         return logsByShard.computeIfAbsent(shard, _ -> new ShardLog());
     }
 
+    private record LogEntry(int shard, boolean hasRemoteSource, ByteString eventBlock) {}
+
     private static final class ShardLog {
-        final List<PublishedEntry> uncommittedEntries = new ArrayList<>();
+        final List<LogEntry> uncommittedEntries = new ArrayList<>();
         long committedIndex;
         long sentIndex;
         long rewoundIndex = -1;

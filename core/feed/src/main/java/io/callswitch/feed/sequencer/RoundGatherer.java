@@ -1,0 +1,132 @@
+package io.callswitch.feed.sequencer;
+
+import io.callswitch.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the feed's next entry is complete, so that the aligned rounds of all busy switch nodes share one entry. It only waits
+ * for a node that has published in each of its last rounds, so a quiet feed never waits. See {@code journal/feed-rounds.md}.
+ */
+final class RoundGatherer {
+    /** A node with this many publications in consecutive rounds is busy. */
+    private static final int BUSY_PUBLICATION_COUNT = 4;
+
+    private final Scheduler scheduler;
+    private final Runnable timeoutHandler;
+    private final long roundMicros;
+
+    /** The nodes that have published within {@link #getMaxSilenceMicros}. No result depends on their order. */
+    private final Map<String, Publisher> publishersByNodeId = new HashMap<>();
+
+    private long lastEntryMicros;
+    private boolean hasEvents;
+    private long firstEventMicros;
+
+    /** The busy nodes that the last entry lacked, and that have not published since. */
+    private int latePublisherCount;
+
+    private boolean lateRoundComplete;
+    private Scheduler.@Nullable Timer timer;
+    private long timerDeadlineMicros;
+
+    /** {@code timeoutHandler} runs when {@link #isEntryDue} must be asked again although no input has arrived. */
+    RoundGatherer(Scheduler scheduler, long roundMicros, Runnable timeoutHandler) {
+        this.scheduler = scheduler;
+        this.roundMicros = roundMicros;
+        this.timeoutHandler = () -> {
+            timer = null;
+            timeoutHandler.run();
+        };
+        lastEntryMicros = scheduler.getMonotonicMicros();
+    }
+
+    /** Records that the next entry has events from {@code nodeId}. */
+    void onPublication(String nodeId) {
+        long nowMicros = scheduler.getMonotonicMicros();
+        Publisher publisher = publishersByNodeId.computeIfAbsent(nodeId, _ -> new Publisher());
+        boolean consecutive = nowMicros - publisher.lastArrivalMicros < getMaxSilenceMicros();
+        publisher.consecutiveCount = consecutive ? publisher.consecutiveCount + 1 : 1;
+        publisher.lastArrivalMicros = nowMicros;
+        if (publisher.late) {
+            publisher.late = false;
+            lateRoundComplete = --latePublisherCount == 0 && nowMicros - lastEntryMicros < roundMicros / 2;
+        }
+        if (!hasEvents) {
+            hasEvents = true;
+            firstEventMicros = nowMicros;
+        }
+    }
+
+    /** Returns whether the caller must close its entry, which is not empty, now. If not, the timeout handler will run. */
+    boolean isEntryDue() {
+        long nowMicros = scheduler.getMonotonicMicros();
+        // The second term bounds the rate of entries where rounds are not aligned. It is under a round, so that the
+        // phase recovers.
+        long deadlineMicros = hasEvents
+                ? Math.max(firstEventMicros + roundMicros / 4, lastEntryMicros + roundMicros * 3 / 4)
+                : lastEntryMicros + getMaxSilenceMicros();
+        if (lateRoundComplete || nowMicros >= deadlineMicros || !isAnyPublisherAwaited(nowMicros)) {
+            return true;
+        }
+        if (timer == null || timerDeadlineMicros != deadlineMicros) {
+            cancelTimer();
+            timerDeadlineMicros = deadlineMicros;
+            timer = scheduler.schedule(deadlineMicros - nowMicros, timeoutHandler);
+        }
+        return false;
+    }
+
+    /** Starts to gather the next entry. */
+    void onEntryClosed() {
+        cancelTimer();
+        lastEntryMicros = scheduler.getMonotonicMicros();
+        latePublisherCount = 0;
+        for (var publishers = publishersByNodeId.values().iterator(); publishers.hasNext(); ) {
+            Publisher publisher = publishers.next();
+            publisher.late = isAwaited(publisher, lastEntryMicros);
+            latePublisherCount += publisher.late ? 1 : 0;
+            if (lastEntryMicros - publisher.lastArrivalMicros >= getMaxSilenceMicros()) {
+                publishers.remove();
+            }
+        }
+        hasEvents = false;
+        lateRoundComplete = false;
+    }
+
+    private boolean isAnyPublisherAwaited(long nowMicros) {
+        for (Publisher publisher : publishersByNodeId.values()) {
+            if (isAwaited(publisher, nowMicros)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Events wait for the busy nodes that are missing from their round. Other input waits for the next round. */
+    private boolean isAwaited(Publisher publisher, long nowMicros) {
+        long silenceMicros = nowMicros - publisher.lastArrivalMicros;
+        return publisher.consecutiveCount >= BUSY_PUBLICATION_COUNT
+                && silenceMicros < getMaxSilenceMicros()
+                && (!hasEvents || publisher.lastArrivalMicros < firstEventMicros - roundMicros / 2);
+    }
+
+    /** Allows for a node with distant peers, whose rounds are twice as long. */
+    private long getMaxSilenceMicros() {
+        return roundMicros * 5 / 2;
+    }
+
+    private void cancelTimer() {
+        if (timer != null) {
+            timer.cancel();
+            timer = null;
+        }
+    }
+
+    private static final class Publisher {
+        long lastArrivalMicros;
+        long consecutiveCount;
+        boolean late;
+    }
+}
