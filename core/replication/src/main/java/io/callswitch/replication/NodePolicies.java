@@ -13,19 +13,19 @@ import io.callswitch.storage.Storage;
 
 /** The pacing, relaying and health rules that one node's replicas use. */
 final class NodePolicies implements Policies {
-    private final Scheduler scheduler;
+    private final Storage storage;
     private final RoundPacing roundPacing;
     private final LocalHealth health;
 
     NodePolicies(Scheduler scheduler, Storage storage, ReplicationSettings settings) {
-        this.scheduler = scheduler;
+        this.storage = storage;
         this.roundPacing = new RoundPacing(scheduler, storage);
         this.health = new LocalHealth(scheduler, storage, settings.timing().diskStallMicros());
     }
 
     @Override
     public Pacing createPacing(StateMachine stateMachine) {
-        return stateMachine.needsImmediateCommits() ? new ImmediatePacing(scheduler) : roundPacing;
+        return stateMachine.needsImmediateCommits() ? new ImmediatePacing(storage) : roundPacing;
     }
 
     @Override

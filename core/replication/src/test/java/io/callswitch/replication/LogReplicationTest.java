@@ -25,7 +25,11 @@ class LogReplicationTest {
         scenario.dropMessages((envelope, message) ->
                 envelope.receiverId().equals("b") && message.getAppend().getCommitIndex() >= committedIndex);
         scenario.dropMessages((_, message) -> message.getAppendReply().getIndex() > committedIndex);
-        scenario.waitUntil(() -> scenario.getStore("b").getLastIndex() == committedIndex);
+        // The second append must leave after the first, and before the first one's entry is committed.
+        scenario.waitUntil(() -> Math.max(
+                        scenario.getStore("b").getLastIndex(),
+                        scenario.getStore("c").getLastIndex())
+                == committedIndex);
         long uncommittedIndex = scenario.proposeEntry("a");
         scenario.simulation.runFor(SECOND);
         assertThat(scenario.getStore("b").getLastIndex()).isEqualTo(uncommittedIndex);

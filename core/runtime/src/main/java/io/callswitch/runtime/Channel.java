@@ -22,11 +22,6 @@ public record Channel<M extends MessageLite>(Id id, Parser<M> parser) {
             this.number = number;
         }
 
-        /** Returns whether a busy node sends and handles these messages only in its rounds. */
-        public boolean isPaced() {
-            return this == REQUESTS;
-        }
-
         /** Returns whether the {@code bytes} fields of a received message share its memory instead of being copied. */
         public boolean isAliased() {
             return this == REPLICATION || this == PUBLICATION;

@@ -31,11 +31,6 @@ public interface Network {
     /** Handles the messages of one channel. */
     interface Receiver<M> {
         void onMessage(String senderId, M message);
-
-        /** Returns whether a message of a paced channel, and every one before it, is delivered without waiting for a round. */
-        default boolean isUrgent(M message) {
-            return false;
-        }
     }
 
     /** Hints that speed up recovery. A peer can become unreachable, or reachable again, with no notification. */

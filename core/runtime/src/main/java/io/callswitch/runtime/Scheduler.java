@@ -38,6 +38,27 @@ public interface Scheduler {
         runAtCycleEnd(task);
     }
 
+    /**
+     * Runs {@code task} once, when a round has ended and the peers' entries of the same round have arrived, so that one
+     * sync covers them all. An idle thread does not wait for a round.
+     */
+    default void runAtRoundSync(Runnable task) {
+        runAtCycleEnd(task);
+    }
+
+    /** Returns the interval between this thread's rounds while it is busy. */
+    default long getRoundIntervalMicros() {
+        return 0;
+    }
+
+    /**
+     * Like {@link #createWorker}, for tasks that normally block for less than a round. They may run on this thread,
+     * between two cycles. Cycles continue during a task that takes much longer.
+     */
+    default Worker createInlineWorker(String name) {
+        return createWorker(name);
+    }
+
     /** Creates a thread for blocking or long work, whose callbacks run on this scheduler. */
     Worker createWorker(String name);
 

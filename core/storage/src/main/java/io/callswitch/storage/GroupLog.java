@@ -62,12 +62,7 @@ final class GroupLog implements GroupStore {
 
     @Override
     public void appendEntry(LogEntry entry) {
-        appendDeferredEntry(entry);
-        writer.requestBatch();
-    }
-
-    @Override
-    public void appendDeferredEntry(LogEntry entry) {
+        writer.requestRoundBatch();
         long index = getLastIndex() + 1;
         long location = writer.addEntry(getGroupId(), index, entry);
         entries.addEntry(entry.getTerm(), location, EntryRecord.computeRecordBytes(entry), entry);

@@ -29,9 +29,6 @@ public interface GroupStore {
     /** Appends an entry at {@code getLastIndex() + 1}. */
     void appendEntry(LogEntry entry);
 
-    /** Like {@link #appendEntry}, but the entry is written only when something else causes a batch. */
-    void appendDeferredEntry(LogEntry entry);
-
     /** Removes the entries after {@code index}. */
     void truncateAfter(long index);
 

@@ -7,7 +7,7 @@ import java.util.function.IntConsumer;
 
 /**
  * A node's durable replication state: the logs of all its groups, on one write-ahead log. A change is visible to
- * readers at once and becomes durable with the batch that closes at the end of the cycle. A crash keeps a prefix of the
+ * readers at once and becomes durable no later than with the sync of the node's round. A crash keeps a prefix of the
  * changes, in the order in which they were made.
  */
 public interface Storage {
@@ -47,8 +47,8 @@ public interface Storage {
      */
     void runAfterSync(Runnable callback);
 
-    /** Like {@link #runAfterSync}, but waits until something else causes a batch. */
-    void runAfterDeferredSync(Runnable callback);
+    /** Like {@link #runAfterSync}, but shares the sync of the node's round instead of starting one in this cycle. */
+    void runAfterRoundSync(Runnable callback);
 
     /** Returns how long the running write and sync has taken so far, or 0 if there is none. */
     long getSyncDelayMicros();

@@ -149,8 +149,8 @@ public final class WalStorage implements Storage {
     }
 
     @Override
-    public void runAfterDeferredSync(Runnable callback) {
-        writer.runAfterDeferredSync(callback);
+    public void runAfterRoundSync(Runnable callback) {
+        writer.runAfterRoundSync(callback);
     }
 
     @Override

@@ -28,6 +28,7 @@ final class WalWriter {
     private final Worker worker;
     private final SegmentFile segmentFile;
     private final CycleEndTask flushTask;
+    private final Runnable roundSyncTask = this::syncRound;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
     /** Confined to the worker. */
@@ -45,6 +46,7 @@ final class WalWriter {
     private long bootCount;
     private boolean active;
     private boolean syncRequested;
+    private boolean roundSyncRequested;
     private boolean syncing;
     private boolean sealScheduled;
     private long sealBatchNumber;
@@ -59,7 +61,7 @@ final class WalWriter {
         this.settings = settings;
         this.segments = segments;
         this.metadata = metadata;
-        worker = scheduler.createWorker("wal-sync");
+        worker = scheduler.createInlineWorker("wal-sync");
         segmentFile = new SegmentFile(disk);
         flushTask = new CycleEndTask(scheduler, this::flush);
     }
@@ -126,25 +128,52 @@ final class WalWriter {
 
     /** Makes the open batch record the metadata that {@code group} has when the batch closes. */
     void addGroupMetadata(GroupLog group) {
-        requestBatch();
+        requestRoundBatch();
         metadata.markChanged(group);
     }
 
     void runAfterSync(Runnable callback) {
-        if (openLocation != NO_LOCATION || (active && metadata.hasChangedValues())) {
+        if (hasUnsubmittedChanges()) {
             requestBatch();
         }
-        runAfterDeferredSync(callback);
+        addWaiter(callback);
     }
 
-    void runAfterDeferredSync(Runnable callback) {
+    void runAfterRoundSync(Runnable callback) {
+        if (hasUnsubmittedChanges()) {
+            requestRoundBatch();
+        }
+        addWaiter(callback);
+    }
+
+    /** Closes the open batch at the round's sync. */
+    void requestRoundBatch() {
+        startBatch();
+        if (!roundSyncRequested) {
+            roundSyncRequested = true;
+            scheduler.runAtRoundSync(roundSyncTask);
+        }
+    }
+
+    private void syncRound() {
+        roundSyncRequested = false;
+        if (openLocation != NO_LOCATION) {
+            requestBatch();
+        }
+    }
+
+    private boolean hasUnsubmittedChanges() {
+        return openLocation != NO_LOCATION || (active && metadata.hasChangedValues());
+    }
+
+    private void addWaiter(Runnable callback) {
         boolean needsOpenBatch = openLocation != NO_LOCATION || metadata.hasChangedValues();
         long batchNumber = syncedPosition.batchNumber() + (syncing ? 1 : 0) + (needsOpenBatch ? 1 : 0);
         waiters.add(new Waiter(batchNumber, callback));
         flushTask.requestRun();
     }
 
-    void requestBatch() {
+    private void requestBatch() {
         startBatch();
         syncRequested = true;
         flushTask.requestRun();

@@ -83,18 +83,13 @@ final class NodeServer implements AutoCloseable {
         }
         disk = FileDisk.open(config.dataDir());
         NodeConfig.Threads threads = config.threads();
-        // Without the switch role, the core thread gets only input that another thread has already batched.
-        long coreRoundMicros =
-                config.roles().contains(NodeRole.SWITCH) ? MICROSECONDS.convert(threads.roundInterval()) : 0;
-        core = EventLoopScheduler.start(
-                "core", MICROSECONDS.convert(threads.coreCycleInterval()), coreRoundMicros, fatalErrorHandler);
+        long roundMicros = MICROSECONDS.convert(threads.roundInterval());
+        core = EventLoopScheduler.startWithRounds("core", roundMicros, 0, fatalErrorHandler);
         if (config.roles().contains(NodeRole.GATEWAY)) {
             for (int number = 1; number <= threads.deliveryCount(); number++) {
-                deliverySchedulers.add(EventLoopScheduler.start(
-                        "delivery-" + number,
-                        MICROSECONDS.convert(threads.deliveryCycleInterval()),
-                        MICROSECONDS.convert(threads.roundInterval()),
-                        fatalErrorHandler));
+                // A delivery thread forwards its commands early enough for their owners' round.
+                deliverySchedulers.add(EventLoopScheduler.startWithRounds(
+                        "delivery-" + number, roundMicros, roundMicros / 4, fatalErrorHandler));
             }
         }
         NodeConfig.Cluster cluster = config.cluster();

@@ -113,7 +113,7 @@ final class WarmUp {
                 /* allowPlaintext= */ false,
                 /* warmUpNewCluster= */ false,
                 new NodeConfig.Quotas(100, 100_000),
-                new NodeConfig.Threads(1, Duration.ZERO, Duration.ZERO, Duration.ZERO),
+                new NodeConfig.Threads(1, Duration.ZERO),
                 realConfig.logLevel(),
                 /* clusterSettings= */ Map.of(),
                 NodeSettings.createDefault());

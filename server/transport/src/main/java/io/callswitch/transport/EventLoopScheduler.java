@@ -3,9 +3,10 @@ package io.callswitch.transport;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.TokenBucket;
 import io.callswitch.runtime.Worker;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.channel.ManualIoEventLoop;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -23,63 +24,71 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link Scheduler} on one thread that also serves sockets. Each cycle reads the ready sockets, runs the due timers
- * and submitted tasks, runs the end-of-cycle tasks and flushes each written socket once.
+ * A {@link Scheduler} on one thread that also serves sockets. A cycle first handles the peers' messages, timers and
+ * submitted tasks, and flushes their output. Only then does it take new work from clients, if a round is due. A sync
+ * comes last, when every socket has been flushed.
  */
 public final class EventLoopScheduler implements Scheduler, AutoCloseable {
-    /** Bounds a cycle, so that tasks which keep submitting tasks cannot starve the sockets. */
-    private static final long MAX_TASK_NANOS_PER_CYCLE = TimeUnit.MILLISECONDS.toNanos(2);
-
-    private static final long BLOCK_INDEFINITELY = 0;
-    private static final long NON_BLOCKING = -1;
     private static final int BURST_CYCLE_COUNT = 16;
 
-    private final Thread thread;
-    private final ManualIoEventLoop eventLoop;
-
-    /**
-     * An idle thread has a full bucket and handles each input at once. A busy thread runs one cycle per interval, so its
-     * wake-ups and system calls are shared by all inputs of that interval.
-     */
+    private final String name;
+    private final CycleLoop eventLoop;
     private final TokenBucket cycleTokens;
-
-    private final RoundPacer rounds;
+    private final RoundPacer pacer;
+    private final RoundBarrier barrier;
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
+    private final Queue<Runnable> roundEndTasks = new ArrayDeque<>();
+    private final Queue<Runnable> roundSyncTasks = new ArrayDeque<>();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
+    private volatile @Nullable InlineWorker inlineWorker;
     private volatile long cycleCount;
 
     private EventLoopScheduler(
-            String name, long cycleIntervalMicros, long roundIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
+            String name,
+            long cycleIntervalMicros,
+            long roundIntervalMicros,
+            long roundLeadMicros,
+            Consumer<Throwable> fatalErrorHandler) {
+        this.name = name;
         this.cycleTokens = new TokenBucket(BURST_CYCLE_COUNT, TimeUnit.MICROSECONDS.toNanos(cycleIntervalMicros));
-        this.rounds = new RoundPacer(this, roundIntervalMicros);
+        this.pacer = new RoundPacer(this, roundIntervalMicros, roundLeadMicros);
+        this.barrier = new RoundBarrier(this, pacer);
         this.fatalErrorHandler = fatalErrorHandler;
-        this.thread = new FastThreadLocalThread(() -> runGuarded(this::runCycles), name);
-        this.eventLoop = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory());
+        Runnable iteration = this::runIteration;
+        this.eventLoop = new CycleLoop(name, () -> runGuarded(iteration));
+        // The first task starts the thread.
+        eventLoop.execute(() -> {});
     }
 
     /**
-     * Starts the thread.
+     * Starts a thread on which every cycle is a round.
      *
-     * @param cycleIntervalMicros the minimum mean interval between cycles under load; 0 disables pacing
+     * @param cycleIntervalMicros the minimum mean interval between cycles, which saves a client's wake-ups, or 0
      * @param fatalErrorHandler receives any exception that escapes a task of this scheduler or of its workers
      */
     public static EventLoopScheduler start(
             String name, long cycleIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
-        return start(name, cycleIntervalMicros, 0, fatalErrorHandler);
+        return new EventLoopScheduler(name, cycleIntervalMicros, 0, 0, fatalErrorHandler);
     }
 
-    /** Starts a thread that runs at most one round per {@code roundIntervalMicros}. With 0, every cycle is a round. */
-    public static EventLoopScheduler start(
-            String name, long cycleIntervalMicros, long roundIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
-        var scheduler = new EventLoopScheduler(name, cycleIntervalMicros, roundIntervalMicros, fatalErrorHandler);
-        scheduler.thread.setDaemon(true);
-        scheduler.thread.start();
-        return scheduler;
+    /**
+     * Starts a thread that runs one round per {@code intervalMicros} while it is busy.
+     *
+     * @param leadMicros how long its rounds precede those of the threads to which it forwards requests
+     */
+    public static EventLoopScheduler startWithRounds(
+            String name, long intervalMicros, long leadMicros, Consumer<Throwable> fatalErrorHandler) {
+        return new EventLoopScheduler(name, 0, intervalMicros, leadMicros, fatalErrorHandler);
+    }
+
+    public RoundBarrier getRoundBarrier() {
+        return barrier;
     }
 
     public EventLoop getEventLoop() {
@@ -87,7 +96,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     }
 
     public String getName() {
-        return thread.getName();
+        return name;
     }
 
     public long getCycleCount() {
@@ -161,30 +170,34 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public void runAtRoundEnd(Runnable task) {
-        (hasRounds() ? rounds.endTasks : cycleEndTasks).add(task);
+        roundEndTasks.add(task);
+        pacer.requestRound();
     }
 
-    /** Runs {@code task} at the start of the next round, which is inside this call if every cycle is one. */
-    public void runAtRoundStart(Runnable task) {
-        if (hasRounds()) {
-            rounds.startTasks.add(task);
-        } else {
-            runGuarded(task);
-        }
+    @Override
+    public void runAtRoundSync(Runnable task) {
+        roundSyncTasks.add(task);
     }
 
-    /** Runs the tasks of {@link #runAtRoundStart} now. */
-    public void runRoundStartTasks() {
-        runAll(rounds.startTasks);
+    @Override
+    public long getRoundIntervalMicros() {
+        return pacer.getIntervalMicros();
     }
 
-    /** Runs {@code task}, which resumes a socket's reads, before the next round polls the sockets. */
-    void runBeforeRoundReads(Runnable task) {
-        rounds.readTasks.add(task);
-    }
-
-    boolean hasRounds() {
-        return rounds.isEnabled();
+    /** From now on, a busy thread reads {@code channel} only in its rounds. Call it once, on this thread. */
+    public void paceReads(Channel channel) {
+        Sockets.limitReadsPerRound(channel);
+        channel.closeFuture().addListener(_ -> eventLoop.getPoller().onClosed(channel));
+        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelReadComplete(ChannelHandlerContext context) {
+                context.fireChannelReadComplete();
+                pacer.requestRound();
+                if (pacer.isPaced()) {
+                    eventLoop.getPoller().moveToPacedSet(channel);
+                }
+            }
+        });
     }
 
     /** Runs {@code task} once, after all end-of-cycle tasks of the current cycle. */
@@ -199,11 +212,26 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         return worker;
     }
 
+    /** {@inheritDoc} Only a scheduler's first one runs its tasks inline. */
+    @Override
+    public Worker createInlineWorker(String name) {
+        if (inlineWorker != null) {
+            return createWorker(name);
+        }
+        var worker = new InlineWorker(name, this, eventLoop);
+        inlineWorker = worker;
+        return worker;
+    }
+
     /** Closes this thread's sockets and waits for the thread and its workers to end. Call it from another thread. */
     @Override
     public void close() {
         eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         workers.forEach(ThreadWorker::close);
+        InlineWorker worker = inlineWorker;
+        if (worker != null) {
+            worker.close();
+        }
     }
 
     /** Runs {@code task} now, and passes an exception that escapes it to the fatal error handler. */
@@ -215,43 +243,65 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         }
     }
 
-    private void runCycles() {
-        for (long cycle = 1; !eventLoop.isTerminated(); cycle++) {
-            eventLoop.run(getWaitNanos(), MAX_TASK_NANOS_PER_CYCLE);
+    private void runIteration() {
+        runCycle();
+        InlineWorker worker = inlineWorker;
+        if (worker != null && worker.canStartTask()) {
+            worker.startTask();
             finishCycle();
-            if (rounds.hasTasks() && rounds.getDelayNanos() <= 0) {
-                runRound();
-            }
-            cycleCount = cycle;
-            // A parked thread is not in epoll_wait, so neither packets nor submitted tasks cost a wake-up.
-            LockSupport.parkNanos(cycleTokens.reserveToken(System.nanoTime()));
         }
+        // A parked thread is not in epoll_wait, so neither packets nor submitted tasks cost a wake-up.
+        LockSupport.parkNanos(cycleTokens.reserveToken(System.nanoTime()));
     }
 
-    private long getWaitNanos() {
-        if (!rounds.hasTasks()) {
-            return BLOCK_INDEFINITELY;
+    void runCycle() {
+        eventLoop.pollSockets(getWaitDeadlineMicros());
+        eventLoop.runTasks();
+        runAll(cycleEndTasks);
+        if (pacer.tryStartRound()) {
+            runRound();
+        } else if (barrier.needsLateRelease()) {
+            releaseOutput(/* late= */ true);
         }
-        long delayNanos = rounds.getDelayNanos();
-        return delayNanos > 0 ? delayNanos : NON_BLOCKING;
+        if (barrier.tryPass()) {
+            finishCycle();
+            runAll(roundSyncTasks);
+        }
+        finishCycle();
+        long previousCycleCount = cycleCount;
+        cycleCount = previousCycleCount + 1;
+    }
+
+    private long getWaitDeadlineMicros() {
+        InlineWorker worker = inlineWorker;
+        if ((worker != null && worker.canStartTask()) || (!roundSyncTasks.isEmpty() && barrier.isOpen())) {
+            return getMonotonicMicros();
+        }
+        return Math.min(pacer.getDeadlineMicros(), barrier.getDeadlineMicros());
     }
 
     private void runRound() {
-        long intervalEndMicros = rounds.getIntervalEndMicros();
-        if (!rounds.readTasks.isEmpty()) {
-            runAll(rounds.readTasks);
-            eventLoop.runNow(MAX_TASK_NANOS_PER_CYCLE);
+        if (pacer.isPaced()) {
+            finishCycle();
+            barrier.setPhase(RoundBarrier.Phase.READING);
+            eventLoop.getPoller().pollPacedSet();
+            eventLoop.runTasks();
+            runAll(cycleEndTasks);
         }
-        runAll(rounds.startTasks);
+        pacer.closeRound();
+        if (!pacer.isPaced()) {
+            eventLoop.getPoller().clearPacedSet();
+        }
+        releaseOutput(/* late= */ false);
+    }
+
+    private void releaseOutput(boolean late) {
+        barrier.setPhase(RoundBarrier.Phase.RELEASING);
+        for (int remaining = roundEndTasks.size(); remaining > 0; remaining--) {
+            runGuarded(roundEndTasks.remove());
+        }
         runAll(cycleEndTasks);
-        // A round with no output delays nothing, so that the next input of an idle thread is handled at once.
-        if (!rounds.endTasks.isEmpty()) {
-            rounds.delayNextRound(intervalEndMicros);
-        }
-        for (int remaining = rounds.endTasks.size(); remaining > 0; remaining--) {
-            runGuarded(rounds.endTasks.remove());
-        }
-        finishCycle();
+        barrier.sendMarkers(late);
     }
 
     private void finishCycle() {

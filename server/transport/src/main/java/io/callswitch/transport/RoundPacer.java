@@ -1,50 +1,106 @@
 package io.callswitch.transport;
 
 import io.callswitch.runtime.Scheduler;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.concurrent.TimeUnit;
+import io.callswitch.runtime.TokenBucket;
 
 /**
- * Holds the work that waits for a thread's next round, and allows one round per interval. Intervals start at multiples
- * of their length on the wall clock, so the rounds of different nodes share their followers' wake-ups and syncs. Only
- * efficiency depends on that clock.
+ * Decides when a thread's rounds start. While they are rare, each starts as soon as it has work. Otherwise the thread is
+ * paced: they start at multiples of the interval on the wall clock, so that the rounds of different nodes share their
+ * wake-ups and syncs. Only efficiency depends on that clock.
  */
 final class RoundPacer {
-    final Queue<Runnable> readTasks = new ArrayDeque<>();
-    final Queue<Runnable> startTasks = new ArrayDeque<>();
-    final Queue<Runnable> endTasks = new ArrayDeque<>();
+    private static final int BURST_ROUND_COUNT = 8;
+    private static final int INTERVALS_PER_UNPACED_ROUND = 4;
+    private static final int MAX_EMPTY_ROUND_COUNT = 4;
 
     private final Scheduler scheduler;
-    private final long intervalMicros;
-    private long nextRoundMicros;
+    private final long minIntervalMicros;
+    private final long leadMicros;
+    private final TokenBucket unpacedRounds;
+    private long intervalMicros;
+    private boolean paced;
+    private boolean requested;
+    private int emptyRoundCount;
+    private long roundTime;
+    private long nextRoundTime;
+    private long deadlineMicros;
 
-    RoundPacer(Scheduler scheduler, long intervalMicros) {
+    /** Paced rounds start {@code leadMicros} before the multiples of the interval. */
+    RoundPacer(Scheduler scheduler, long intervalMicros, long leadMicros) {
         this.scheduler = scheduler;
+        this.minIntervalMicros = intervalMicros;
         this.intervalMicros = intervalMicros;
-        this.nextRoundMicros = scheduler.getMonotonicMicros();
+        this.leadMicros = leadMicros;
+        this.unpacedRounds = new TokenBucket(BURST_ROUND_COUNT, INTERVALS_PER_UNPACED_ROUND * intervalMicros);
     }
 
-    boolean isEnabled() {
-        return intervalMicros > 0;
+    long getIntervalMicros() {
+        return intervalMicros;
     }
 
-    boolean hasTasks() {
-        return !readTasks.isEmpty() || !startTasks.isEmpty() || !endTasks.isEmpty();
+    /** Doubles the interval if an event's four round trips take longer than it. */
+    void setRoundTripMicros(long roundTripMicros) {
+        intervalMicros = 4 * roundTripMicros > minIntervalMicros ? 2 * minIntervalMicros : minIntervalMicros;
     }
 
-    /** Returns the time until the next round may start, which is not positive if it may start now. */
-    long getDelayNanos() {
-        return TimeUnit.MICROSECONDS.toNanos(nextRoundMicros - scheduler.getMonotonicMicros());
+    boolean isPaced() {
+        return paced;
     }
 
-    /** Returns the monotonic time at which the current interval ends. */
-    long getIntervalEndMicros() {
-        long elapsedMicros = Math.floorMod(scheduler.getWallMicros(), intervalMicros);
-        return scheduler.getMonotonicMicros() + intervalMicros - elapsedMicros;
+    /** Returns the nominal wall time of the latest round, in microseconds. It is equal on all nodes for a paced round. */
+    long getRoundTime() {
+        return roundTime;
     }
 
-    void delayNextRound(long monotonicMicros) {
-        nextRoundMicros = monotonicMicros;
+    /** Returns the nominal wall time of the next round, or 0 if the thread is not paced. */
+    long getNextRoundTime() {
+        return paced ? nextRoundTime : 0;
+    }
+
+    /** Returns the monotonic time at which {@link #tryStartRound} must be called again. */
+    long getDeadlineMicros() {
+        if (paced) {
+            return deadlineMicros;
+        }
+        return requested ? scheduler.getMonotonicMicros() : CycleLoop.NO_DEADLINE;
+    }
+
+    /** Records that the current round, or else the next one, has work. */
+    void requestRound() {
+        requested = true;
+    }
+
+    boolean tryStartRound() {
+        if (!paced && !requested) {
+            return false;
+        }
+        long nowMicros = scheduler.getMonotonicMicros();
+        if (paced) {
+            if (nowMicros < deadlineMicros) {
+                return false;
+            }
+            scheduleNextRound(nowMicros);
+        } else if (unpacedRounds.tryAcquire(nowMicros)) {
+            roundTime = scheduler.getWallMicros();
+        } else {
+            paced = true;
+            scheduleNextRound(nowMicros);
+        }
+        return true;
+    }
+
+    /** Ends the current round's input. */
+    void closeRound() {
+        emptyRoundCount = requested ? 0 : emptyRoundCount + 1;
+        requested = false;
+        paced &= emptyRoundCount < MAX_EMPTY_ROUND_COUNT;
+    }
+
+    private void scheduleNextRound(long nowMicros) {
+        long wallMicros = scheduler.getWallMicros() + leadMicros;
+        // The two clocks are not read at the same instant, so a round can start just before its time.
+        roundTime = Math.floorDiv(wallMicros + intervalMicros / 8, intervalMicros) * intervalMicros;
+        nextRoundTime = roundTime + intervalMicros;
+        deadlineMicros = nowMicros + nextRoundTime - wallMicros;
     }
 }

@@ -87,6 +87,13 @@ public final class Sockets {
                 .maxMessagesPerRead(1);
     }
 
+    /** Allows a second read, into a buffer 16 times as large if the first had shrunk, so that no input waits a further round. */
+    static void limitReadsPerRound(Channel channel) {
+        channel.config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(2);
+    }
+
     private static ChannelInitializer<Channel> createCountingInitializer(Consumer<Channel> initializer) {
         return createInitializer(channel -> {
             channel.pipeline().addFirst(IoCounters.createSocketWriteCounter());

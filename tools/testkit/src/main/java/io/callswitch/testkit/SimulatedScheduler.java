@@ -8,7 +8,9 @@ import java.util.random.RandomGenerator;
 /** A simulated thread. It is busy for a random time after each cycle, so that inputs also arrive in batches. */
 final class SimulatedScheduler implements Scheduler {
     private static final DelayRange CYCLE_DURATION = new DelayRange(1, 64);
-    private static final DelayRange ROUND_INTERVAL = new DelayRange(100, 2_000);
+    private static final long MAX_ROUND_INTERVAL_MICROS = 2_000;
+    private static final DelayRange ROUND_INTERVAL = new DelayRange(100, MAX_ROUND_INTERVAL_MICROS);
+    private static final DelayRange ROUND_SYNC_DELAY = new DelayRange(1, MAX_ROUND_INTERVAL_MICROS);
 
     private final Simulation simulation;
     private final SimulatedProcess process;
@@ -71,6 +73,20 @@ final class SimulatedScheduler implements Scheduler {
         } else {
             schedule(Math.max(1, roundMicros - nowMicros), () -> runAtCycleEnd(() -> runRoundTask(task)));
         }
+    }
+
+    @Override
+    public void runAtRoundSync(Runnable task) {
+        if (random.nextBoolean()) {
+            runAtCycleEnd(task);
+        } else {
+            schedule(ROUND_SYNC_DELAY.drawMicros(random), () -> runAtCycleEnd(task));
+        }
+    }
+
+    @Override
+    public long getRoundIntervalMicros() {
+        return MAX_ROUND_INTERVAL_MICROS;
     }
 
     private void runRoundTask(Runnable task) {

@@ -1,18 +1,14 @@
 package io.callswitch.replication.pacing;
 
 import io.callswitch.replication.raft.Pacing;
-import io.callswitch.runtime.Scheduler;
+import io.callswitch.storage.Storage;
 
-/** Releases a leader's entries as soon as the earlier ones are committed, and has every replica apply each commit at once. */
+/** Releases a leader's entries at the end of the cycle, and has every replica apply each commit at once. */
 public final class ImmediatePacing implements Pacing {
-    /** The least interval between releases of entries while earlier ones are uncommitted. */
-    private static final long PIPELINE_INTERVAL_MICROS = 1_000;
+    private final Storage storage;
 
-    private final Scheduler scheduler;
-    private long nextReleaseMicros = Long.MIN_VALUE;
-
-    public ImmediatePacing(Scheduler scheduler) {
-        this.scheduler = scheduler;
+    public ImmediatePacing(Storage storage) {
+        this.storage = storage;
     }
 
     @Override
@@ -20,14 +16,14 @@ public final class ImmediatePacing implements Pacing {
         proposals.requestFlush();
     }
 
-    /** Followers sync one batch at a time, so an earlier release would add messages and save no time. */
     @Override
     public void onFlush(Proposals proposals) {
-        long nowMicros = scheduler.getMonotonicMicros();
-        if (proposals.isPipelineEmpty() || nowMicros >= nextReleaseMicros) {
-            nextReleaseMicros = nowMicros + PIPELINE_INTERVAL_MICROS;
-            proposals.releaseAndSync();
-        }
+        proposals.releaseAndSync();
+    }
+
+    @Override
+    public void runAfterSync(Runnable callback) {
+        storage.runAfterSync(callback);
     }
 
     @Override

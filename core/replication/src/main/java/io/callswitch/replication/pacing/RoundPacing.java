@@ -7,14 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Group commit for all leaders of a node: sends their new entries at the end of each round. A busy node leaves their sync
- * to the batch of the entries that it receives as a follower, or else to the next round. See {@code
- * journal/latency-breakdown.md}.
+ * Group commit for all leaders of a node: sends their new entries at the end of each round. One sync then covers
+ * them and the entries that the node has received as a follower.
  */
 public final class RoundPacing implements Pacing {
-    /** After this long without a round, no other leader's entries are expected either. */
-    private static final long IDLE_MICROS = 10_000;
-
     /** Entries that nobody waits for are applied together, to share cache misses. */
     private static final int APPLY_BATCH_SIZE = 64;
 
@@ -22,10 +18,7 @@ public final class RoundPacing implements Pacing {
     private final Storage storage;
     private final Runnable roundTask = this::finishRound;
     private final List<Proposals> waitingLeaders = new ArrayList<>();
-    private long idleAtMicros = Long.MIN_VALUE;
-    private int unsyncedRoundCount;
     private boolean roundRequested;
-    private boolean syncNeeded;
 
     public RoundPacing(Scheduler scheduler, Storage storage) {
         this.scheduler = scheduler;
@@ -36,7 +29,6 @@ public final class RoundPacing implements Pacing {
     public void onProposed(Proposals proposals) {
         if (proposals.getUnreleasedCount() == 1) {
             waitingLeaders.add(proposals);
-            syncNeeded |= proposals.needsLocalSync();
             requestRound();
         }
     }
@@ -59,31 +51,15 @@ public final class RoundPacing implements Pacing {
     }
 
     private void finishRound() {
-        long nowMicros = scheduler.getMonotonicMicros();
-        boolean syncNow = syncNeeded || unsyncedRoundCount > 0 || nowMicros >= idleAtMicros;
-        idleAtMicros = nowMicros + IDLE_MICROS;
         roundRequested = false;
-        syncNeeded = false;
-        if (!waitingLeaders.isEmpty()) {
-            releaseEntries();
-        }
-        if (syncNow) {
-            storage.runAfterSync(() -> {});
-        } else if (unsyncedRoundCount > 0) {
-            requestRound();
-        }
-    }
-
-    private void releaseEntries() {
-        List<Runnable> syncCallbacks = new ArrayList<>(waitingLeaders.size());
         for (Proposals proposals : waitingLeaders) {
-            syncCallbacks.add(proposals.releaseEntries());
+            runAfterSync(proposals.releaseEntries());
         }
         waitingLeaders.clear();
-        unsyncedRoundCount++;
-        storage.runAfterDeferredSync(() -> {
-            unsyncedRoundCount--;
-            syncCallbacks.forEach(Runnable::run);
-        });
+    }
+
+    @Override
+    public void runAfterSync(Runnable callback) {
+        storage.runAfterRoundSync(callback);
     }
 }

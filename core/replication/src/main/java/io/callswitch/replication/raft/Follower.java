@@ -252,7 +252,7 @@ final class Follower implements Role {
             sendAcknowledgment(source);
         } else {
             matchIndex = index;
-            node.storage.runAfterSync(() -> replica.handleSync(new AppendSynced(this, source, index)));
+            group.getPacing().runAfterSync(() -> replica.handleSync(new AppendSynced(this, source, index)));
         }
     }
 

@@ -255,16 +255,6 @@ final class Leader implements Role, Pacing.Proposals {
     }
 
     @Override
-    public boolean isPipelineEmpty() {
-        return log.getCommitIndex() == releasedIndex;
-    }
-
-    @Override
-    public boolean needsLocalSync() {
-        return replicators.getVoters().size() < 2;
-    }
-
-    @Override
     public void requestFlush() {
         group.requestFlush();
     }

@@ -8,6 +8,9 @@ public interface Pacing {
     /** Called on the leader at the end of a cycle in which it has unreleased proposals. */
     default void onFlush(Proposals proposals) {}
 
+    /** Runs {@code callback} once the appended entries are durable. */
+    void runAfterSync(Runnable callback);
+
     /** Returns whether a new commit index gets a message of its own, instead of waiting for the next append. */
     boolean sendsCommitIndexAtOnce();
 
@@ -17,12 +20,6 @@ public interface Pacing {
     /** The entries that a leader has appended, and has not yet released to its followers and its disk. */
     interface Proposals {
         long getUnreleasedCount();
-
-        /** Returns whether every released entry is committed. */
-        boolean isPipelineEmpty();
-
-        /** Returns whether the followers alone are no majority. */
-        boolean needsLocalSync();
 
         /** Causes {@link Pacing#onFlush} at the end of this cycle. */
         void requestFlush();

@@ -185,9 +185,9 @@ public final class RaftLog {
         }
     }
 
-    /** Appends a payload in the current term, without causing a sync. */
+    /** Appends a payload in the current term. */
     void appendProposal(ByteString payload) {
-        store.appendDeferredEntry(
+        store.appendEntry(
                 LogEntry.newBuilder().setTerm(currentTerm).setPayload(payload).build());
     }
 

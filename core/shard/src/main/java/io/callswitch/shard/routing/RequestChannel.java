@@ -1,11 +1,9 @@
 package io.callswitch.shard.routing;
 
-import io.callswitch.calls.Commands;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
-import io.callswitch.runtime.Network;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
@@ -40,7 +38,7 @@ public final class RequestChannel {
         this.replication = replication;
         this.instanceId = environment.scheduler().getRandom().nextLong() | 1;
         this.outbox = new Outbox<>(environment.scheduler(), RequestBatch::newBuilder, this::sendBatch);
-        environment.network().registerReceiver(CHANNEL, new BatchReceiver());
+        environment.network().registerReceiver(CHANNEL, this::handleBatch);
     }
 
     public void setLocalShards(LocalShards localShards) {
@@ -136,24 +134,6 @@ public final class RequestChannel {
             }
         }
         return window;
-    }
-
-    private final class BatchReceiver implements Network.Receiver<RequestBatch> {
-        @Override
-        public void onMessage(String senderId, RequestBatch batch) {
-            handleBatch(senderId, batch);
-        }
-
-        /** A join commits twice. If its prepare leaves now, the lock is in the round that another command would be in. */
-        @Override
-        public boolean isUrgent(RequestBatch batch) {
-            for (int index = 0; index < batch.getRequestsCount(); index++) {
-                if (Commands.isJoin(batch.getRequests(index).getCommand())) {
-                    return true;
-                }
-            }
-            return false;
-        }
     }
 
     private static final class Peer {

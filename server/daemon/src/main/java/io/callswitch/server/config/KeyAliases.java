@@ -19,8 +19,6 @@ final class KeyAliases {
     private static final List<Alias> FORMER_KEYS = List.of(
             renameKey("http.request_timeout_ms", "http.request_timeout", "ms"),
             renameKey("threads.round_interval_micros", "threads.round_interval", "us"),
-            renameKey("threads.core_cycle_interval_micros", "threads.core_cycle_interval", "us"),
-            renameKey("threads.delivery_cycle_interval_micros", "threads.delivery_cycle_interval", "us"),
             renameKey("settings.feed.retention_micros", "cluster_settings.event_retention", "us"),
             renameKey("settings.feed.max_stored_bytes", "cluster_settings.max_event_storage", "B"),
             renameKey("settings.feed.max_disk_percent", "cluster_settings.max_event_disk_percent", ""),
@@ -30,6 +28,10 @@ final class KeyAliases {
             renameKey("settings.shard.trunk_timeout_micros", "cluster_settings.trunk_timeout", "us"),
             renameKey("settings.controller.lost_node_timeout_micros", "cluster_settings.lost_node_timeout", "us"),
             new Alias("settings", "internal", UnaryOperator.identity()));
+
+    /** The keys of release 0.1.0 that have no successor. */
+    private static final List<String> OBSOLETE_KEYS = List.of(
+            "cluster.shard_count", "threads.core_cycle_interval_micros", "threads.delivery_cycle_interval_micros");
 
     /** The documented keys that set one value of a module. */
     private static final List<Alias> MODULE_KEYS = List.of(
@@ -45,10 +47,10 @@ final class KeyAliases {
     /** Reads {@code file} and rewrites its keys, or throws a {@link ConfigException}. */
     static ObjectNode readTree(Path file) {
         ObjectNode tree = ConfigFiles.readTree(file);
-        if (tree.path("cluster") instanceof ObjectNode cluster) {
-            // Release 0.1.0 wrote this key. The shard count is part of the controller's state.
-            cluster.remove("shard_count");
-        }
+        OBSOLETE_KEYS.stream()
+                .map(KeyAliases::toPointer)
+                .filter(key -> !tree.at(key).isMissingNode())
+                .forEach(key -> removeKey(tree, key));
         FORMER_KEYS.forEach(alias -> alias.moveValue(file, tree));
         MODULE_KEYS.forEach(alias -> alias.moveValue(file, tree));
         for (String name : tree.path("delivery").propertyNames()) {

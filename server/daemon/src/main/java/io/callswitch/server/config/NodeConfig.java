@@ -47,7 +47,7 @@ public record NodeConfig(
     private static final int MIN_SECRET_LENGTH = 32;
     private static final Duration MIN_REQUEST_TIMEOUT = Duration.ofMillis(100);
     private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofMinutes(10);
-    private static final Duration MAX_CYCLE_INTERVAL = Duration.ofMillis(50);
+    private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(50);
 
     public NodeConfig {
         checkPresent(nodeId, "node_id");
@@ -87,11 +87,7 @@ public record NodeConfig(
                 "quotas",
                 new Quotas(10_000, 10_000),
                 "threads",
-                new Threads(
-                        Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
-                        Duration.ZERO,
-                        Duration.ZERO,
-                        Duration.ofMillis(1)),
+                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), Duration.ofMillis(3)),
                 "log_level",
                 Level.INFO,
                 "internal",
@@ -174,14 +170,11 @@ public record NodeConfig(
         }
     }
 
-    /** The thread count of a gateway, and the pacing of each kind of thread. */
-    public record Threads(
-            int deliveryCount, Duration coreCycleInterval, Duration deliveryCycleInterval, Duration roundInterval) {
+    /** The thread count of a gateway, and the interval of a busy node's rounds. */
+    public record Threads(int deliveryCount, Duration roundInterval) {
         public Threads {
             checkRange(deliveryCount, 1, 256, "delivery_count");
-            checkRange(roundInterval, Duration.ZERO, MAX_CYCLE_INTERVAL, "round_interval");
-            checkRange(coreCycleInterval, Duration.ZERO, MAX_CYCLE_INTERVAL, "core_cycle_interval");
-            checkRange(deliveryCycleInterval, Duration.ZERO, MAX_CYCLE_INTERVAL, "delivery_cycle_interval");
+            checkRange(roundInterval, Duration.ZERO, MAX_ROUND_INTERVAL, "round_interval");
         }
     }
 }

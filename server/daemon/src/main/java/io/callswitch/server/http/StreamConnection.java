@@ -2,7 +2,6 @@ package io.callswitch.server.http;
 
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.FlushTask;
-import io.callswitch.transport.ReadPacer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -26,7 +25,6 @@ public final class StreamConnection {
     private final EventLoopScheduler scheduler;
     private final boolean webSocket;
     private final FlushTask flushTask;
-    private final ReadPacer readPacer;
     private boolean closing;
     private boolean reading = true;
     private boolean holdingRead;
@@ -35,7 +33,6 @@ public final class StreamConnection {
         this.channel = channel;
         this.scheduler = scheduler;
         this.webSocket = webSocket;
-        this.readPacer = new ReadPacer(channel, scheduler);
         this.flushTask = new FlushTask(scheduler, channel::flush);
     }
 
@@ -63,7 +60,7 @@ public final class StreamConnection {
     /** Stops or resumes reading from the socket. Messages that were already read are still delivered. */
     public void setReading(boolean reading) {
         this.reading = reading;
-        readPacer.setReading((reading || closing) && !holdingRead);
+        channel.config().setAutoRead((reading || closing) && !holdingRead);
     }
 
     /** From now on, each read waits until {@code scheduleRead} runs its handler, which returns its size. */
@@ -76,7 +73,7 @@ public final class StreamConnection {
 
     /** From now on, a busy thread reads the socket once per round. */
     public void paceReads() {
-        readPacer.startPacing();
+        scheduler.paceReads(channel);
     }
 
     /** Sends what was written, then closes the connection. Idempotent. */

@@ -53,7 +53,7 @@ class NodeConfigTest {
     void readsDurationsAndSizes() throws IOException {
         NodeConfig config = readConfig(MINIMAL_CONFIG, """
                 cluster_settings: {event_retention: 48h, max_event_storage: 64GiB, max_event_disk_percent: 80}
-                threads: {round_interval: 5ms, core_cycle_interval: 0}
+                threads: {round_interval: 5ms}
                 delivery: {max_streams: 7}
                 stop_timeout: 10s
                 """);
@@ -76,8 +76,8 @@ class NodeConfigTest {
             cluster: {shard_count: 7} | {}
             http: {request_timeout_ms: 2000} | http: {request_timeout: 2s}
             threads: {round_interval_micros: 5000} | threads: {round_interval: 5ms}
-            threads: {core_cycle_interval_micros: 50} | threads: {core_cycle_interval: 50us}
-            threads: {delivery_cycle_interval_micros: 50} | threads: {delivery_cycle_interval: 50us}
+            threads: {core_cycle_interval_micros: 50} | {}
+            threads: {delivery_cycle_interval_micros: 50} | {}
             settings: {feed: {retention_micros: 86400000000}} | cluster_settings: {event_retention: 24h}
             settings: {feed: {max_stored_bytes: 68719476736}} | cluster_settings: {max_event_storage: 64GiB}
             settings: {feed: {max_disk_percent: 80}} | cluster_settings: {max_event_disk_percent: 80}

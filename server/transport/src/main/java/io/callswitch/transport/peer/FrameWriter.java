@@ -13,13 +13,10 @@ final class FrameWriter {
     private final Channel socket;
     private final FlushTask flushTask;
     private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
-    private final EventLoopScheduler scheduler;
     private long unsentBytes;
-    private boolean roundRequested;
 
     FrameWriter(Channel socket, EventLoopScheduler scheduler) {
         this.socket = socket;
-        this.scheduler = scheduler;
         this.flushTask = new FlushTask(scheduler, this::flushFrames);
     }
 
@@ -34,25 +31,13 @@ final class FrameWriter {
             submitFrames(batch);
         }
         unsentBytes += frameBytes;
+        flushTask.requestFlush();
         if (frameBytes <= BATCH_BYTES) {
             Frames.writeFrame(batch, channelNumber, message);
         } else {
             ByteBuffer frame = ByteBuffer.allocate(frameBytes);
             Frames.writeFrame(frame, channelNumber, message);
             submitFrames(frame);
-        }
-    }
-
-    /** Flushes the socket at the end of this cycle, or if {@code paced}, no later than the end of the next round. */
-    void requestFlush(boolean paced) {
-        if (!paced) {
-            flushTask.requestFlush();
-        } else if (!roundRequested) {
-            roundRequested = true;
-            scheduler.runAtRoundEnd(() -> {
-                roundRequested = false;
-                flushTask.requestFlush();
-            });
         }
     }
 

@@ -1,14 +1,16 @@
 package io.callswitch.transport.peer;
 
-import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import io.callswitch.protocol.Trunks;
+import io.callswitch.runtime.Channel.Id;
 import io.callswitch.runtime.Release;
 import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
-import io.callswitch.transport.ReadPacer;
-import io.callswitch.transport.Sockets;
+import io.callswitch.transport.RoundBarrier;
+import io.callswitch.transport.proto.ControlFrame;
+import io.callswitch.transport.proto.RoundMarker;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -25,9 +27,11 @@ final class PeerConnection extends ByteToMessageDecoder {
     private final Handshake handshake;
     private final Listener listener;
     private final FrameWriter writer;
+    private final RoundBarrier.Link roundLink;
     private boolean authenticated;
     private boolean closed;
     private boolean sentInInterval;
+    private boolean sentMarkerInInterval;
     private int silentIntervals;
 
     /** Receives a connection's events. */
@@ -54,6 +58,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         this.handshake = handshake;
         this.listener = listener;
         this.writer = new FrameWriter(socket, scheduler);
+        this.roundLink = scheduler.getRoundBarrier().createLink(this::sendRoundMarker);
     }
 
     String getPeerId() {
@@ -80,10 +85,14 @@ final class PeerConnection extends ByteToMessageDecoder {
         return writer.getUnsentBytes();
     }
 
-    void sendFrame(int channelNumber, MessageLite message, boolean paced) {
+    void sendFrame(Id channelId, MessageLite message) {
         sentInInterval = true;
-        writer.writeFrame(channelNumber, message);
-        writer.requestFlush(paced);
+        writer.writeFrame(channelId.getNumber(), message);
+        switch (channelId) {
+            case REPLICATION -> roundLink.onReplicationSent();
+            case REQUESTS, JOINS -> roundLink.onRequestSent();
+            default -> {}
+        }
     }
 
     /** Lets the peer finish its handshake too, so that it learns why the connection is refused. */
@@ -156,13 +165,14 @@ final class PeerConnection extends ByteToMessageDecoder {
                 silentIntervals = 0;
                 ConnectionLimiter.markAuthenticated(socket);
                 if (Trunks.isTrunk(getPeerId())) {
-                    Sockets.limitReadsPerCycle(socket);
-                    new ReadPacer(socket, scheduler).startPacing();
+                    scheduler.paceReads(socket);
                 }
                 scheduler.runGuarded(() -> listener.onAuthenticated(this));
             }
         } else if (channelNumber != Frames.CONTROL_CHANNEL) {
             listener.onFrame(this, channelNumber, payload);
+        } else if (!Trunks.isTrunk(getPeerId())) {
+            handleControlFrame(ControlFrame.parseFrom(ByteBufUtil.getBytes(payload)));
         }
     }
 
@@ -176,15 +186,38 @@ final class PeerConnection extends ByteToMessageDecoder {
                     "nothing received for " + settings.maxSilentIntervals() + " ping intervals"));
             return;
         }
-        if (authenticated && !sentInInterval) {
-            sendControlFrame(Empty.getDefaultInstance());
+        if (sentMarkerInInterval) {
+            sendControlFrame(ControlFrame.newBuilder()
+                    .setEchoRequestMicros(scheduler.getMonotonicMicros())
+                    .build());
+        } else if (authenticated && !sentInInterval) {
+            sendControlFrame(ControlFrame.getDefaultInstance());
         }
+        sentMarkerInInterval = false;
         sentInInterval = false;
         scheduler.schedule(settings.pingIntervalMicros(), this::checkLiveness);
     }
 
     private void sendControlFrame(MessageLite message) {
-        sendFrame(Frames.CONTROL_CHANNEL, message, /* paced= */ false);
+        writer.writeFrame(Frames.CONTROL_CHANNEL, message);
+    }
+
+    private void sendRoundMarker(RoundMarker marker) {
+        sentMarkerInInterval = true;
+        sendControlFrame(ControlFrame.newBuilder().setRoundMarker(marker).build());
+    }
+
+    private void handleControlFrame(ControlFrame frame) {
+        switch (frame.getBodyCase()) {
+            case ROUND_MARKER -> roundLink.onMarkerReceived(frame.getRoundMarker());
+            case ECHO_REQUEST_MICROS ->
+                sendControlFrame(ControlFrame.newBuilder()
+                        .setEchoReplyMicros(frame.getEchoRequestMicros())
+                        .build());
+            case ECHO_REPLY_MICROS ->
+                roundLink.addRoundTripSample(scheduler.getMonotonicMicros() - frame.getEchoReplyMicros());
+            case BODY_NOT_SET -> {}
+        }
     }
 
     private void closeAfterFailure(Throwable cause) {

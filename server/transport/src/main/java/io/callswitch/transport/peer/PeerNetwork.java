@@ -115,7 +115,7 @@ public final class PeerNetwork implements Network {
         } else {
             sentMessageCount++;
             sentBytes += message.getSerializedSize();
-            connection.sendFrame(channel.id().getNumber(), message, channel.id().isPaced());
+            connection.sendFrame(channel.id(), message);
         }
     }
 
@@ -194,15 +194,7 @@ public final class PeerNetwork implements Network {
         M message = channel.id().isAliased()
                 ? Frames.parseAliasedPayload(payload, channel.parser())
                 : Frames.parsePayload(payload, channel.parser(), parseBuffer);
-        Runnable delivery = () -> registration.receiver().onMessage(senderId, message);
-        if (channel.id().isPaced()) {
-            scheduler.runAtRoundStart(delivery);
-            if (registration.receiver().isUrgent(message)) {
-                scheduler.runRoundStartTasks();
-            }
-        } else {
-            scheduler.runGuarded(delivery);
-        }
+        scheduler.runGuarded(() -> registration.receiver().onMessage(senderId, message));
     }
 
     private record Registration<M extends MessageLite>(Channel<M> channel, Receiver<M> receiver) {}

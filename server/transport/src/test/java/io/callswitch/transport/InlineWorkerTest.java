@@ -1,0 +1,101 @@
+package io.callswitch.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.callswitch.runtime.Worker;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class InlineWorkerTest {
+    private final List<String> steps = new CopyOnWriteArrayList<>();
+
+    @AutoClose
+    private final EventLoopScheduler scheduler =
+            EventLoopScheduler.start("core", 0, error -> steps.add("fatal " + error.getMessage()));
+
+    private final Worker worker = scheduler.createInlineWorker("standby");
+
+    @Test
+    void servesSocketsAndTimersDuringABlockedTaskAndKeepsTheOrderOfTasks() throws Exception {
+        var bootstrap = Sockets.createServerBootstrap(
+                scheduler,
+                channel -> channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object bytes) {
+                        scheduler.schedule(1_000, () -> context.writeAndFlush(bytes));
+                    }
+                }));
+        var unblock = new CompletableFuture<Boolean>();
+        try (var socket = new Socket()) {
+            socket.connect(Sockets.bindListener(bootstrap, new HostPort("127.0.0.1", 0))
+                    .localAddress());
+            socket.setSoTimeout(10_000);
+            scheduler.execute(() -> worker.execute(
+                    () -> {
+                        steps.add("blocked on " + Thread.currentThread().getName());
+                        unblock.join();
+                    },
+                    () -> steps.add("first callback")));
+            await().until(() -> !steps.isEmpty());
+
+            scheduler.execute(() -> worker.execute(() -> steps.add("second task"), () -> steps.add("second callback")));
+            socket.getOutputStream().write(7);
+
+            assertThat(socket.getInputStream().read()).isEqualTo(7);
+            assertThat(steps).containsExactly("blocked on core");
+        } finally {
+            unblock.complete(true);
+        }
+        await().untilAsserted(() -> assertThat(steps)
+                .containsExactly("blocked on core", "first callback", "second task", "second callback"));
+    }
+
+    @Test
+    void movesTasksToTheStandbyOnlyWhileTheyAreSlow() {
+        assertThat(runTask(200)).isEqualTo("core");
+
+        assertThat(runTask(0)).isEqualTo("standby");
+        await().pollInterval(1, TimeUnit.MILLISECONDS).until(() -> runTask(0).equals("core"));
+    }
+
+    @Test
+    void reportsAFailedTaskAsFatalAndRunsNoLaterOne() {
+        scheduler.execute(() -> {
+            worker.execute(
+                    () -> {
+                        throw new IllegalStateException("sync");
+                    },
+                    () -> steps.add("callback"));
+            worker.execute(() -> steps.add("later task"), () -> {});
+        });
+
+        await().until(() -> !steps.isEmpty());
+        scheduler.runAndWait(() -> {});
+        scheduler.runAndWait(() -> {});
+        assertThat(steps).containsExactly("fatal sync");
+    }
+
+    /** Runs a task that blocks for {@code millis}, and returns the name of its thread. */
+    private String runTask(long millis) {
+        var result = new CompletableFuture<String>();
+        scheduler.execute(() -> worker.submit(
+                () -> {
+                    if (millis > 0) {
+                        new CompletableFuture<Boolean>()
+                                .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)
+                                .join();
+                    }
+                    return Thread.currentThread().getName();
+                },
+                result::complete));
+        return result.orTimeout(10, TimeUnit.SECONDS).join();
+    }
+}
