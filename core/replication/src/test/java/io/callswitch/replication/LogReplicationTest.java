@@ -21,16 +21,17 @@ class LogReplicationTest {
 
     @Test
     void newLeaderAppliesOnlyEntriesThatFollowerKnowsToBeCommitted() {
+        // No entry is committed until b has received both, whatever the message delays are.
+        VOTERS.forEach(id -> scenario.getMachine(id).getDisk().setStalled(true));
         long committedIndex = scenario.proposeEntry("a");
         scenario.dropMessages((envelope, message) ->
                 envelope.receiverId().equals("b") && message.getAppend().getCommitIndex() >= committedIndex);
         scenario.dropMessages((_, message) -> message.getAppendReply().getIndex() > committedIndex);
-        // The second append must leave after the first, and before the first one's entry is committed.
-        scenario.waitUntil(() -> Math.max(
-                        scenario.getStore("b").getLastIndex(),
-                        scenario.getStore("c").getLastIndex())
-                == committedIndex);
+        scenario.waitUntil(() -> scenario.getStore("b").getLastIndex() == committedIndex);
+        scenario.waitUntil(() -> scenario.cluster.getNode("b").storage().getSyncDelayMicros() > 0);
         long uncommittedIndex = scenario.proposeEntry("a");
+        scenario.waitUntil(() -> scenario.getStore("b").getLastIndex() == uncommittedIndex);
+        VOTERS.forEach(id -> scenario.getMachine(id).getDisk().setStalled(false));
         scenario.simulation.runFor(SECOND);
         assertThat(scenario.getStore("b").getLastIndex()).isEqualTo(uncommittedIndex);
         assertThat(scenario.getLog("b").getAppliedIndex()).isLessThan(committedIndex);

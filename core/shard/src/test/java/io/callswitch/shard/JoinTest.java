@@ -212,6 +212,11 @@ class JoinTest {
     @MethodSource("listCrashPoints")
     void commitsOneOfTwoOpposingJoinsWhenOwnerDies(BodyCase type, boolean senderDies, boolean afterDelivery) {
         dropCondition = envelope -> {
+            // An abort needs a conflict, so neither prepare may lock its call before the other join has started.
+            if (type == BodyCase.ABORT && joinMessages.size() <= 2) {
+                cluster.network.injectMessage(envelope, TestCluster.SECOND / 100);
+                return true;
+            }
             if (!hasBody(envelope, type) || findMessages(type).size() > 1) {
                 return false;
             }
