@@ -4,9 +4,6 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Attribute;
-import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.wire.WireEditor;
-import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
 
 /** Operations on attribute lists that are sorted by key. */
@@ -45,38 +42,10 @@ public final class Attributes {
         }
     }
 
-    /** The same check for the attributes of an encoded {@link CallState}. */
-    static void requireWithinLimit(WireMessage call, ErrorCode errorCode) {
-        if (call.getFieldBytes(CallState.ATTRIBUTES_FIELD_NUMBER) >= CallLimits.MAX_ATTRIBUTE_BYTES) {
-            requireWithinLimit(call.parseMessage(CallState.parser()).getAttributesList(), errorCode);
+    /** The same check for the attributes of {@code call}. */
+    static void requireWithinLimit(WireCall call, ErrorCode errorCode) {
+        if (call.getAttributeBytes() >= CallLimits.MAX_ATTRIBUTE_BYTES) {
+            requireWithinLimit(call.decodeState().getAttributesList(), errorCode);
         }
-    }
-
-    /**
-     * Applies the changes in {@code sourceField} to the attributes of {@code call}, which {@code editor} edits. A change
-     * with an empty value removes its key.
-     */
-    static void mergeChanges(WireEditor editor, WireCall call, WireMessage source, int sourceField) {
-        List<WireMessage> attributes =
-                call.listMessages(CallState.ATTRIBUTES_FIELD_NUMBER, Attribute.VALUE_JSON_FIELD_NUMBER);
-        int index = 0;
-        for (WireMessage change : source.listMessages(sourceField, Attribute.VALUE_JSON_FIELD_NUMBER)) {
-            while (index < attributes.size() && compareKeys(attributes.get(index), change) < 0) {
-                index++;
-            }
-            if (index < attributes.size() && compareKeys(attributes.get(index), change) == 0) {
-                editor.removeElement(CallState.ATTRIBUTES_FIELD_NUMBER, attributes.get(index++));
-            }
-            if (change.hasField(Attribute.VALUE_JSON_FIELD_NUMBER)) {
-                editor.insertElement(
-                        CallState.ATTRIBUTES_FIELD_NUMBER,
-                        index < attributes.size() ? attributes.get(index) : null,
-                        change);
-            }
-        }
-    }
-
-    private static int compareKeys(WireMessage first, WireMessage second) {
-        return first.compareStrings(Attribute.KEY_FIELD_NUMBER, second);
     }
 }

@@ -1,5 +1,7 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.wire.WireWriter;
+
 /** What a call's owner supplies to {@link CallEngine}. The values must not change during one engine call. */
 public interface CallContext {
     /** Returns the time since the Unix epoch, for event times and deadlines. */
@@ -17,4 +19,12 @@ public interface CallContext {
 
     /** Returns the shard's next call id. It is called only after validation, so each id gets an event with sequence 1. */
     String allocateCallId();
+
+    /**
+     * Returns the buffer that an engine call overwrites with its events. If it is reused, a transition's event block is
+     * valid until the next engine call.
+     */
+    default WireWriter getEventBuffer() {
+        return new WireWriter(0);
+    }
 }

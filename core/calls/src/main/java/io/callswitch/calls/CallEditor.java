@@ -1,9 +1,7 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -72,18 +70,15 @@ final class CallEditor {
     /** Encodes the event and applies it. A call's first event gets the state as its payload. */
     void emitEvent(EventDraft draft) {
         long sequence = call.getSequence() + 1;
-        if (sequence == 1) {
-            var state = new WireWriter(call.getSizeBytes() + INITIAL_PATCH_BYTES);
-            state.copyField(call, CallState.CALL_ID_FIELD_NUMBER);
-            state.writeVarint(CallState.SEQUENCE_FIELD_NUMBER, 1);
-            state.copyFields(call, CallState.SEQUENCE_FIELD_NUMBER + 1, WireCall.LAST_FIELD);
-            draft.setPayload(Event.CALL_FIELD_NUMBER, state.toByteString());
+        WireCall initialState = sequence == 1 ? CallWriter.copyWithFirstSequence(call) : null;
+        if (initialState != null) {
+            draft.setPayload(EventPayload.ofInitialState(initialState));
         } else if (draft.needsContext()) {
             draft.setCallContext(CallReducer.applyEvent(call, transition.previewEvent(draft, call, sequence)));
         }
         WireEvent event = transition.addEvent(draft, call, sequence, agentIds);
         events.add(event);
-        call = CallReducer.applyEvent(sequence == 1 ? null : call, event, patch);
+        call = initialState != null ? initialState : CallReducer.applyEvent(call, event, patch);
     }
 
     /** Emits the result event of {@code command}, and returns the response for further fields. */
@@ -104,9 +99,9 @@ final class CallEditor {
         boolean deadlineChanged = replaced;
         Directives.collectChanges(call, events, directives);
         for (int index = 0; index < events.size(); index++) {
-            deadlineChanged |= CallReducer.mayChangeDeadline(call, events.get(index));
+            deadlineChanged = deadlineChanged || CallReducer.mayChangeDeadline(call, events.get(index));
         }
-        if (events.size() > 1 && call.isActive()) {
+        if (events.size() > 1 && directives.size() > previousCount + 1 && call.isActive()) {
             // Several events may have added the same directive.
             var legIds = new HashSet<String>();
             directives.subList(previousCount, directives.size()).removeIf(directive -> !legIds.add(directive.legId()));

@@ -1,16 +1,10 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
-import io.callswitch.protocol.proto.NewLeg;
-import io.callswitch.protocol.proto.Playback;
-import io.callswitch.protocol.proto.QueueStay;
-import io.callswitch.protocol.proto.Recording;
-import io.callswitch.protocol.wire.WireEditor;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
@@ -23,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CallReducer {
     private static final int RETAINED_SENT_DIGIT_COUNT = 256;
-    private static final int USUAL_CLOSED_STATE_BYTES = 128;
 
     private CallReducer() {}
 
@@ -54,40 +47,37 @@ public final class CallReducer {
                             + (call == null ? "" : " in status " + call.getStatus()));
         }
         if (call == null) {
-            return new WireCall(event.getMessage(Event.CALL_FIELD_NUMBER, WireCall.LAST_FIELD));
+            return event.getInitialState();
         }
-        return switch (event.getType()) {
-            case CALL_ENDED -> closeCall(call, event.getSequence(), event.getTimeMicros(), List.of());
-            case CALL_SPLIT -> supersedeBySplit(call, event.parseMessage(Event.parser()));
-            default -> {
-                var editor = new WireEditor(call, patch);
-                editor.setVarint(CallState.SEQUENCE_FIELD_NUMBER, previousSequence + 1);
-                updateCall(call, event, editor);
-                yield new WireCall(editor.toMessage(), call.getNumber());
-            }
-        };
+        if (event.getType() == EventType.CALL_ENDED || event.getType() == EventType.CALL_SPLIT) {
+            return CallWriter.encodeClosedCall(call, event.getSequence(), event.getTimeMicros(), event.getTargets());
+        }
+        var changes = new CallPatch(call, patch);
+        changes.setSequence(previousSequence + 1);
+        updateCall(call, event, changes);
+        return changes.toCall();
     }
 
     /** Returns the state of a join's source once the call {@code successorId} has replaced it. */
     public static WireCall supersedeByJoin(WireCall source, String successorId, long timeMicros) {
-        return closeCall(
-                source, source.getSequence(), timeMicros, List.of(createSuccessor(successorId, source.getLegIds())));
+        return CallWriter.encodeClosedCall(
+                source, source.getSequence(), timeMicros, List.of(new Successor(successorId, source.getLegIds())));
     }
 
     /** Returns the state of a call whose last entries a recovery has lost. Its sequence is 0, for unknown. */
     public static WireCall abandonCall(WireCall call) {
-        return WireCall.encodeState(closeCall(call, 0, 0, List.of()).decodeState().toBuilder()
+        return WireCall.encodeState(CallWriter.encodeClosedCall(call, 0, 0, List.of()).decodeState().toBuilder()
                 .addAllEndedInheritedLegIds(call.getLegIds())
                 .build());
     }
 
     /** Returns the state after a signal whose result was {@link SignalResult.Skipped}. */
     static WireCall skipSignal(WireCall call, WireLeg leg, long signalSequence, WireWriter patch) {
-        var editor = new WireEditor(call, patch);
-        WireEditor legEditor = editor.editElement(CallState.LEGS_FIELD_NUMBER, leg);
-        legEditor.setVarint(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER, signalSequence);
-        legEditor.finishElement();
-        return new WireCall(editor.toMessage(), call.getNumber());
+        var changes = new CallPatch(call, patch);
+        LegPatch legChanges = changes.editLeg(leg);
+        legChanges.setLastSignalSequence(signalSequence);
+        legChanges.finishLeg();
+        return changes.toCall();
     }
 
     /** Returns false for the frequent events that leave {@link WireCall#getNextDeadlineMicros} as it is. */
@@ -108,159 +98,105 @@ public final class CallReducer {
         };
     }
 
-    private static WireCall supersedeBySplit(WireCall source, Event event) {
-        return closeCall(
-                source,
-                event.getSequence(),
-                event.getTimeMicros(),
-                event.getTargetsList().stream()
-                        .map(target -> createSuccessor(target.getCallId(), target.getLegIdsList()))
-                        .toList());
-    }
-
-    private static CallState.Successor createSuccessor(String callId, List<String> legIds) {
-        return CallState.Successor.newBuilder()
-                .setCallId(callId)
-                .addAllLegIds(legIds)
-                .build();
-    }
-
-    /** Keeps only what late commands, signals and reads need. A call with no successor has ended. */
-    private static WireCall closeCall(
-            WireCall call, long sequence, long timeMicros, List<CallState.Successor> successors) {
-        var closed = new WireWriter(USUAL_CLOSED_STATE_BYTES);
-        closed.copyField(call, CallState.CALL_ID_FIELD_NUMBER);
-        closed.writeVarint(CallState.SEQUENCE_FIELD_NUMBER, sequence);
-        closed.writeVarint(
-                CallState.STATUS_FIELD_NUMBER,
-                successors.isEmpty() ? CallState.Status.ENDED_VALUE : CallState.Status.SUPERSEDED_VALUE);
-        closed.copyFields(call, CallState.INTERACTION_ID_FIELD_NUMBER, CallState.DIRECTIVE_VERSION_BASE_FIELD_NUMBER);
-        closed.writeFixed64(CallState.CLOSED_AT_MICROS_FIELD_NUMBER, timeMicros);
-        successors.forEach(successor -> closed.writeMessage(CallState.SUCCESSORS_FIELD_NUMBER, successor));
-        return new WireCall(closed.wrapMessage(0, WireCall.LAST_FIELD), call.getNumber());
-    }
-
-    private static void updateCall(WireCall call, WireEvent event, WireEditor editor) {
+    private static void updateCall(WireCall call, WireEvent event, CallPatch changes) {
         switch (event.getType()) {
-            case CALL_ATTRIBUTES_CHANGED ->
-                Attributes.mergeChanges(
-                        editor,
-                        call,
-                        event.getMessage(
-                                Event.ATTRIBUTE_CHANGES_FIELD_NUMBER, AttributeChanges.ATTRIBUTES_FIELD_NUMBER),
-                        AttributeChanges.ATTRIBUTES_FIELD_NUMBER);
-            case CALL_ENQUEUED -> {
-                editor.setField(
-                        CallState.QUEUE_FIELD_NUMBER,
-                        event.getMessage(Event.QUEUE_STAY_FIELD_NUMBER, QueueStay.QUEUE_FIELD_NUMBER),
-                        QueueStay.QUEUE_FIELD_NUMBER);
-                editor.setField(CallState.QUEUE_STAY_FIELD_NUMBER, event, Event.QUEUE_STAY_FIELD_NUMBER);
-            }
+            case CALL_ATTRIBUTES_CHANGED -> changes.mergeAttributes(event);
+            case CALL_ENQUEUED -> changes.startQueueStay(event);
             case CALL_DEQUEUED -> {
                 // After a join, the event may close the other source's stay, which the state never held.
-                QueueStay stay = event.parseField(Event.QUEUE_STAY_FIELD_NUMBER, QueueStay.parser());
-                if (call.getQueueStay().getStayId().equals(stay.getStayId())) {
-                    editor.clearField(CallState.QUEUE_STAY_FIELD_NUMBER);
+                if (call.getQueueStay().getStayId().equals(event.getStayId())) {
+                    changes.clearQueueStay();
                 }
             }
-            case RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED ->
-                editor.setField(CallState.RECORDING_FIELD_NUMBER, event, Event.RECORDING_FIELD_NUMBER);
+            case RECORDING_STARTED, RECORDING_PAUSED, RECORDING_RESUMED -> changes.setRecording(event);
             case RECORDING_STOPPED -> {
-                Recording recording = event.parseField(Event.RECORDING_FIELD_NUMBER, Recording.parser());
-                if (call.getRecording().getRecordingId().equals(recording.getRecordingId())) {
-                    editor.clearField(CallState.RECORDING_FIELD_NUMBER);
+                if (call.getRecording().getRecordingId().equals(event.getRecordingId())) {
+                    changes.clearRecording();
                 }
             }
-            case PLAYBACK_STARTED ->
-                editor.appendElement(CallState.PLAYBACKS_FIELD_NUMBER, event, Event.PLAYBACK_FIELD_NUMBER);
-            case PLAYBACK_FINISHED -> finishPlayback(call, event, editor);
-            case LEG_CREATED ->
-                addLeg(call, event.getMessage(Event.NEW_LEG_FIELD_NUMBER, NewLeg.ATTRIBUTES_FIELD_NUMBER), editor);
+            case PLAYBACK_STARTED -> changes.addPlayback(event);
+            case PLAYBACK_FINISHED -> finishPlayback(call, event, changes);
+            case LEG_CREATED -> changes.addLeg(event);
             case LEG_HANGUP -> {
-                editor.removeElement(CallState.LEGS_FIELD_NUMBER, getLeg(call, event));
+                WireLeg leg = getLeg(call, event);
+                changes.removeLeg(leg);
                 if (!Calls.hasCreatedLeg(call, event.getLegId())) {
-                    editor.appendElement(
-                            CallState.ENDED_INHERITED_LEG_IDS_FIELD_NUMBER, event, Event.LEG_ID_FIELD_NUMBER);
+                    changes.addEndedInheritedLeg(leg);
                 }
             }
-            default -> updateLeg(call, event, editor);
+            default -> updateLeg(call, event, changes);
         }
-        if (event.hasField(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER)) {
-            editor.setMessage(
-                    CallState.QUEUE_STAY_FIELD_NUMBER,
-                    call.getQueueStay().toBuilder()
-                            .setAnsweredAtMicros(event.getLong(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER))
-                            .build());
+        if (event.getStayAnsweredAtMicros() != 0) {
+            changes.setQueueStay(call.getQueueStay().toBuilder()
+                    .setAnsweredAtMicros(event.getStayAnsweredAtMicros())
+                    .build());
         }
     }
 
-    private static void addLeg(WireCall call, WireMessage newLeg, WireEditor editor) {
-        editor.setVarint(CallState.CREATED_LEG_COUNT_FIELD_NUMBER, call.getCreatedLegCount() + 1);
-        editor.appendElement(CallState.LEGS_FIELD_NUMBER, newLeg, NewLeg.LEG_FIELD_NUMBER);
-        if (!newLeg.getString(NewLeg.CALLER_FIELD_NUMBER).equals(call.getCaller())) {
-            editor.setField(CallState.CALLER_FIELD_NUMBER, newLeg, NewLeg.CALLER_FIELD_NUMBER);
-        }
-    }
-
-    private static void finishPlayback(WireCall call, WireEvent event, WireEditor editor) {
-        String playbackId = event.getMessage(Event.PLAYBACK_FIELD_NUMBER, WirePlayback.LAST_FIELD)
-                .getString(Playback.PLAYBACK_ID_FIELD_NUMBER);
+    private static void finishPlayback(WireCall call, WireEvent event, CallPatch changes) {
+        String playbackId = event.getPlayback().getPlaybackId();
         WirePlayback playback = call.findPlayback(playbackId);
         if (playback == null) {
             throw createUnexpectedEvent(event, "names the unknown playback " + playbackId);
         }
-        editor.removeElement(CallState.PLAYBACKS_FIELD_NUMBER, playback);
+        changes.removePlayback(playback);
         if (event.getSignalSequence() != 0) {
-            updateLeg(call, event, editor);
+            updateLeg(call, event, changes);
         }
     }
 
-    private static void updateLeg(WireCall call, WireEvent event, WireEditor callEditor) {
+    private static void updateLeg(WireCall call, WireEvent event, CallPatch callChanges) {
         WireLeg leg = getLeg(call, event);
-        WireEditor editor = callEditor.editElement(CallState.LEGS_FIELD_NUMBER, leg);
+        LegPatch changes = callChanges.editLeg(leg);
         long timeMicros = event.getTimeMicros();
         SignalTime signalTime = null;
-        if (event.hasField(Event.SIGNAL_SEQUENCE_FIELD_NUMBER)) {
-            editor.setVarint(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER, event.getSignalSequence());
+        long signalSequence = event.getSignalSequence();
+        if (signalSequence != 0) {
+            changes.setLastSignalSequence(signalSequence);
             if (changesLegState(event.getType())) {
-                signalTime =
-                        SignalTime.resolveTime(leg, event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER), timeMicros);
+                signalTime = SignalTime.resolveTime(leg, event.getOccurredAtMicros(), timeMicros);
                 timeMicros = signalTime.billedMicros();
             }
         }
         switch (event.getType()) {
-            case LEG_RINGING -> setState(editor, Leg.State.RINGING, Leg.RINGING_AT_MICROS_FIELD_NUMBER, timeMicros);
+            case LEG_RINGING -> {
+                changes.setState(Leg.State.RINGING);
+                changes.setRingingAtMicros(timeMicros);
+            }
             case LEG_ANSWERED -> {
-                setState(editor, Leg.State.ANSWERED, Leg.ANSWERED_AT_MICROS_FIELD_NUMBER, timeMicros);
-                editor.clearField(Leg.RING_DEADLINE_MICROS_FIELD_NUMBER);
+                changes.setState(Leg.State.ANSWERED);
+                changes.setAnsweredAtMicros(timeMicros);
+                changes.clearRingDeadline();
             }
-            case LEG_HELD -> setState(editor, Leg.State.HELD, Leg.HELD_AT_MICROS_FIELD_NUMBER, timeMicros);
+            case LEG_HELD -> {
+                changes.setState(Leg.State.HELD);
+                changes.setHeldAtMicros(timeMicros);
+            }
             case LEG_UNHELD -> {
-                long holdMicros = Math.max(0, timeMicros - leg.getLong(Leg.HELD_AT_MICROS_FIELD_NUMBER));
-                setState(editor, Leg.State.ANSWERED, Leg.HELD_AT_MICROS_FIELD_NUMBER, 0);
-                editor.setVarint(Leg.HOLD_MICROS_FIELD_NUMBER, leg.getLong(Leg.HOLD_MICROS_FIELD_NUMBER) + holdMicros);
+                changes.setState(Leg.State.ANSWERED);
+                changes.setHeldAtMicros(0);
+                changes.setHoldMicros(leg.getHoldMicros() + Math.max(0, timeMicros - leg.getHeldAtMicros()));
             }
-            case LEG_MUTED -> editor.setVarint(Leg.MUTED_FIELD_NUMBER, 1);
-            case LEG_UNMUTED -> editor.clearField(Leg.MUTED_FIELD_NUMBER);
-            case LEG_ROLE_CHANGED -> editor.setVarint(Leg.ROLE_FIELD_NUMBER, event.getLong(Event.ROLE_FIELD_NUMBER));
-            case GATHER_STARTED -> editor.setField(Leg.GATHER_FIELD_NUMBER, event, Event.GATHER_FIELD_NUMBER);
+            case LEG_MUTED -> changes.setMuted(true);
+            case LEG_UNMUTED -> changes.setMuted(false);
+            case LEG_ROLE_CHANGED -> changes.setRole(event);
+            case GATHER_STARTED -> changes.setGather(event);
             case GATHER_FINISHED -> {
-                editor.clearField(Leg.GATHER_FIELD_NUMBER);
-                if (event.parseField(Event.GATHER_FIELD_NUMBER, Gather.parser()).getMaskingContinues()) {
-                    editor.setField(Leg.MASKING_FIELD_NUMBER, event, Event.GATHER_FIELD_NUMBER);
+                changes.clearGather();
+                if (event.getGather().getMaskingContinues()) {
+                    changes.setMasking(event);
                 }
             }
-            case MASKING_STOPPED -> editor.clearField(Leg.MASKING_FIELD_NUMBER);
-            case DTMF_RECEIVED -> collectDigit(leg, event, editor);
-            case DTMF_SENT -> appendSentDigits(leg, event.getString(Event.TEXT_FIELD_NUMBER), editor);
+            case MASKING_STOPPED -> changes.clearMasking();
+            case DTMF_RECEIVED -> collectDigit(leg, event, changes);
+            case DTMF_SENT -> appendSentDigits(leg, event.getText(), changes);
             case SPEECH_TRANSCRIBED, PLAYBACK_FINISHED -> {}
             default -> throw createUnexpectedEvent(event, "has an unexpected type");
         }
         if (signalTime != null) {
-            editor.setFixed64(Leg.SIGNALED_AT_MICROS_FIELD_NUMBER, signalTime.billedMicros());
-            editor.setFixed64(Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER, signalTime.clockCorrectionMicros());
+            changes.setSignalTime(signalTime);
         }
-        editor.finishElement();
+        changes.finishLeg();
     }
 
     private static boolean changesLegState(EventType type) {
@@ -270,13 +206,8 @@ public final class CallReducer {
         };
     }
 
-    private static void setState(WireEditor editor, Leg.State state, int timeField, long timeMicros) {
-        editor.setVarint(Leg.STATE_FIELD_NUMBER, state.getNumber());
-        editor.setFixed64(timeField, timeMicros);
-    }
-
-    private static void collectDigit(WireLeg leg, WireEvent event, WireEditor editor) {
-        String digit = event.getString(Event.TEXT_FIELD_NUMBER);
+    private static void collectDigit(WireLeg leg, WireEvent event, LegPatch changes) {
+        String digit = event.getText();
         Gather gather = leg.getCountingGather();
         if ((leg.hasGather() || leg.hasMasking()) && !digit.equals(gather.getTerminator())) {
             Gather.Builder updated = gather.toBuilder().setDigits(gather.getDigits() + digit);
@@ -284,16 +215,14 @@ public final class CallReducer {
                 updated.setDigitDeadlineMicros(
                         event.getTimeMicros() + TimeUnit.MILLISECONDS.toMicros(gather.getInterDigitTimeoutMs()));
             }
-            editor.setMessage(leg.hasGather() ? Leg.GATHER_FIELD_NUMBER : Leg.MASKING_FIELD_NUMBER, updated.build());
+            changes.setCountingGather(updated.build());
         }
     }
 
-    private static void appendSentDigits(WireLeg leg, String digits, WireEditor editor) {
-        String allDigits = leg.getString(Leg.SENT_DIGITS_FIELD_NUMBER) + digits;
-        editor.setVarint(
-                Leg.SENT_DIGIT_COUNT_FIELD_NUMBER, leg.getLong(Leg.SENT_DIGIT_COUNT_FIELD_NUMBER) + digits.length());
-        editor.setString(
-                Leg.SENT_DIGITS_FIELD_NUMBER,
+    private static void appendSentDigits(WireLeg leg, String digits, LegPatch changes) {
+        String allDigits = leg.getSentDigits() + digits;
+        changes.setSentDigits(
+                leg.getSentDigitCount() + digits.length(),
                 allDigits.substring(Math.max(0, allDigits.length() - RETAINED_SENT_DIGIT_COUNT)));
     }
 
@@ -307,6 +236,6 @@ public final class CallReducer {
 
     private static IllegalStateException createUnexpectedEvent(WireEvent event, String problem) {
         return new IllegalStateException("Event " + event.getSequence() + " (" + event.getType() + ") of call "
-                + event.getString(Event.CALL_ID_FIELD_NUMBER) + " " + problem);
+                + event.getCallId() + " " + problem);
     }
 }

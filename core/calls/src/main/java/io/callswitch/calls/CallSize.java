@@ -1,7 +1,5 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.Leg;
 import java.util.List;
 
 /**
@@ -40,12 +38,10 @@ final class CallSize {
         long headerBytes = EVENT_HEADER_BYTES;
         long playbackBytes = 0;
         for (WireCall part : parts) {
-            headerBytes += part.getFieldBytes(CallState.INTERACTION_ID_FIELD_NUMBER);
-            headerBytes += part.getFieldBytes(CallState.QUEUE_FIELD_NUMBER);
+            headerBytes += part.getEventLabelBytes();
             for (WireLeg leg : part.getLegs()) {
                 legCount++;
                 eventCount += leg.hasGather() ? 2 : 1;
-                headerBytes += leg.getFieldBytes(Leg.AGENT_ID_FIELD_NUMBER);
             }
             for (WirePlayback playback : part.getPlaybacks()) {
                 eventCount++;

@@ -5,13 +5,17 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Leg;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Queries and checks on a call's state. */
 public final class Calls {
+
+    private static final int MAX_SCANNED_LEG_COUNT = 8;
 
     private Calls() {}
 
@@ -44,27 +48,15 @@ public final class Calls {
     }
 
     static <L> List<String> collectAgentIds(List<L> legs, Function<L, String> getAgentId) {
-        String firstAgentId = null;
-        // Most calls have at most one agent and need no set.
-        Set<String> agentIds = null;
+        var agentIds = new ArrayList<String>(legs.size());
+        Set<String> addedIds = legs.size() > MAX_SCANNED_LEG_COUNT ? HashSet.newHashSet(legs.size()) : null;
         for (int index = 0; index < legs.size(); index++) {
             String agentId = getAgentId.apply(legs.get(index));
-            if (agentId.isEmpty()) {
-                continue;
+            if (!agentId.isEmpty() && (addedIds == null ? !agentIds.contains(agentId) : addedIds.add(agentId))) {
+                agentIds.add(agentId);
             }
-            if (firstAgentId == null) {
-                firstAgentId = agentId;
-                continue;
-            }
-            if (agentIds == null) {
-                agentIds = new LinkedHashSet<>(List.of(firstAgentId));
-            }
-            agentIds.add(agentId);
         }
-        if (agentIds != null) {
-            return List.copyOf(agentIds);
-        }
-        return firstAgentId == null ? List.of() : List.of(firstAgentId);
+        return agentIds;
     }
 
     public static List<String> getLegIds(CallState call) {
@@ -73,6 +65,17 @@ public final class Calls {
 
     static boolean isAnswered(Leg.State state) {
         return state == Leg.State.ANSWERED || state == Leg.State.HELD;
+    }
+
+    /** A stream costs several times as much for the two or three legs of a usual call. */
+    static List<WireLeg> filterLegs(List<WireLeg> legs, Predicate<WireLeg> condition) {
+        var selected = new ArrayList<WireLeg>(legs.size());
+        for (int index = 0; index < legs.size(); index++) {
+            if (condition.test(legs.get(index))) {
+                selected.add(legs.get(index));
+            }
+        }
+        return selected;
     }
 
     static WireLeg requireLeg(WireCall call, String legId) {

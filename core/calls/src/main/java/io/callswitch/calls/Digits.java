@@ -3,7 +3,6 @@ package io.callswitch.calls;
 import static io.callswitch.calls.EventDraft.createLegEvent;
 
 import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Gather;
@@ -29,7 +28,9 @@ public final class Digits {
     static void sendDigits(CallEditor editor, Command command) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         editor.emitResult(
-                command, createLegEvent(EventType.DTMF_SENT, leg.getLegId()).setText(command.getDigits()));
+                command,
+                createLegEvent(EventType.DTMF_SENT, leg.getLegId())
+                        .setPayload(EventPayload.ofText(command.getDigits())));
     }
 
     static void startGather(CallEditor editor, Command command) {
@@ -53,7 +54,7 @@ public final class Digits {
         editor.emitResult(
                         command,
                         createLegEvent(EventType.GATHER_STARTED, leg.getLegId())
-                                .setPayload(Event.GATHER_FIELD_NUMBER, gather))
+                                .setPayload(EventPayload.ofGather(gather)))
                 .setGatherId(gather.getGatherId());
         CallSize.requireWithinLimits(editor.getCall());
     }
@@ -76,9 +77,6 @@ public final class Digits {
     /** Finishes the leg's gather or masking if {@code digit}, whose event is already emitted, completes it. */
     static void finishGatherIfComplete(CallEditor editor, String legId, String digit) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), legId);
-        if (!leg.hasGather() && !leg.hasMasking()) {
-            return;
-        }
         Gather gather = leg.getCountingGather();
         if (digit.equals(gather.getTerminator())) {
             finishGather(editor, leg, Reason.TERMINATOR);
@@ -91,11 +89,9 @@ public final class Digits {
     static void expireGather(CallEditor editor, WireLeg leg) {
         Gather gather = leg.getGather();
         editor.emitEvent(createLegEvent(EventType.GATHER_FINISHED, leg.getLegId())
-                .setPayload(
-                        Event.GATHER_FIELD_NUMBER,
-                        gather.toBuilder()
-                                .setMaskingContinues(gather.getSensitive())
-                                .build())
+                .setPayload(EventPayload.ofGather(gather.toBuilder()
+                        .setMaskingContinues(gather.getSensitive())
+                        .build()))
                 .setReason(
                         leg.getGatherDeadlineMicros() == gather.getDeadlineMicros()
                                 ? Reason.TIMEOUT
@@ -108,7 +104,7 @@ public final class Digits {
 
     private static EventDraft createClosingEvent(WireLeg leg, Reason reason) {
         return createLegEvent(leg.hasMasking() ? EventType.MASKING_STOPPED : EventType.GATHER_FINISHED, leg.getLegId())
-                .setPayload(Event.GATHER_FIELD_NUMBER, leg.getCountingGather())
+                .setPayload(EventPayload.ofGather(leg.getCountingGather()))
                 .setReason(reason);
     }
 }

@@ -1,18 +1,14 @@
 package io.callswitch.calls;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.proto.ConferenceRole;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of an {@link Event} that depend on its action. The others come from its call and its owner. */
 final class EventDraft {
-    private static final int USUAL_HEADER_BYTES = 144;
 
     private final EventType type;
     private String legId = "";
@@ -23,14 +19,11 @@ final class EventDraft {
     private long signalSequence;
     private long stayAnsweredAtMicros;
     private boolean needsContext;
-    private ByteString callContext = ByteString.EMPTY;
+    private @Nullable WireCall callContext;
     private long occurredAtMicros;
-    private List<RelatedCall> sources = List.of();
-    private List<RelatedCall> targets = List.of();
+    private List<RelatedCallDraft> relatedCalls = List.of();
     private int reasonNumber;
-    private int roleNumber;
-    private int payloadField;
-    private ByteString payload = ByteString.EMPTY;
+    private @Nullable EventPayload payload;
 
     private EventDraft(EventType type) {
         this.type = type;
@@ -84,7 +77,7 @@ final class EventDraft {
     }
 
     void setCallContext(WireCall call) {
-        callContext = call.toByteString();
+        callContext = call;
     }
 
     EventType getType() {
@@ -100,9 +93,9 @@ final class EventDraft {
         return this;
     }
 
-    EventDraft setRelatedCalls(List<RelatedCall> newSources, List<RelatedCall> newTargets) {
-        sources = newSources;
-        targets = newTargets;
+    /** The sources precede the targets. */
+    EventDraft setRelatedCalls(List<RelatedCallDraft> calls) {
+        relatedCalls = calls;
         return this;
     }
 
@@ -111,33 +104,13 @@ final class EventDraft {
         return this;
     }
 
-    EventDraft setPayload(int field, ByteString content) {
-        payloadField = field;
-        payload = content;
+    EventDraft setPayload(EventPayload newPayload) {
+        payload = newPayload;
         return this;
-    }
-
-    EventDraft setPayload(int field, MessageLite message) {
-        return setPayload(field, message.toByteString());
-    }
-
-    EventDraft setText(String text) {
-        return setPayload(Event.TEXT_FIELD_NUMBER, ByteString.copyFromUtf8(text));
-    }
-
-    EventDraft setRole(ConferenceRole role) {
-        payloadField = Event.ROLE_FIELD_NUMBER;
-        roleNumber = role.getNumber();
-        return this;
-    }
-
-    int estimateSizeBytes() {
-        return USUAL_HEADER_BYTES + userData.length() + payload.size() + callContext.size();
     }
 
     /** Appends the event, after its length, to the event block {@code output}. */
     WireEvent appendEvent(WireWriter output, WireCall call, long sequence, List<String> agentIds, CallContext context) {
-        output.reserveBytes(estimateSizeBytes());
         int start = output.beginContent();
         output.copyField(Event.CALL_ID_FIELD_NUMBER, call, CallState.CALL_ID_FIELD_NUMBER);
         output.writeVarint(Event.SEQUENCE_FIELD_NUMBER, sequence);
@@ -159,8 +132,8 @@ final class EventDraft {
         if (!queue.isEmpty() && !queue.equals(call.getQueue())) {
             output.copyField(Event.OTHER_QUEUE_FIELD_NUMBER, call, CallState.QUEUE_FIELD_NUMBER);
         }
-        if (!callContext.isEmpty()) {
-            output.writeContent(Event.CALL_CONTEXT_FIELD_NUMBER, callContext);
+        if (callContext != null) {
+            output.writeMessage(Event.CALL_CONTEXT_FIELD_NUMBER, callContext);
         }
         output.writeFixed64(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER, stayAnsweredAtMicros);
         return new WireEvent(output.wrapMessage(output.endContent(start), WireEvent.LAST_FIELD), type, legId);
@@ -169,17 +142,14 @@ final class EventDraft {
     private void writeActionFields(WireWriter output) {
         output.writeString(Event.REQUEST_ID_FIELD_NUMBER, requestId);
         output.writeVarint(Event.SIGNAL_SEQUENCE_FIELD_NUMBER, signalSequence);
-        if (!sources.isEmpty()) {
-            sources.forEach(source -> output.writeMessage(Event.SOURCES_FIELD_NUMBER, source));
-            targets.forEach(target -> output.writeMessage(Event.TARGETS_FIELD_NUMBER, target));
+        for (int index = 0; index < relatedCalls.size(); index++) {
+            relatedCalls.get(index).writeField(output);
         }
         output.writeFixed64(Event.OCCURRED_AT_MICROS_FIELD_NUMBER, occurredAtMicros);
         output.writeString(Event.USER_DATA_FIELD_NUMBER, userData);
         output.writeVarint(Event.REASON_FIELD_NUMBER, reasonNumber);
-        if (payloadField == Event.ROLE_FIELD_NUMBER) {
-            output.writeExplicitVarint(payloadField, roleNumber);
-        } else if (payloadField != 0) {
-            output.writeContent(payloadField, payload);
+        if (payload != null) {
+            payload.writePayload(output);
         }
         output.writeString(Event.SOURCE_CALL_ID_FIELD_NUMBER, sourceCallId);
     }

@@ -3,21 +3,15 @@ package io.callswitch.calls;
 import static io.callswitch.calls.EventDraft.createEvent;
 import static io.callswitch.calls.EventDraft.createLegEvent;
 
-import com.google.protobuf.ByteString;
-import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Bill.Initiator;
 import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.Leg;
-import io.callswitch.protocol.wire.WireWriter;
 import java.util.function.Predicate;
 
 /** Ends legs and calls, after closing whatever they have open. */
 final class Hangups {
-    private static final int ENDING_BYTES = 24;
 
     private Hangups() {}
 
@@ -57,7 +51,7 @@ final class Hangups {
         }
         Playbacks.finishPlaybacks(editor, leg.getLegId(), Reason.HANGUP);
         return createLegEvent(EventType.LEG_HANGUP, leg.getLegId())
-                .setPayload(Event.BILL_FIELD_NUMBER, encodeBill(leg, ending))
+                .setPayload(EventPayload.ofBill(leg, ending))
                 .setReason(reason);
     }
 
@@ -114,20 +108,6 @@ final class Hangups {
             QueueStays.closeAtHangup(editor);
         }
         return createEvent(EventType.CALL_ENDED).setReason(reason);
-    }
-
-    /** The bill's leg omits its id, which the event has, and what only a live leg needs. */
-    private static ByteString encodeBill(WireLeg leg, Ending ending) {
-        var bill = new WireWriter(leg.getSizeBytes() + ENDING_BYTES);
-        int start = bill.beginMessage(Bill.LEG_FIELD_NUMBER);
-        bill.copyFields(leg, Leg.STATE_FIELD_NUMBER, Leg.HOLD_MICROS_FIELD_NUMBER);
-        bill.copyField(leg, Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);
-        bill.endContent(start);
-        bill.writeFixed64(Bill.ENDED_AT_MICROS_FIELD_NUMBER, ending.time().micros());
-        bill.writeVarint(Bill.CAUSE_FIELD_NUMBER, ending.cause());
-        bill.writeVarint(Bill.HUNG_UP_BY_FIELD_NUMBER, ending.initiator().getNumber());
-        bill.writeBoolean(Bill.ESTIMATED_FIELD_NUMBER, ending.time().estimated());
-        return bill.toByteString();
     }
 
     /** Who hung up a leg, with which Q.850 cause, and when. */

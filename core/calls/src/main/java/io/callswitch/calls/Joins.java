@@ -9,11 +9,9 @@ import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.wire.WireEditor;
-import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Merges two calls into a new one: {@code bridge}, {@code attended_transfer} and {@code conference}. */
 final class Joins {
@@ -22,9 +20,9 @@ final class Joins {
     static void joinCalls(
             TransitionBuilder transition, WireCall addressed, WireCall other, long otherEventIndex, Command command) {
         validateSources(addressed, other, command.getDropLegIdsList());
-        var merger = new WireEditor(other, new WireWriter(0));
-        Attributes.mergeChanges(merger, other, addressed, CallState.ATTRIBUTES_FIELD_NUMBER);
-        WireMessage attributeSource = merger.toMessage();
+        var merger = new CallPatch(other, new WireWriter(0));
+        merger.mergeAttributes(addressed);
+        WireCall attributeSource = merger.toCall();
         Attributes.requireWithinLimit(attributeSource, ErrorCode.INVALID_STATE);
 
         String targetId = transition.allocateCallId();
@@ -35,14 +33,13 @@ final class Joins {
         }
 
         CallEditor editor = transition.editCall(target);
-        var sources = List.of(
-                RelatedCalls.describeSource(addressed, addressed.getSequence()).build(),
-                RelatedCalls.describeSource(other, other.getSequence())
-                        .setLastEventIndex(otherEventIndex)
-                        .build());
+        var relatedCalls = List.of(
+                RelatedCallDraft.ofSource(addressed, addressed.getSequence(), /* lastEventIndex= */ 0),
+                RelatedCallDraft.ofSource(other, other.getSequence(), otherEventIndex),
+                RelatedCallDraft.ofTarget(target));
         var event = createEvent(EventType.CALL_JOINED)
                 .setReason(Reason.valueOf(command.getType().name()))
-                .setRelatedCalls(sources, List.of(RelatedCalls.describeTarget(target)));
+                .setRelatedCalls(relatedCalls);
         editor.emitResult(command, event).setConferenceId(target.getConferenceId());
         for (WireLeg leg : target.getLegs()) {
             if (command.getDropLegIdsList().contains(leg.getLegId())) {
@@ -94,7 +91,7 @@ final class Joins {
             String targetId,
             WireCall addressed,
             WireCall other,
-            WireMessage attributeSource,
+            WireCall attributeSource,
             Command command,
             long nowMicros) {
         String conferenceId = addressed.getConferenceId();
@@ -103,40 +100,40 @@ final class Joins {
                         || !other.getConferenceId().isEmpty())) {
             conferenceId = CallIds.formatConferenceId(targetId);
         }
-        var target = new WireWriter(addressed.getSizeBytes() + other.getSizeBytes());
-        target.writeString(CallState.CALL_ID_FIELD_NUMBER, targetId);
-        target.copyField(addressed, CallState.INTERACTION_ID_FIELD_NUMBER);
-        target.writeString(CallState.CONFERENCE_ID_FIELD_NUMBER, conferenceId);
-        target.writeVarint(
-                CallState.DIRECTIVE_VERSION_BASE_FIELD_NUMBER,
-                Math.max(addressed.getDirectiveVersion(), other.getDirectiveVersion()));
-        target.copyField(addressed, CallState.LEGS_FIELD_NUMBER);
-        target.copyField(other, CallState.LEGS_FIELD_NUMBER);
-        target.copyField(attributeSource, CallState.ATTRIBUTES_FIELD_NUMBER);
-        List<WireLeg> keptLegs = Stream.concat(addressed.getLegs().stream(), other.getLegs().stream())
-                .filter(leg -> !command.getDropLegIdsList().contains(leg.getLegId()))
-                .toList();
+        CallWriter target = new CallWriter(addressed.getSizeBytes() + other.getSizeBytes())
+                .setCallId(targetId)
+                .setInteractionId(addressed.getInteractionId())
+                .setConferenceId(conferenceId)
+                .setDirectiveVersionBase(Math.max(addressed.getDirectiveVersion(), other.getDirectiveVersion()))
+                .copyLegs(addressed)
+                .copyLegs(other)
+                .copyAttributes(attributeSource);
+        var keptLegs = new ArrayList<>(addressed.getLegs());
+        keptLegs.addAll(other.getLegs());
+        keptLegs.removeIf(leg -> command.getDropLegIdsList().contains(leg.getLegId()));
         WireCall callerSide = hasInboundLeg(other) && !hasInboundLeg(addressed) ? other : addressed;
-        target.copyFields(callerSide, CallState.FROM_FIELD_NUMBER, CallState.TO_FIELD_NUMBER);
+        target.copyAddresses(callerSide);
         if (QueueStays.prefersOther(addressed, other)) {
             writeQueue(target, other, addressed, keptLegs, nowMicros);
         } else {
             writeQueue(target, addressed, other, keptLegs, nowMicros);
         }
-        writeActivities(target, addressed, other);
+        target.copyRecording(addressed.hasRecording() ? addressed : other)
+                .copyPlaybacks(addressed)
+                .copyPlaybacks(other)
+                .setEndDeadlineMicros(
+                        Calls.selectEarlierDeadline(addressed.getEndDeadlineMicros(), other.getEndDeadlineMicros()));
         if (conferenceId.isEmpty()) {
-            target.writeVarint(
-                    CallState.RELEASE_POLICY_FIELD_NUMBER,
-                    Hangups.selectReleasePolicy(command).getNumber());
+            target.setReleasePolicy(Hangups.selectReleasePolicy(command));
         }
         // Without a transfer or an agent, nothing tells which party is the customer.
         String caller = command.getDropLegIdsCount() > 0 || keptLegs.stream().anyMatch(WireLeg::hasAgent)
                 ? Customers.selectNumber(keptLegs, callerSide.getCaller())
                 : callerSide.getCaller();
         if (!caller.equals(callerSide.getFrom())) {
-            target.writeString(CallState.CALLER_FIELD_NUMBER, caller);
+            target.setCaller(caller);
         }
-        return new WireCall(target.wrapMessage(0, WireCall.LAST_FIELD));
+        return target.toCall(CallIds.parseCallNumber(targetId));
     }
 
     private static WireCall assignRole(WireCall other, Command command) {
@@ -150,24 +147,14 @@ final class Joins {
     }
 
     private static void writeQueue(
-            WireWriter target, WireCall preferred, WireCall peer, List<WireLeg> keptLegs, long nowMicros) {
-        target.copyField(preferred.getQueue().isEmpty() ? peer : preferred, CallState.QUEUE_FIELD_NUMBER);
+            CallWriter target, WireCall preferred, WireCall peer, List<WireLeg> keptLegs, long nowMicros) {
+        target.setQueue((preferred.getQueue().isEmpty() ? peer : preferred).getQueue());
         if (preferred.hasQueueStay()) {
-            target.writeMessage(
-                    CallState.QUEUE_STAY_FIELD_NUMBER, QueueStays.continueStay(preferred, peer, keptLegs, nowMicros));
+            target.setQueueStay(QueueStays.continueStay(preferred, peer, keptLegs, nowMicros));
         }
     }
 
-    private static void writeActivities(WireWriter target, WireCall addressed, WireCall other) {
-        target.copyField(addressed.hasRecording() ? addressed : other, CallState.RECORDING_FIELD_NUMBER);
-        target.copyField(addressed, CallState.PLAYBACKS_FIELD_NUMBER);
-        target.copyField(other, CallState.PLAYBACKS_FIELD_NUMBER);
-        target.writeFixed64(
-                CallState.END_DEADLINE_MICROS_FIELD_NUMBER,
-                Calls.selectEarlierDeadline(addressed.getEndDeadlineMicros(), other.getEndDeadlineMicros()));
-    }
-
     private static boolean hasInboundLeg(WireCall call) {
-        return call.getLegs().stream().anyMatch(WireLeg::isInbound);
+        return !Calls.filterLegs(call.getLegs(), WireLeg::isInbound).isEmpty();
     }
 }

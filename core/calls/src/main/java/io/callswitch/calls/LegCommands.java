@@ -5,48 +5,44 @@ import static io.callswitch.calls.EventDraft.createLegEvent;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Attribute;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
-import io.callswitch.protocol.proto.NewLeg;
-import io.callswitch.protocol.wire.WireWriter;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 
 /** The commands that create a leg or change its state. */
 final class LegCommands {
     private static final int DEFAULT_RING_TIMEOUT_MILLIS = 120_000;
+    private static final int USUAL_NEW_CALL_BYTES = 224;
 
     private LegCommands() {}
 
     static void createCall(TransitionBuilder transition, Command command) {
         long nowMicros = transition.getNowMicros();
-        CallState.Builder call = CallState.newBuilder().setCallId(transition.allocateCallId());
-        Leg leg = createLeg(CallIds.formatLegId(call.getCallId(), 1), command, "", Trunks.SIMULATOR, nowMicros);
-        call.setInteractionId(
-                        command.getInteractionId().isEmpty()
-                                ? "i" + call.getCallId().substring(1)
-                                : command.getInteractionId())
-                .addLegs(leg)
+        String callId = transition.allocateCallId();
+        LegDraft leg = createLeg(CallIds.formatLegId(callId, 1), command, "", Trunks.SIMULATOR, nowMicros);
+        CallWriter call = new CallWriter(USUAL_NEW_CALL_BYTES)
+                .setCallId(callId)
+                .setInteractionId(
+                        command.getInteractionId().isEmpty() ? "i" + callId.substring(1) : command.getInteractionId())
                 .setCreatedLegCount(1)
-                .setFrom(command.getFrom())
-                .setTo(command.getTo())
-                .setQueue(command.getQueue())
-                .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()));
+                .addLeg(leg);
         for (Attribute attribute : command.getAttributesList()) {
             if (!attribute.getValueJson().isEmpty()) {
-                call.addAttributes(attribute);
+                call.addAttribute(attribute);
             }
         }
-        var event = createLegEvent(EventType.CALL_CREATED, leg.getLegId())
-                .setReason(leg.getInbound() ? Reason.INCOMING : Reason.ORIGINATE);
+        call.setAddresses(command.getFrom(), command.getTo())
+                .setQueue(command.getQueue())
+                .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()));
+        var event = createLegEvent(EventType.CALL_CREATED, leg.legId())
+                .setReason(leg.isInbound() ? Reason.INCOMING : Reason.ORIGINATE);
         transition
-                .editCall(WireCall.encodeState(call.build()))
+                .editCall(call.toCall(CallIds.parseCallNumber(callId)))
                 .emitResult(command, event)
-                .setLegId(leg.getLegId());
+                .setLegId(leg.legId());
     }
 
     static void dialLeg(CallEditor editor, Command command) {
@@ -57,46 +53,37 @@ final class LegCommands {
         // An agent who dials a further customer must not present the previous customer's number.
         boolean presentsCaller =
                 dialsAgent || call.getLegs().getFirst().getPhoneNumber().equals(caller);
-        Leg leg = createLeg(
+        LegDraft leg = createLeg(
                 CallIds.formatLegId(call.getCallId(), call.getCreatedLegCount() + 1),
                 command,
                 presentsCaller ? caller : call.getFrom(),
                 call.getLegs().getFirst().getTrunk(),
                 editor.getNowMicros());
-        var newLeg = new WireWriter(leg.getSerializedSize());
-        newLeg.writeMessage(NewLeg.LEG_FIELD_NUMBER, leg);
-        newLeg.writeString(NewLeg.CALLER_FIELD_NUMBER, caller);
-        newLeg.copyField(NewLeg.ATTRIBUTES_FIELD_NUMBER, call, CallState.ATTRIBUTES_FIELD_NUMBER);
-        boolean newAgent = editor.addAgent(leg.getAgentId());
+        boolean newAgent = editor.addAgent(command.getAgentId());
         editor.emitResult(
                         command,
-                        createLegEvent(EventType.LEG_CREATED, leg.getLegId())
-                                .setPayload(Event.NEW_LEG_FIELD_NUMBER, newLeg.toByteString())
+                        createLegEvent(EventType.LEG_CREATED, leg.legId())
+                                .setPayload(EventPayload.ofNewLeg(leg, caller, call))
                                 .setNeedsContext(newAgent))
-                .setLegId(leg.getLegId());
+                .setLegId(leg.legId());
         CallSize.requireWithinLimits(editor.getCall());
     }
 
     /** Returns a new leg for the destination in {@code command}. */
-    static Leg createLeg(String legId, Command command, String defaultFrom, String defaultTrunk, long nowMicros) {
+    static LegDraft createLeg(String legId, Command command, String defaultFrom, String defaultTrunk, long nowMicros) {
         boolean inbound = command.getType() == Command.Type.INCOMING;
         String trunk = command.getTrunk().isEmpty() ? defaultTrunk : command.getTrunk();
         int ringTimeoutMillis = command.getRingTimeoutMs();
         if (ringTimeoutMillis == 0 && !inbound && !trunk.equals(Trunks.MANUAL)) {
             ringTimeoutMillis = DEFAULT_RING_TIMEOUT_MILLIS;
         }
-        return Leg.newBuilder()
-                .setLegId(legId)
-                .setTrunk(trunk)
-                .setInbound(inbound)
-                .setFrom(command.getFrom().isEmpty() ? defaultFrom : command.getFrom())
-                .setTo(command.getTo())
-                .setAgentId(command.getAgentId())
-                .setDialed(command.getType() == Command.Type.DIAL)
-                .setKeepAlone(command.getKeepAlone())
-                .setCreatedAtMicros(nowMicros)
-                .setRingDeadlineMicros(computeDeadline(nowMicros, ringTimeoutMillis))
-                .build();
+        return new LegDraft(
+                legId,
+                command,
+                trunk,
+                command.getFrom().isEmpty() ? defaultFrom : command.getFrom(),
+                nowMicros,
+                computeDeadline(nowMicros, ringTimeoutMillis));
     }
 
     static void requireLegCount(int legCount) {
@@ -141,8 +128,8 @@ final class LegCommands {
             throw Calls.createInvalidState(
                     "Leg " + leg.getLegId() + " already has the role " + formatName(leg.getRole()) + ".");
         }
-        EventDraft event =
-                createLegEvent(EventType.LEG_ROLE_CHANGED, leg.getLegId()).setRole(command.getRole());
+        EventDraft event = createLegEvent(EventType.LEG_ROLE_CHANGED, leg.getLegId())
+                .setPayload(EventPayload.ofRole(command.getRole()));
         boolean becomesAudible = leg.isAnswered() && !leg.isParty() && WireLeg.isPartyRole(command.getRole());
         editor.emitResult(
                 command,

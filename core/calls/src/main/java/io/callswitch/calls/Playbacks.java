@@ -3,11 +3,9 @@ package io.callswitch.calls;
 import static io.callswitch.calls.EventDraft.createLegEvent;
 
 import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Playback;
-import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
 
 /** Starts and finishes playbacks. */
@@ -28,7 +26,7 @@ final class Playbacks {
         editor.emitResult(
                         command,
                         createLegEvent(EventType.PLAYBACK_STARTED, command.getLegId())
-                                .setPayload(Event.PLAYBACK_FIELD_NUMBER, playback))
+                                .setPayload(EventPayload.ofStartedPlayback(playback)))
                 .setPlaybackId(playback.getPlaybackId());
         CallSize.requireWithinLimits(editor.getCall());
     }
@@ -57,10 +55,8 @@ final class Playbacks {
     }
 
     static EventDraft createFinishedEvent(WirePlayback playback, Reason reason) {
-        var payload = new WireWriter(0);
-        payload.copyFields(playback, Playback.PLAYBACK_ID_FIELD_NUMBER, Playback.LEG_ID_FIELD_NUMBER);
         return createLegEvent(EventType.PLAYBACK_FINISHED, playback.getLegId())
-                .setPayload(Event.PLAYBACK_FIELD_NUMBER, payload.toByteString())
+                .setPayload(EventPayload.ofFinishedPlayback(playback))
                 .setReason(reason);
     }
 

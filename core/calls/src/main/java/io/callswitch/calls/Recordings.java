@@ -3,7 +3,6 @@ package io.callswitch.calls;
 import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Recording;
@@ -31,9 +30,8 @@ final class Recordings {
 
     static EventDraft createPauseEvent(Recording recording, boolean paused) {
         return createEvent(paused ? EventType.RECORDING_PAUSED : EventType.RECORDING_RESUMED)
-                .setPayload(
-                        Event.RECORDING_FIELD_NUMBER,
-                        recording.toBuilder().setPaused(paused).build());
+                .setPayload(EventPayload.ofRecording(
+                        recording.toBuilder().setPaused(paused).build()));
     }
 
     static void stopRecording(CallEditor editor, Command command) {
@@ -46,12 +44,12 @@ final class Recordings {
                 .setStartedAtMicros(editor.getNowMicros())
                 .setPaused(paused)
                 .build();
-        return createEvent(EventType.RECORDING_STARTED).setPayload(Event.RECORDING_FIELD_NUMBER, recording);
+        return createEvent(EventType.RECORDING_STARTED).setPayload(EventPayload.ofRecording(recording));
     }
 
     static EventDraft createStoppedEvent(Recording recording, Reason reason) {
         return createEvent(EventType.RECORDING_STOPPED)
-                .setPayload(Event.RECORDING_FIELD_NUMBER, recording)
+                .setPayload(EventPayload.ofRecording(recording))
                 .setReason(reason);
     }
 

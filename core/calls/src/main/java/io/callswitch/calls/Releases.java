@@ -16,12 +16,12 @@ final class Releases {
         if ((targetFailed && call.getReleasePolicy() == ReleasePolicy.RELEASE_IF_ANSWERED) || canContinue(call)) {
             return List.of();
         }
-        return call.getLegs().stream().filter(leg -> !leg.isKeptAlone()).toList();
+        return Calls.filterLegs(call.getLegs(), leg -> !leg.isKeptAlone());
     }
 
     /** Returns whether the parties of {@code call} can talk, or may wait for another party. */
     static boolean canContinue(WireCall call) {
-        List<WireLeg> parties = call.getLegs().stream().filter(WireLeg::isParty).toList();
+        List<WireLeg> parties = Calls.filterLegs(call.getLegs(), WireLeg::isParty);
         if (parties.size() == 1) {
             WireLeg party = parties.getFirst();
             return party.isKeptAlone() || (call.getReleasePolicy() == ReleasePolicy.KEEP && !party.isDialed());

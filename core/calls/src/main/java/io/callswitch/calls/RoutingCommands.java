@@ -3,9 +3,7 @@ package io.callswitch.calls;
 import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.QueueStay;
@@ -15,11 +13,10 @@ final class RoutingCommands {
     private RoutingCommands() {}
 
     static void setAttributes(CallEditor editor, Command command) {
-        var changes = AttributeChanges.newBuilder().addAllAttributes(command.getAttributesList());
         editor.emitResult(
                 command,
                 createEvent(EventType.CALL_ATTRIBUTES_CHANGED)
-                        .setPayload(Event.ATTRIBUTE_CHANGES_FIELD_NUMBER, changes.build()));
+                        .setPayload(EventPayload.ofAttributeChanges(command.getAttributesList())));
         // Checking the merged result avoids a second merge. A rejection discards the whole transition.
         Attributes.requireWithinLimit(editor.getCall(), ErrorCode.REQUEST_TOO_LARGE);
     }
@@ -63,14 +60,14 @@ final class RoutingCommands {
                 .setEnqueuedAtMicros(editor.getNowMicros())
                 .build();
         return createEvent(EventType.CALL_ENQUEUED)
-                .setPayload(Event.QUEUE_STAY_FIELD_NUMBER, stay)
+                .setPayload(EventPayload.ofQueueStay(stay))
                 .setQueue(queue)
                 .setNeedsContext(!queue.equals(editor.getCall().getQueue()));
     }
 
     static EventDraft createDequeuedEvent(QueueStay stay, Reason reason) {
         return createEvent(EventType.CALL_DEQUEUED)
-                .setPayload(Event.QUEUE_STAY_FIELD_NUMBER, stay)
+                .setPayload(EventPayload.ofQueueStay(stay))
                 .setQueue(stay.getQueue())
                 .setReason(reason);
     }

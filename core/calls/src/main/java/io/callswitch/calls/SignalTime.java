@@ -1,7 +1,5 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.Leg;
-
 /**
  * The time at which a bill counts a signal. A signal occurs after its leg's creation and previous signal, and before its
  * receipt. Any {@code occurred_at} in that interval is used, because an outage can delay a signal. One outside it shows that
@@ -14,7 +12,7 @@ record SignalTime(long billedMicros, long clockCorrectionMicros) {
 
     static SignalTime resolveTime(WireLeg leg, long occurredAtMicros, long receivedAtMicros) {
         long earliestMicros = leg.getLastActivityMicros();
-        long correctionMicros = leg.getLong(Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER);
+        long correctionMicros = leg.getClockCorrectionMicros();
         long reportedMicros = occurredAtMicros + correctionMicros;
         long minMicros = earliestMicros - MAX_CLOCK_SKEW_MICROS;
         boolean possible = minMicros <= reportedMicros && reportedMicros <= receivedAtMicros + MAX_CLOCK_SKEW_MICROS;

@@ -3,7 +3,6 @@ package io.callswitch.calls;
 import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.proto.Bill;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
@@ -44,7 +43,7 @@ final class Signals {
                 event.setLegId(signal.getLegId()).setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
         if (signal.getType() == Signal.Type.HANGUP) {
             Hangups.completeHangup(editor, leg.isUnansweredTarget(), Reason.HANGUP);
-        } else if (signal.getType() == Signal.Type.DTMF) {
+        } else if (signal.getType() == Signal.Type.DTMF && (leg.hasGather() || leg.hasMasking())) {
             Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit());
         }
         return new SignalResult.Applied(transition.build());
@@ -61,9 +60,9 @@ final class Signals {
 
     private static SignalResult locateLeg(WireCall call, Signal signal) {
         String legId = signal.getLegId();
-        for (CallState.Successor successor : call.getSuccessors()) {
-            if (successor.getLegIdsList().contains(legId)) {
-                return new SignalResult.Forward(successor.getCallId());
+        for (Successor successor : call.getSuccessors()) {
+            if (successor.legIds().contains(legId)) {
+                return new SignalResult.Forward(successor.callId());
             }
         }
         boolean hungUp = Calls.hasCreatedLeg(call, legId)
@@ -89,10 +88,12 @@ final class Signals {
             case UNHOLD -> leg.getState() == Leg.State.HELD ? createEvent(EventType.LEG_UNHELD) : null;
             case DTMF ->
                 Digits.isReceivable(signal.getDigit())
-                        ? createEvent(EventType.DTMF_RECEIVED).setText(Digits.maskDigit(leg, signal.getDigit()))
+                        ? createEvent(EventType.DTMF_RECEIVED)
+                                .setPayload(EventPayload.ofText(Digits.maskDigit(leg, signal.getDigit())))
                         : null;
             case SPEECH ->
-                createEvent(EventType.SPEECH_TRANSCRIBED).setText(leg.isMasked() ? Digits.MASK : signal.getText());
+                createEvent(EventType.SPEECH_TRANSCRIBED)
+                        .setPayload(EventPayload.ofText(leg.isMasked() ? Digits.MASK : signal.getText()));
             case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal);
             case HANGUP -> {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;

@@ -11,6 +11,7 @@ import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Playback;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +38,7 @@ final class Splits {
         this.moved = createTarget(
                 transition,
                 source,
-                List.of(leg.parseMessage(Leg.parser()).toBuilder()
-                        .clearRole()
-                        .clearDialed()
-                        .build()));
+                List.of(leg.decodeLeg().toBuilder().clearRole().clearDialed().build()));
         if (Customers.isCustomer(leg) && leg.isInbound()) {
             moved.setFrom(leg.getPhoneNumber()).setTo(moved.getLegs(0).getTo()).clearCaller();
         } else if (Customers.isCustomer(leg)) {
@@ -71,11 +69,12 @@ final class Splits {
         String newLegId = "";
         if (!command.getTo().isEmpty()) {
             Leg newLeg = LegCommands.createLeg(
-                    CallIds.formatLegId(split.moved.getCallId(), 1),
-                    command,
-                    Customers.isCustomer(leg) ? leg.getPhoneNumber() : split.moved.getFrom(),
-                    leg.getTrunk(),
-                    transition.getNowMicros());
+                            CallIds.formatLegId(split.moved.getCallId(), 1),
+                            command,
+                            Customers.isCustomer(leg) ? leg.getPhoneNumber() : split.moved.getFrom(),
+                            leg.getTrunk(),
+                            transition.getNowMicros())
+                    .toLeg();
             split.moved.addLegs(newLeg).setCreatedLegCount(1).setReleasePolicy(Hangups.selectReleasePolicy(command));
             editor.addAgent(newLeg.getAgentId());
             newLegId = newLeg.getLegId();
@@ -124,12 +123,13 @@ final class Splits {
         List<WireCall> targets = (remainder == null ? Stream.of(moved) : Stream.of(moved, remainder))
                 .map(target -> WireCall.encodeState(target.build()))
                 .toList();
+        var relatedCalls = new ArrayList<RelatedCallDraft>();
+        relatedCalls.add(
+                RelatedCallDraft.ofSource(sourceEditor.getCall(), source.getSequence() + 1, /* lastEventIndex= */ 0));
+        targets.forEach(target -> relatedCalls.add(RelatedCallDraft.ofTarget(target)));
         EventDraft event = createLegEvent(EventType.CALL_SPLIT, command.getLegId())
                 .setReason(reason)
-                .setRelatedCalls(
-                        List.of(RelatedCalls.describeSource(sourceEditor.getCall(), source.getSequence() + 1)
-                                .build()),
-                        targets.stream().map(RelatedCalls::describeTarget).toList());
+                .setRelatedCalls(relatedCalls);
         CommandResult.Builder result = sourceEditor.emitResult(command, event);
         result.setLegId(newLegId).setConferenceId(targets.getLast().getConferenceId());
         targets.forEach(target -> result.addSuccessors(target.getCallId()));

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the events, calls and result of one action. */
 final class TransitionBuilder {
+    private static final int USUAL_PREVIEW_BYTES = 320;
+
     private final CallContext context;
     private final List<CallEditor> editors = new ArrayList<>(1);
     private final List<WireLeg> unconfirmedLegs = new ArrayList<>(0);
@@ -54,7 +56,8 @@ final class TransitionBuilder {
 
     WireEvent addEvent(EventDraft draft, WireCall call, long sequence, List<String> agentIds) {
         if (eventBlock == null) {
-            eventBlock = new WireWriter(draft.estimateSizeBytes());
+            eventBlock = context.getEventBuffer();
+            eventBlock.clear();
         }
         eventCount++;
         boolean oversized = eventBlock.getSizeBytes() > CallLimits.MAX_ACTION_EVENT_BYTES;
@@ -64,7 +67,7 @@ final class TransitionBuilder {
 
     /** Encodes an event without adding it. */
     WireEvent previewEvent(EventDraft draft, WireCall call, long sequence) {
-        return draft.appendEvent(new WireWriter(draft.estimateSizeBytes()), call, sequence, List.of(), context);
+        return draft.appendEvent(new WireWriter(USUAL_PREVIEW_BYTES), call, sequence, List.of(), context);
     }
 
     /**

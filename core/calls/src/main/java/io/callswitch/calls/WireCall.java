@@ -2,9 +2,11 @@ package io.callswitch.calls;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.proto.Recording;
 import io.callswitch.protocol.wire.WireMessage;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,10 @@ public final class WireCall extends WireMessage {
         return !hasField(CallState.STATUS_FIELD_NUMBER);
     }
 
+    public boolean isConference() {
+        return hasField(CallState.CONFERENCE_ID_FIELD_NUMBER);
+    }
+
     public String getConferenceId() {
         return getString(CallState.CONFERENCE_ID_FIELD_NUMBER);
     }
@@ -65,11 +71,13 @@ public final class WireCall extends WireMessage {
         return listStrings(CallState.ENDED_INHERITED_LEG_IDS_FIELD_NUMBER);
     }
 
-    public List<CallState.Successor> getSuccessors() {
-        return listElements(
-                CallState.SUCCESSORS_FIELD_NUMBER,
-                (bytes, offset) -> new WireMessage(bytes, offset, CallState.Successor.LEG_IDS_FIELD_NUMBER)
-                        .parseMessage(CallState.Successor.parser()));
+    public List<Successor> getSuccessors() {
+        return listElements(CallState.SUCCESSORS_FIELD_NUMBER, (bytes, offset) -> {
+            var successor = new WireMessage(bytes, offset, CallState.Successor.LEG_IDS_FIELD_NUMBER);
+            return new Successor(
+                    successor.getString(CallState.Successor.CALL_ID_FIELD_NUMBER),
+                    successor.listStrings(CallState.Successor.LEG_IDS_FIELD_NUMBER));
+        });
     }
 
     public List<WireLeg> getLegs() {
@@ -101,7 +109,11 @@ public final class WireCall extends WireMessage {
     }
 
     List<String> getLegIds() {
-        return getLegs().stream().map(WireLeg::getLegId).toList();
+        var legIds = new ArrayList<String>(getLegs().size());
+        for (WireLeg leg : getLegs()) {
+            legIds.add(leg.getLegId());
+        }
+        return legIds;
     }
 
     public List<String> getAgentIds() {
@@ -110,6 +122,21 @@ public final class WireCall extends WireMessage {
 
     String getInteractionId() {
         return getString(CallState.INTERACTION_ID_FIELD_NUMBER);
+    }
+
+    /** Returns the encoded size of the attributes. */
+    int getAttributeBytes() {
+        return getFieldBytes(CallState.ATTRIBUTES_FIELD_NUMBER);
+    }
+
+    /** Returns the encoded size of the interaction id, the queue and the legs' agents, which every event repeats. */
+    int getEventLabelBytes() {
+        int byteCount =
+                getFieldBytes(CallState.INTERACTION_ID_FIELD_NUMBER) + getFieldBytes(CallState.QUEUE_FIELD_NUMBER);
+        for (WireLeg leg : getLegs()) {
+            byteCount += leg.getFieldBytes(Leg.AGENT_ID_FIELD_NUMBER);
+        }
+        return byteCount;
     }
 
     int getCreatedLegCount() {

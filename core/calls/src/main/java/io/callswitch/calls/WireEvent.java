@@ -1,8 +1,14 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Gather;
+import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.protocol.proto.Recording;
+import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireMessage;
+import java.util.List;
 import java.util.Objects;
 
 /** An encoded {@link Event}. */
@@ -45,5 +51,62 @@ public final class WireEvent extends WireMessage {
 
     long getSignalSequence() {
         return getLong(Event.SIGNAL_SEQUENCE_FIELD_NUMBER);
+    }
+
+    String getCallId() {
+        return getString(Event.CALL_ID_FIELD_NUMBER);
+    }
+
+    long getOccurredAtMicros() {
+        return getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER);
+    }
+
+    long getStayAnsweredAtMicros() {
+        return getLong(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER);
+    }
+
+    String getText() {
+        return getString(Event.TEXT_FIELD_NUMBER);
+    }
+
+    WireCall getInitialState() {
+        return new WireCall(getMessage(Event.CALL_FIELD_NUMBER, WireCall.LAST_FIELD));
+    }
+
+    WirePlayback getPlayback() {
+        return new WirePlayback(getMessage(Event.PLAYBACK_FIELD_NUMBER, WirePlayback.LAST_FIELD));
+    }
+
+    Gather getGather() {
+        return parseField(Event.GATHER_FIELD_NUMBER, Gather.parser());
+    }
+
+    String getStayId() {
+        return getMessage(Event.QUEUE_STAY_FIELD_NUMBER, QueueStay.STAY_ID_FIELD_NUMBER)
+                .getString(QueueStay.STAY_ID_FIELD_NUMBER);
+    }
+
+    String getRecordingId() {
+        return getMessage(Event.RECORDING_FIELD_NUMBER, Recording.RECORDING_ID_FIELD_NUMBER)
+                .getString(Recording.RECORDING_ID_FIELD_NUMBER);
+    }
+
+    List<Successor> getTargets() {
+        return listElements(Event.TARGETS_FIELD_NUMBER, (bytes, offset) -> {
+            var target = new WireMessage(bytes, offset, RelatedCall.LEG_IDS_FIELD_NUMBER);
+            return new Successor(
+                    target.getString(RelatedCall.CALL_ID_FIELD_NUMBER),
+                    target.listStrings(RelatedCall.LEG_IDS_FIELD_NUMBER));
+        });
+    }
+
+    /** Returns the last state of a leg that hung up, without its id. */
+    WireLeg getBilledLeg() {
+        return new WireLeg(getMessage(Event.BILL_FIELD_NUMBER, Bill.LEG_FIELD_NUMBER)
+                .getMessage(Bill.LEG_FIELD_NUMBER, WireLeg.LAST_FIELD));
+    }
+
+    long getHangupCause() {
+        return getMessage(Event.BILL_FIELD_NUMBER, Bill.CAUSE_FIELD_NUMBER).getLong(Bill.CAUSE_FIELD_NUMBER);
     }
 }

@@ -13,6 +13,10 @@ public final class WireLeg extends WireMessage {
         super(bytes, fieldOffset, LAST_FIELD);
     }
 
+    WireLeg(WireMessage leg) {
+        super(leg);
+    }
+
     public boolean hasId(String legId) {
         return matchesAscii(Leg.LEG_ID_FIELD_NUMBER, legId);
     }
@@ -91,6 +95,37 @@ public final class WireLeg extends WireMessage {
 
     long getRingDeadlineMicros() {
         return getLong(Leg.RING_DEADLINE_MICROS_FIELD_NUMBER);
+    }
+
+    /** Returns the latest of the times at which the leg was created, rang and was answered. */
+    long getLastSetUpMicros() {
+        return Math.max(
+                getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER),
+                Math.max(getLong(Leg.RINGING_AT_MICROS_FIELD_NUMBER), getLong(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER)));
+    }
+
+    long getHeldAtMicros() {
+        return getLong(Leg.HELD_AT_MICROS_FIELD_NUMBER);
+    }
+
+    long getHoldMicros() {
+        return getLong(Leg.HOLD_MICROS_FIELD_NUMBER);
+    }
+
+    long getClockCorrectionMicros() {
+        return getLong(Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER);
+    }
+
+    long getSentDigitCount() {
+        return getLong(Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);
+    }
+
+    String getSentDigits() {
+        return getString(Leg.SENT_DIGITS_FIELD_NUMBER);
+    }
+
+    Leg decodeLeg() {
+        return parseMessage(Leg.parser());
     }
 
     boolean hasGather() {

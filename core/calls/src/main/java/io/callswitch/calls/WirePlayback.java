@@ -11,6 +11,14 @@ final class WirePlayback extends WireMessage {
         super(bytes, fieldOffset, LAST_FIELD);
     }
 
+    WirePlayback(WireMessage playback) {
+        super(playback);
+    }
+
+    String getPlaybackId() {
+        return getString(Playback.PLAYBACK_ID_FIELD_NUMBER);
+    }
+
     boolean hasId(String playbackId) {
         return matchesAscii(Playback.PLAYBACK_ID_FIELD_NUMBER, playbackId);
     }

@@ -18,7 +18,6 @@ import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.wire.ResizableBytes;
-import io.callswitch.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -160,9 +159,7 @@ final class InMemorySwitch implements CallContext {
         if (change.patch() != null) {
             WireCall previous = getCall(call.getCallId());
             var patched = new ResizableBytes(previous.toByteArray(), previous.getSizeBytes());
-            var entry = new WireWriter(0);
-            entry.writeContent(1, change.patch());
-            patched.applyPatch(entry.wrapMessage(0, 1), 1);
+            patched.applyPatch(change.patch().createReader());
             assertThat(patched.toByteArray()).isEqualTo(call.toByteArray());
         }
         if (!change.deadlineChanged()) {

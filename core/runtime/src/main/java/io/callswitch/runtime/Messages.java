@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
@@ -41,7 +42,9 @@ public final class Messages {
 
     /** Like {@link #parseMessage}, for a log entry or snapshot. See {@link #requireKnownFields}. */
     public static <M extends Message> M parseKnownMessage(Parser<M> parser, ByteString content) {
-        return requireKnownFields(parseMessage(parser, content));
+        // Comparing two sizes is much cheaper than the reflection that names the unknown field.
+        M known = parseMessage(DiscardUnknownFieldsParser.wrap(parser), content);
+        return known.getSerializedSize() == content.size() ? known : requireKnownFields(parseMessage(parser, content));
     }
 
     /** Throws if {@code message} has an unknown field at any depth, since a replica that skipped it would diverge. */

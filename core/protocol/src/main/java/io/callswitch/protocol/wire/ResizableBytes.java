@@ -21,8 +21,12 @@ public class ResizableBytes {
 
     public final void reserveBytes(int addedBytes) {
         if (size + addedBytes > bytes.length) {
-            bytes = Arrays.copyOf(bytes, size + addedBytes + Math.max(SPARE_BYTES, getGrowthBytes()));
+            growArray(addedBytes);
         }
+    }
+
+    private void growArray(int addedBytes) {
+        bytes = Arrays.copyOf(bytes, size + addedBytes + Math.max(SPARE_BYTES, getGrowthBytes()));
     }
 
     /** Returns the spare capacity after a reallocation, which is small because a stored message is long-lived. */
@@ -39,17 +43,22 @@ public class ResizableBytes {
         return Arrays.copyOf(bytes, size);
     }
 
-    /** Replaces the whole content with a copy of the content of a length-delimited field. */
-    public final void copyContent(WireMessage source, int field) {
-        bytes = Arrays.copyOfRange(source.bytes, source.getContentOffset(field), source.offsets[field + 1]);
+    /** Returns a reader of the content, which is valid until the content changes. */
+    public final WireReader createReader() {
+        return new WireReader(bytes, 0, size);
+    }
+
+    /** Replaces the whole content with a copy of the remaining bytes of {@code source}. */
+    public final void copyContent(WireReader source) {
+        bytes = source.toByteArray();
         size = bytes.length;
     }
 
-    /** Applies the patch in {@code field}, which a {@link WireEditor} recorded for equal content. */
-    public final void applyPatch(WireMessage source, int field) {
-        int position = source.getContentOffset(field);
-        while (position < source.offsets[field + 1]) {
-            position = applyEdit(source.bytes, position);
+    /** Applies the remaining bytes of {@code patch}, which a {@link WireEditor} recorded for equal content. */
+    public final void applyPatch(WireReader patch) {
+        int position = patch.position;
+        while (position < patch.limit) {
+            position = applyEdit(patch.bytes, position);
         }
     }
 

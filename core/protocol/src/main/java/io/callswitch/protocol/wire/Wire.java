@@ -9,8 +9,8 @@ import java.nio.ByteOrder;
 public final class Wire {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     static final int TAG_TYPE_BITS = 3;
-    private static final int VARINT_BITS = 7;
-    private static final int VARINT_MASK = 0x7f;
+    static final int VARINT_BITS = 7;
+    static final int VARINT_MASK = 0x7f;
 
     private Wire() {}
 

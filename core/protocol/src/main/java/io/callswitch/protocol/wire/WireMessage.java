@@ -7,8 +7,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,15 +58,8 @@ public class WireMessage {
 
     /** Returns a view that shares the memory of {@code content}, if that is one array. */
     public static WireMessage wrapContent(ByteString content, int lastField) {
-        var range = new ArrayRange();
-        try {
-            UnsafeByteOperations.unsafeWriteTo(content, range);
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-        return range.array != null && range.length == content.size()
-                ? new WireMessage(range.array, range.offset, range.offset + range.length, lastField)
-                : new WireMessage(content.toByteArray(), 0, content.size(), lastField);
+        WireReader range = WireReader.wrapContent(content);
+        return new WireMessage(range.bytes, range.position, range.limit, lastField);
     }
 
     public final int getSizeBytes() {
@@ -221,6 +212,8 @@ public class WireMessage {
             if (offset + 1 < end && (tag | bytes[offset + 1]) >= 0 && (tag & FIXED_OR_GROUP_TYPE_BITS) == 0) {
                 // The usual field has one byte of tag, and one of value or length. This takes no branch on its type.
                 nextOffset = offset + 2 + WireFormat.getTagWireType(tag) / 2 * bytes[offset + 1];
+            } else if (tag >= 0 && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_FIXED64) {
+                nextOffset = offset + 1 + Long.BYTES;
             } else {
                 tag = (int) Wire.readVarint(bytes, offset);
                 nextOffset = Wire.skipField(bytes, offset);

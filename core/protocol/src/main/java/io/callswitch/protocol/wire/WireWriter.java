@@ -98,6 +98,11 @@ public final class WireWriter extends ResizableBytes {
         writeRange(field, message.bytes, message.offsets[1], message.offsets[1] + message.getSizeBytes());
     }
 
+    /** Appends the remaining bytes of {@code source}. */
+    public void appendRemainder(WireReader source) {
+        appendRange(source.bytes, source.position, source.limit);
+    }
+
     /** Copies the fields from {@code firstField} through {@code lastField} under their own numbers. */
     public void copyFields(WireMessage source, int firstField, int lastField) {
         appendRange(source.bytes, source.offsets[firstField], source.offsets[lastField + 1]);

@@ -35,9 +35,7 @@ class WireEditorTest {
                     CallState.QUEUE_FIELD_NUMBER,
                     expected.setQueue(createText()).getQueue());
             message = editor.toMessage();
-            var entry = new WireWriter(0);
-            entry.writeContent(1, patch);
-            replica.applyPatch(entry.wrapMessage(0, 1), 1);
+            replica.applyPatch(patch.createReader());
 
             assertThat(message.toByteArray())
                     .isEqualTo(expected.build().toByteArray())

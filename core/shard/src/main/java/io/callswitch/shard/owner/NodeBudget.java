@@ -95,14 +95,20 @@ public final class NodeBudget {
             Function<CallTable, MemoryUsage> getUsage,
             long budgetBytes,
             BudgetStatus.Builder computed) {
-        var bytesByApplication = new Int2LongOpenHashMap();
-        long freeBytes = budgetBytes;
+        long usedBytes = 0;
         for (ShardReplica replica : replicas) {
-            MemoryUsage replicaUsage = getUsage.apply(replica.peekState().getCalls());
-            for (Int2LongMap.Entry usage : replicaUsage.getBytesByApplication().int2LongEntrySet()) {
-                bytesByApplication.addTo(usage.getIntKey(), usage.getLongValue());
-                freeBytes -= usage.getLongValue();
-            }
+            usedBytes += getUsage.apply(replica.peekState().getCalls()).getTotalBytes();
+        }
+        long freeBytes = budgetBytes - usedBytes;
+        if (usedBytes < CREATION_USAGE_TO_FREE_RATIO * freeBytes) {
+            return usedBytes;
+        }
+        var bytesByApplication = new Int2LongOpenHashMap();
+        for (ShardReplica replica : replicas) {
+            getUsage.apply(replica.peekState().getCalls())
+                    .getBytesByApplication()
+                    .int2LongEntrySet()
+                    .forEach(usage -> bytesByApplication.addTo(usage.getIntKey(), usage.getLongValue()));
         }
         if (freeBytes <= 0) {
             computed.setMemory(Level.REFUSES_COMMANDS);
@@ -117,7 +123,7 @@ public final class NodeBudget {
                 computed.putMemoryByApplication(usage.getIntKey(), level);
             }
         }
-        return budgetBytes - freeBytes;
+        return usedBytes;
     }
 
     /** Other files can lower the budget, but not below one shard's limit, which a healthy feed's backlog never nears. */

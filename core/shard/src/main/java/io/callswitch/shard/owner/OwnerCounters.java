@@ -2,13 +2,12 @@ package io.callswitch.shard.owner;
 
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
-import java.util.EnumMap;
 import java.util.Locale;
-import java.util.Objects;
 
 /** Counts the paths that a node's shard owners take, and times their commits. */
+@SuppressWarnings("EnumOrdinal") // The ordinals only index an array in memory.
 public final class OwnerCounters {
-    private final EnumMap<Name, long[]> counts = new EnumMap<>(Name.class);
+    private final long[] counts = new long[Name.values().length];
     private final LatencyHistogram commitLatency = new LatencyHistogram();
 
     public OwnerCounters(Metrics metrics) {
@@ -17,9 +16,8 @@ public final class OwnerCounters {
                 "Time from an event's creation until its owner has applied the committed entry.",
                 commitLatency);
         for (Name name : Name.values()) {
-            long[] count = new long[1];
-            counts.put(name, count);
-            metrics.registerCounter("shard_" + name.name().toLowerCase(Locale.ROOT), name.help, () -> count[0]);
+            metrics.registerCounter(
+                    "shard_" + name.name().toLowerCase(Locale.ROOT), name.help, () -> counts[name.ordinal()]);
         }
     }
 
@@ -28,7 +26,7 @@ public final class OwnerCounters {
     }
 
     void incrementCounter(Name name) {
-        Objects.requireNonNull(counts.get(name))[0]++;
+        counts[name.ordinal()]++;
     }
 
     enum Name {

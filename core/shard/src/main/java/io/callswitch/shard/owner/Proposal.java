@@ -1,8 +1,9 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.calls.Transition;
+import io.callswitch.calls.LegDirective;
+import io.callswitch.calls.WireCall;
+import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.state.NewOutcome;
-import io.callswitch.shard.state.WireEntry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,18 +12,32 @@ import org.jspecify.annotations.Nullable;
 final class Proposal {
     final long logIndex;
     final long timeMicros;
-    final WireEntry entry;
-    final Transition transition;
+    final byte[] payload;
+    final Control control;
+
+    /** The state of each changed call, in the order of the entry's changes. */
+    final WireCall[] calls;
+
+    final List<LegDirective> directives;
     final @Nullable NewOutcome outcome;
 
     private @Nullable Callback firstCallback;
     private @Nullable List<Callback> laterCallbacks;
 
-    Proposal(long logIndex, long timeMicros, WireEntry entry, Transition transition, @Nullable NewOutcome outcome) {
+    Proposal(
+            long logIndex,
+            long timeMicros,
+            byte[] payload,
+            Control control,
+            WireCall[] calls,
+            List<LegDirective> directives,
+            @Nullable NewOutcome outcome) {
         this.logIndex = logIndex;
         this.timeMicros = timeMicros;
-        this.entry = entry;
-        this.transition = transition;
+        this.payload = payload;
+        this.control = control;
+        this.calls = calls;
+        this.directives = directives;
         this.outcome = outcome;
     }
 

@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
@@ -8,6 +9,7 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.recovery.CounterRange;
 import io.callswitch.protocol.recovery.Generation;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Cleanup;
@@ -85,6 +87,11 @@ final class Proposer implements CallContext {
     @Override
     public String getOwner() {
         return node.nodeId();
+    }
+
+    @Override
+    public WireWriter getEventBuffer() {
+        return node.encoder().getEventBuffer();
     }
 
     @Override
@@ -241,9 +248,12 @@ final class Proposer implements CallContext {
             encoder.addCleanup(cleanup.build());
             cleanup = null;
         }
-        WireEntry entry = encoder.finishEntry(clock.addPendingChanges(control), transition);
-        proposedCalls.addChanges(transition.changes());
-        proposals.add(new Proposal(log.propose(entry.toByteString()), getNowMicros(), entry, transition, outcome));
+        Control fullControl = clock.addPendingChanges(control);
+        byte[] payload = encoder.finishEntry(fullControl, transition);
+        WireCall[] calls = proposedCalls.addChanges(transition.changes());
+        long logIndex = log.propose(UnsafeByteOperations.unsafeWrap(payload));
+        proposals.add(
+                new Proposal(logIndex, getNowMicros(), payload, fullControl, calls, transition.directives(), outcome));
         node.incrementCounter(Name.ENTRIES);
     }
 
@@ -283,11 +293,18 @@ final class Proposer implements CallContext {
             throw new IllegalStateException("The owner of shard " + state.getShard() + " in epoch " + epoch
                     + " did not propose entry " + index);
         }
-        node.counters()
-                .recordCommitLatency(node.getWallMicros() - proposal.timeMicros, proposal.transition.eventCount());
-        clock.onControlApplied(proposal.entry.getControl());
-        proposedCalls.removeChanges(proposal.transition.changes());
         return proposal;
+    }
+
+    /** Removes the changes of {@code proposal} from the proposed state, and returns its entry. */
+    WireEntry commitProposal(Proposal proposal) {
+        WireEntry entry = WireEntry.wrapProposal(proposal.payload, proposal.control);
+        node.counters().recordCommitLatency(node.getWallMicros() - proposal.timeMicros, entry.getEventCount());
+        if (entry.hasControl()) {
+            clock.onControlApplied(entry.getControl());
+        }
+        proposedCalls.removeChanges(entry, proposal.calls);
+        return entry;
     }
 
     void abandonProposals() {

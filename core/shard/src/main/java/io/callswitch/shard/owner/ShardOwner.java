@@ -1,6 +1,5 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
@@ -19,8 +18,8 @@ import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.ShardPublisher;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.WireChange;
 import io.callswitch.shard.state.WireEntry;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Everything that a shard's leader does during one epoch. None of its state outlives that epoch. */
@@ -189,30 +188,29 @@ public final class ShardOwner {
     void applyEntry(long logIndex) {
         long index = Generation.ofTerm(getEpoch()).toPublicationIndex(logIndex);
         Proposal proposal = proposer.removeProposal(logIndex);
-        WireEntry entry = proposal.entry;
+        WireEntry entry = proposer.commitProposal(proposal);
         long previousEventIndex = state.getBacklog().getLastEventIndex();
         state.applyEntry(index, entry);
         if (entry.getEventCount() > 0) {
             publisher.publishEntry(previousEventIndex, index, entry);
         }
-        if (proposal.outcome != null) {
-            outcomes.onOutcomeApplied(proposal.outcome);
+        if (entry.getOutcome() != null) {
+            outcomes.onOutcomeApplied(entry.getOutcome());
         }
         if (entry.getControl().hasDecision()) {
             coordinator.onDecisionApplied(entry.getControl().getDecision());
         }
-        List<ChangedCall> changes = proposal.transition.changes();
-        for (int changeIndex = 0; changeIndex < changes.size(); changeIndex++) {
-            ChangedCall change = changes.get(changeIndex);
-            if (change.deadlineChanged()) {
-                timers.updateDeadline(change.call().getNumber(), change.call().getNextDeadlineMicros());
+        for (int changeIndex = 0; changeIndex < entry.getChangeCount(); changeIndex++) {
+            WireChange change = entry.getChange(changeIndex);
+            if (change.deadlineMicros() != 0) {
+                timers.updateDeadline(change.number(), change.deadlineMicros());
             }
         }
         if (entry.getControl().hasStartedGeneration()) {
             proposer.onRecovered();
             trunkLegs.reconcileLegs(_ -> true);
         }
-        trunkLegs.sendDirectives(proposal.transition.directives());
+        trunkLegs.sendDirectives(proposal.directives);
         proposal.runCallbacks(true);
     }
 

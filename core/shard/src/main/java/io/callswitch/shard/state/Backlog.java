@@ -1,13 +1,19 @@
 package io.callswitch.shard.state;
 
-import io.callswitch.shard.proto.ShardEntry;
 import java.util.ArrayDeque;
 
 /** Tracks, by publication index, which of a replica's applied entries have events that the feed has not committed. */
 public final class Backlog {
     private static final int BLOCK_BYTES = 16 << 10;
 
-    private final ArrayDeque<Block> blocks = new ArrayDeque<>();
+    /** The oldest unpublished entries. While the feed keeps up, there are too few to fill a block. */
+    private final ArrayDeque<Block> fullBlocks = new ArrayDeque<>();
+
+    /** The sizes of the entries after the full blocks, and the last index with events among them. */
+    private long openSizeBytes;
+
+    private long openLogBytes;
+    private long openLastIndex;
 
     private long lastEventIndex;
     private long publishedIndex;
@@ -43,31 +49,37 @@ public final class Backlog {
     public void advancePublishedIndex(long index) {
         publishedIndex = Math.max(publishedIndex, index);
 
-        while (!blocks.isEmpty() && blocks.getFirst().lastIndex <= publishedIndex) {
-            Block block = blocks.removeFirst();
-            sizeBytes -= block.sizeBytes;
-            logBytes -= block.logBytes;
+        while (sizeBytes > openSizeBytes && fullBlocks.getFirst().lastIndex() <= publishedIndex) {
+            Block block = fullBlocks.removeFirst();
+            sizeBytes -= block.sizeBytes();
+            logBytes -= block.logBytes();
+        }
+        if (openLastIndex <= publishedIndex) {
+            sizeBytes = 0;
+            logBytes = 0;
+            openSizeBytes = 0;
+            openLogBytes = 0;
         }
     }
 
     void addEntry(long index, WireEntry entry) {
-        long entryPublishedIndex = entry.getLong(ShardEntry.PUBLISHED_INDEX_FIELD_NUMBER);
+        long entryPublishedIndex = entry.getPublishedIndex();
         // After a recovery, the feed may have taken entries that this log has lost.
         lastEventIndex = Math.max(lastEventIndex, entryPublishedIndex);
 
         if (entry.getEventCount() > 0) {
             lastEventIndex = index;
-            if (blocks.isEmpty() || blocks.getLast().sizeBytes >= BLOCK_BYTES) {
-                blocks.add(new Block());
+            if (openSizeBytes >= BLOCK_BYTES) {
+                fullBlocks.add(new Block(openLastIndex, openSizeBytes, openLogBytes));
+                openSizeBytes = 0;
+                openLogBytes = 0;
             }
-            Block block = blocks.getLast();
-            block.lastIndex = index;
-            int eventBytes = entry.getFieldBytes(ShardEntry.EVENT_BLOCK_FIELD_NUMBER);
-            block.sizeBytes += eventBytes;
-            sizeBytes += eventBytes;
+            openLastIndex = index;
+            openSizeBytes += entry.getEventBytes();
+            sizeBytes += entry.getEventBytes();
         }
-        if (!blocks.isEmpty()) {
-            blocks.getLast().logBytes += entry.getSizeBytes();
+        if (sizeBytes > 0) {
+            openLogBytes += entry.getSizeBytes();
             logBytes += entry.getSizeBytes();
         }
         if (entryPublishedIndex > 0) {
@@ -75,9 +87,5 @@ public final class Backlog {
         }
     }
 
-    private static final class Block {
-        long lastIndex;
-        long sizeBytes;
-        long logBytes;
-    }
+    private record Block(long lastIndex, long sizeBytes, long logBytes) {}
 }

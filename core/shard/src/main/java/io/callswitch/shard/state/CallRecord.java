@@ -3,9 +3,8 @@ package io.callswitch.shard.state;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.wire.ResizableBytes;
-import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
-import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.proto.StoredCall;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -15,8 +14,8 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
  * object.
  */
 public final class CallRecord extends ResizableBytes {
-    static final int LAST_STORED_FIELD = StoredCall.ATTRIBUTION_FIELD_NUMBER;
-    static final int LAST_CHANGE_FIELD = CallChange.HAS_DIRECTIVES_FIELD_NUMBER;
+    /** An active call's state counts twice, because a captured snapshot copies it. */
+    static final long ACTIVE_STATE_COPY_COUNT = 2;
 
     private static final int MAX_STORED_HEADER_BYTES = 96;
 
@@ -49,23 +48,40 @@ public final class CallRecord extends ResizableBytes {
     }
 
     /** Reads a {@link StoredCall}. That omits the time of the last directive, which {@code clockMicros} bounds. */
-    static CallRecord restoreRecord(WireMessage stored, long clockMicros) {
+    static CallRecord restoreRecord(WireReader stored, long clockMicros) {
+        long number = readNumber(stored);
+        WireReader state = readState(stored);
+        long closedAtMicros = stored.readFixed64(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER);
+        OutcomeLog outcomes = OutcomeLog.decodeLog(stored.readBytes(StoredCall.OUTCOMES_FIELD_NUMBER));
+        OutcomeLog importedOutcomes = OutcomeLog.decodeLog(stored.readBytes(StoredCall.IMPORTED_OUTCOMES_FIELD_NUMBER));
+        long firstParent = stored.readVarint(StoredCall.FIRST_PARENT_FIELD_NUMBER);
+        long secondParent = stored.readVarint(StoredCall.SECOND_PARENT_FIELD_NUMBER);
+        long deadlineMicros = stored.readFixed64(StoredCall.DEADLINE_MICROS_FIELD_NUMBER);
+        Inheritance inheritance = Inheritance.decodeInheritance(stored.readBytes(StoredCall.INHERITANCE_FIELD_NUMBER));
         var call = new CallRecord(
-                stored.getLong(StoredCall.NUMBER_FIELD_NUMBER),
-                new CallOrigin(
-                        stored.getLong(StoredCall.FIRST_PARENT_FIELD_NUMBER),
-                        stored.getLong(StoredCall.SECOND_PARENT_FIELD_NUMBER),
-                        OutcomeLog.decodeLog(stored.getContent(StoredCall.IMPORTED_OUTCOMES_FIELD_NUMBER)),
-                        Inheritance.decodeInheritance(stored.getContent(StoredCall.INHERITANCE_FIELD_NUMBER))));
-        call.copyContent(stored, StoredCall.STATE_FIELD_NUMBER);
-        call.closedAtMicros = stored.getLong(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER);
-        call.outcomes = OutcomeLog.decodeLog(stored.getContent(StoredCall.OUTCOMES_FIELD_NUMBER));
+                state.toByteArray(), number, new CallOrigin(firstParent, secondParent, importedOutcomes, inheritance));
+        call.closedAtMicros = closedAtMicros;
+        call.outcomes = outcomes;
         call.directiveClockMicros = clockMicros;
-        call.attribution = stored.getLong(StoredCall.ATTRIBUTION_FIELD_NUMBER);
-        if (stored.hasField(StoredCall.DEADLINE_MICROS_FIELD_NUMBER)) {
-            call.deadlineMicros = stored.getLong(StoredCall.DEADLINE_MICROS_FIELD_NUMBER);
-        }
+        call.deadlineMicros = deadlineMicros == 0 ? WireCall.NO_DEADLINE : deadlineMicros;
+        call.attribution = stored.readFixed64(StoredCall.ATTRIBUTION_FIELD_NUMBER);
+        ShardFormat.requireEnd("StoredCall", stored);
         return call;
+    }
+
+    /** Reads a {@link StoredCall} as far as its number. */
+    static long readNumber(WireReader stored) {
+        return stored.readVarint(StoredCall.NUMBER_FIELD_NUMBER);
+    }
+
+    /** Continues {@link #readNumber} as far as the closing time. */
+    static long readClosedAtMicros(WireReader stored) {
+        readState(stored);
+        return stored.readFixed64(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER);
+    }
+
+    private static WireReader readState(WireReader stored) {
+        return stored.readRange(stored.readHeader(StoredCall.STATE_FIELD_NUMBER));
     }
 
     public long getNumber() {
@@ -135,9 +151,10 @@ public final class CallRecord extends ResizableBytes {
         attribution = MemoryUsage.updateAttribution(attribution, applicationKey, addedBytes);
     }
 
-    /** An active call's state counts twice, because a captured snapshot copies it. */
     long estimateMemoryBytes() {
-        return (isActive() ? ACTIVE_OVERHEAD_BYTES + 2L * getSizeBytes() : MAX_STORED_HEADER_BYTES + getSizeBytes())
+        return (isActive()
+                        ? ACTIVE_OVERHEAD_BYTES + ACTIVE_STATE_COPY_COUNT * getSizeBytes()
+                        : MAX_STORED_HEADER_BYTES + getSizeBytes())
                 + outcomes.estimateMemoryBytes()
                 + importedOutcomes.estimateMemoryBytes()
                 + inheritance.getSizeBytes();
@@ -159,22 +176,21 @@ public final class CallRecord extends ResizableBytes {
         importedOutcomes = importedOutcomes.appendOutcome(outcome);
     }
 
-    /** Applies an encoded {@link CallChange}. */
-    void applyChange(WireMessage change, long clockMicros) {
-        if (change.hasField(CallChange.STATE_FIELD_NUMBER)) {
-            copyContent(change, CallChange.STATE_FIELD_NUMBER);
+    /** Applies {@code change} in place. */
+    void applyChange(WireChange change, long clockMicros) {
+        if (change.replacesState()) {
+            copyContent(change.content());
         } else {
-            applyPatch(change, CallChange.PATCH_FIELD_NUMBER);
-            long expectedBytes = change.getLong(CallChange.STATE_SIZE_FIELD_NUMBER);
-            if (getSizeBytes() != expectedBytes) {
+            applyPatch(change.content());
+            if (getSizeBytes() != change.stateBytes()) {
                 throw new IllegalStateException("The patched state of call number " + number + " has " + getSizeBytes()
-                        + " bytes, expected " + expectedBytes);
+                        + " bytes, expected " + change.stateBytes());
             }
         }
-        if (change.hasField(CallChange.DEADLINE_MICROS_FIELD_NUMBER)) {
-            deadlineMicros = change.getLong(CallChange.DEADLINE_MICROS_FIELD_NUMBER);
+        if (change.deadlineMicros() != 0) {
+            deadlineMicros = change.deadlineMicros();
         }
-        if (change.hasField(CallChange.HAS_DIRECTIVES_FIELD_NUMBER)) {
+        if (change.hasDirectives()) {
             directiveClockMicros = clockMicros;
         }
     }
@@ -219,7 +235,9 @@ public final class CallRecord extends ResizableBytes {
             stored.writeFixed64(StoredCall.DEADLINE_MICROS_FIELD_NUMBER, deadlineMicros);
         }
         if (inheritance.getSizeBytes() > 0) {
-            stored.writeContent(StoredCall.INHERITANCE_FIELD_NUMBER, inheritance.encodeInheritance());
+            int start = stored.beginMessage(StoredCall.INHERITANCE_FIELD_NUMBER);
+            inheritance.writeInheritance(stored);
+            stored.endContent(start);
         }
         stored.writeFixed64(StoredCall.ATTRIBUTION_FIELD_NUMBER, attribution);
         return stored.toByteString();

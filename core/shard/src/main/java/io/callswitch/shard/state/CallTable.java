@@ -3,7 +3,7 @@ package io.callswitch.shard.state;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredConference;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -95,18 +95,21 @@ public final class CallTable {
         return call;
     }
 
-    /** Applies an encoded {@code CallChange} to an active call. {@code applicationKey} is 0 unless a command caused it. */
-    void changeCall(CallRecord call, WireMessage change, long clockMicros, int applicationKey) {
+    /** Applies {@code change} to an active call. {@code applicationKey} is 0 unless a command caused it. */
+    void changeCall(CallRecord call, WireChange change, long clockMicros, int applicationKey) {
         int previousBytes = call.getSizeBytes();
-        int previousKey = call.getApplicationKey();
-        long previousMemoryBytes = call.estimateMemoryBytes();
         call.applyChange(change, clockMicros);
-        if (call.getSizeBytes() != previousBytes) {
-            call.attributeBytes(applicationKey, call.getSizeBytes() - previousBytes);
-            memoryUsage.addBytes(call.getApplicationKey(), call.estimateMemoryBytes());
-            memoryUsage.addBytes(previousKey, -previousMemoryBytes);
-            liveCallUsage.addBytes(call.getApplicationKey(), call.getSizeBytes());
-            liveCallUsage.addBytes(previousKey, -previousBytes);
+        int addedBytes = call.getSizeBytes() - previousBytes;
+        if (addedBytes == 0) {
+            return;
+        }
+        int previousKey = call.getApplicationKey();
+        memoryUsage.addBytes(previousKey, CallRecord.ACTIVE_STATE_COPY_COUNT * addedBytes);
+        liveCallUsage.addBytes(previousKey, addedBytes);
+        call.attributeBytes(applicationKey, addedBytes);
+        if (call.getApplicationKey() != previousKey) {
+            memoryUsage.moveBytes(previousKey, call.getApplicationKey(), call.estimateMemoryBytes());
+            liveCallUsage.moveBytes(previousKey, call.getApplicationKey(), call.getSizeBytes());
         }
     }
 
@@ -229,8 +232,7 @@ public final class CallTable {
         lastCallNumber = snapshot.getLastCallNumber();
         closedCalls.restoreRecords(snapshot.getClosedCalls());
         for (ByteString stored : snapshot.getCallsList()) {
-            CallRecord call = CallRecord.restoreRecord(
-                    WireMessage.wrapContent(stored, CallRecord.LAST_STORED_FIELD), snapshot.getClockMicros());
+            CallRecord call = CallRecord.restoreRecord(WireReader.wrapContent(stored), snapshot.getClockMicros());
             if (call.isActive()) {
                 putActiveCall(call);
             } else {

@@ -2,7 +2,7 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.shard.proto.StoredCall;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -76,16 +76,15 @@ final class ClosedCalls {
     long expireCalls(long cutoffMicros, LongUnaryOperator toRetentionStart, Consumer<CallRecord> consumer) {
         while (!chunks.isEmpty()) {
             long position = toPosition(0, firstOffset);
-            WireMessage oldest = readRecord(position);
-            long closedAtMicros =
-                    toRetentionStart.applyAsLong(oldest.getLong(StoredCall.CLOSED_AT_MICROS_FIELD_NUMBER));
+            WireReader oldest = readRecord(position);
+            long number = CallRecord.readNumber(oldest);
+            long closedAtMicros = toRetentionStart.applyAsLong(CallRecord.readClosedAtMicros(oldest));
             if (closedAtMicros > cutoffMicros) {
                 return closedAtMicros;
             }
-            long number = oldest.getLong(StoredCall.NUMBER_FIELD_NUMBER);
             if (positions.remove(number, position)) {
                 CallRecord unpacked = unpackedCalls.remove(number);
-                consumer.accept(unpacked != null ? unpacked : CallRecord.restoreRecord(oldest, 0));
+                consumer.accept(unpacked != null ? unpacked : CallRecord.restoreRecord(readRecord(position), 0));
             }
             firstOffset += Integer.BYTES + chunks.getFirst().getInt(firstOffset);
             if (firstOffset == chunks.getFirst().position()) {
@@ -119,10 +118,7 @@ final class ClosedCalls {
             }
             offset = start + lengths.getInt(offset);
             ByteString encoded = records.substring(start, offset);
-            appendRecord(
-                    WireMessage.wrapContent(encoded, CallRecord.LAST_STORED_FIELD)
-                            .getLong(StoredCall.NUMBER_FIELD_NUMBER),
-                    encoded);
+            appendRecord(CallRecord.readNumber(WireReader.wrapContent(encoded)), encoded);
         }
     }
 
@@ -136,11 +132,11 @@ final class ClosedCalls {
         encoded.copyTo(chunk.putInt(encoded.size()));
     }
 
-    private WireMessage readRecord(long position) {
+    private WireReader readRecord(long position) {
         ByteBuffer chunk = chunks.get((int) ((position >>> Integer.SIZE) - firstChunkNumber));
         int offset = (int) position;
         int start = chunk.arrayOffset() + offset + Integer.BYTES;
-        return new WireMessage(chunk.array(), start, start + chunk.getInt(offset), CallRecord.LAST_STORED_FIELD);
+        return new WireReader(chunk.array(), start, start + chunk.getInt(offset));
     }
 
     private static ByteString wrapRange(ByteBuffer chunk, int offset, int length) {

@@ -27,6 +27,7 @@ public final class CreationTable {
     private final MemoryUsage memoryUsage;
     private final TreeMap<Long, Bucket> bucketsByEndMicros = new TreeMap<>();
     private long currentEndMicros;
+    private long oldestEndMicros = Long.MAX_VALUE;
     private int entryCount;
 
     CreationTable(ShardClock clock, ShardGenerations generations, MemoryUsage memoryUsage) {
@@ -63,6 +64,7 @@ public final class CreationTable {
                 | (generations.toCallOrdinal(creation.callNumber()) & Integer.MAX_VALUE);
         Bucket bucket = bucketsByEndMicros.computeIfAbsent(
                 computeEndMicros(Math.max(idTimeMicros, clock.getCreationStartMicros())), _ -> new Bucket());
+        updateOldestEnd();
         bucket.openEntries.put(key, value);
         bucket.countsByApplication.addTo(applicationKey, 1);
         countEntries(applicationKey, 1);
@@ -82,12 +84,12 @@ public final class CreationTable {
                     .getValue()
                     .countsByApplication
                     .forEach((applicationKey, count) -> countEntries(applicationKey, -count));
+            updateOldestEnd();
         }
     }
 
     boolean hasExpiredBucket(long nowMicros) {
-        return !bucketsByEndMicros.isEmpty()
-                && bucketsByEndMicros.firstKey() <= clock.getCreationCutoffMicros(nowMicros)
+        return oldestEndMicros <= clock.getCreationCutoffMicros(nowMicros)
                 && !clock.isCreationExpirySuspended(nowMicros);
     }
 
@@ -110,6 +112,11 @@ public final class CreationTable {
                     stored.getEndMicros() != 0 ? stored.getEndMicros() : (stored.getBucket() + 1) * getBucketMicros(),
                     bucket);
         }
+        updateOldestEnd();
+    }
+
+    private void updateOldestEnd() {
+        oldestEndMicros = bucketsByEndMicros.isEmpty() ? Long.MAX_VALUE : bucketsByEndMicros.firstKey();
     }
 
     private void countEntries(int applicationKey, int count) {

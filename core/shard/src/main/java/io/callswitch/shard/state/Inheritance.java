@@ -2,7 +2,9 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Messages;
+import io.callswitch.shard.proto.DroppedIdRange;
 import io.callswitch.shard.proto.StoredInheritance;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -34,12 +36,20 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
     }
 
     ByteString encodeInheritance() {
-        return StoredInheritance.newBuilder()
-                .setOutcomes(outcomes.encodeLog())
-                .setHashes(hashes)
-                .addAllDroppedIds(droppedIds.encodeRanges())
-                .build()
-                .toByteString();
+        var output = new WireWriter(getSizeBytes() + 2 * WireWriter.MAX_VARINT_BYTES);
+        writeInheritance(output);
+        return output.toByteString();
+    }
+
+    /** Writes the fields of a {@link StoredInheritance}. */
+    void writeInheritance(WireWriter output) {
+        outcomes.writeLog(output, StoredInheritance.OUTCOMES_FIELD_NUMBER);
+        if (!hashes.isEmpty()) {
+            output.writeContent(StoredInheritance.HASHES_FIELD_NUMBER, hashes);
+        }
+        for (DroppedIdRange range : droppedIds.encodeRanges()) {
+            output.writeMessage(StoredInheritance.DROPPED_IDS_FIELD_NUMBER, range);
+        }
     }
 
     int getSizeBytes() {
@@ -55,10 +65,7 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
         if (!hasOutcomes()) {
             return this;
         }
-        List<Outcome> all = outcomes.listOutcomes();
-        ByteBuffer buffer = ByteBuffer.allocate(all.size() * Integer.BYTES);
-        all.forEach(outcome -> buffer.putInt(hashCommand(outcome.key(), outcome.fingerprint())));
-        return new Inheritance(OutcomeLog.EMPTY, UnsafeByteOperations.unsafeWrap(buffer.array()), droppedIds);
+        return new Inheritance(OutcomeLog.EMPTY, UnsafeByteOperations.unsafeWrap(outcomes.hashCommands()), droppedIds);
     }
 
     boolean containsHash(long key, int fingerprint) {
@@ -71,7 +78,7 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
         return false;
     }
 
-    private static int hashCommand(long key, int fingerprint) {
+    static int hashCommand(long key, int fingerprint) {
         return (int) key ^ fingerprint;
     }
 }

@@ -5,6 +5,7 @@ import io.callswitch.protocol.CallIds;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -72,9 +73,9 @@ public final class InheritedOutcomes {
         List<Outcome> second = secondParent == 0
                 ? remote.outcomes().listOutcomes()
                 : collectLatest(calls.getCall(secondParent), droppedIds);
-        LongSet identities = new LongOpenHashSet(first.size());
-        first.forEach(outcome -> identities.add(outcome.computeIdentity()));
-        second.removeIf(outcome -> identities.contains(outcome.computeIdentity()));
+        var identities = new LongOpenHashSet(first.size() + second.size());
+        removeRepeats(first, identities);
+        removeRepeats(second, identities);
         return new CallOrigin(
                 firstParent,
                 secondParent,
@@ -91,12 +92,18 @@ public final class InheritedOutcomes {
             listAncestors(source).reversed().forEach(ancestor -> outcomes.addAll(collectOwn(ancestor, droppedIds)));
         }
         outcomes.addAll(collectOwn(source, droppedIds));
-        LongSet identities = new LongOpenHashSet(outcomes.size());
-        outcomes.removeIf(outcome -> !identities.add(outcome.computeIdentity()));
-        List<Outcome> excess = outcomes.subList(0, Math.max(0, outcomes.size() - MAX_OUTCOME_COUNT));
-        excess.forEach(droppedIds::addOutcome);
-        excess.clear();
+        removeRepeats(outcomes, new LongOpenHashSet(outcomes.size()));
+        if (outcomes.size() > MAX_OUTCOME_COUNT) {
+            List<Outcome> excess = outcomes.subList(0, outcomes.size() - MAX_OUTCOME_COUNT);
+            excess.forEach(droppedIds::addOutcome);
+            excess.clear();
+        }
         return outcomes;
+    }
+
+    /** Removes the outcomes that {@code identities} has, and adds the others to it. */
+    private static void removeRepeats(List<Outcome> outcomes, LongOpenHashSet identities) {
+        outcomes.removeIf(outcome -> !identities.add(outcome.computeIdentity()));
     }
 
     private List<Outcome> collectOwn(CallRecord call, DroppedIds droppedIds) {
@@ -112,6 +119,9 @@ public final class InheritedOutcomes {
      * maxSeconds}, which a wrong clock wrote, counts as that value.
      */
     private static List<Outcome> mergeByTime(List<Outcome> first, List<Outcome> second, long maxSeconds) {
+        if (second.isEmpty()) {
+            return first;
+        }
         var merged = new Outcome[first.size() + second.size()];
         int firstCount = first.size();
         int secondCount = second.size();
@@ -123,7 +133,7 @@ public final class InheritedOutcomes {
             boolean takesFirst = firstSeconds == secondSeconds ? index % 2 == 0 : firstSeconds > secondSeconds;
             merged[index] = takesFirst ? first.get(--firstCount) : second.get(--secondCount);
         }
-        return List.of(merged);
+        return Arrays.asList(merged);
     }
 
     private @Nullable Outcome findInCall(CallRecord call, long key, int fingerprint) {

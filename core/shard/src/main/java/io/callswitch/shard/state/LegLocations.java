@@ -1,9 +1,9 @@
 package io.callswitch.shard.state;
 
+import io.callswitch.calls.Successor;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.proto.CallState;
 import io.callswitch.shard.proto.LegLocation;
 import io.callswitch.shard.proto.ShardSnapshot;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -58,8 +58,9 @@ public final class LegLocations {
         long callKey = toCallKey(call.getCallId());
         call.getEndedInheritedLegIds().forEach(legId -> callKeysByLegKey.put(toLegKey(legId), callKey));
         for (WireLeg leg : call.getLegs()) {
-            if (toCallKey(leg.getLegId()) != callKey) {
-                callKeysByLegKey.put(toLegKey(leg.getLegId()), callKey);
+            String legId = leg.getLegId();
+            if (toCallKey(legId) != callKey) {
+                callKeysByLegKey.put(toLegKey(legId), callKey);
             }
         }
     }
@@ -67,9 +68,9 @@ public final class LegLocations {
     /** Records where the legs of a superseded call went. */
     void addDepartures(WireCall source) {
         long sourceKey = toCallKey(source.getCallId());
-        for (CallState.Successor successor : source.getSuccessors()) {
-            long successorKey = toCallKey(successor.getCallId());
-            for (String legId : successor.getLegIdsList()) {
+        for (Successor successor : source.getSuccessors()) {
+            long successorKey = toCallKey(successor.callId());
+            for (String legId : successor.legIds()) {
                 long legKey = toLegKey(legId);
                 // A second join can bring the leg back before this shard learns of the first join's decision.
                 if (callKeysByLegKey.getOrDefault(legKey, sourceKey) == sourceKey) {

@@ -1,7 +1,6 @@
 package io.callswitch.shard.state;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /**
@@ -12,16 +11,41 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
  * and its margin in bytes in the low ones.
  */
 public final class MemoryUsage {
-    private final Int2LongOpenHashMap bytesByApplication = new Int2LongOpenHashMap(4);
+    /** Lacks the last key that was charged, since most entries charge that one again. */
+    private final Int2LongOpenHashMap bytesByOtherKey = new Int2LongOpenHashMap(4);
 
+    private int lastKey;
+    private long lastKeyBytes;
+    private long totalBytes;
+
+    public long getTotalBytes() {
+        return totalBytes;
+    }
+
+    /** Returns a copy. */
     public Int2LongMap getBytesByApplication() {
-        return Int2LongMaps.unmodifiable(bytesByApplication);
+        Int2LongMap bytesByApplication = bytesByOtherKey.clone();
+        if (lastKeyBytes != 0) {
+            bytesByApplication.put(lastKey, lastKeyBytes);
+        }
+        return bytesByApplication;
     }
 
     void addBytes(int applicationKey, long bytes) {
-        if (bytesByApplication.addTo(applicationKey, bytes) == -bytes) {
-            bytesByApplication.remove(applicationKey);
+        if (applicationKey != lastKey) {
+            if (lastKeyBytes != 0) {
+                bytesByOtherKey.put(lastKey, lastKeyBytes);
+            }
+            lastKey = applicationKey;
+            lastKeyBytes = bytesByOtherKey.remove(applicationKey);
         }
+        lastKeyBytes += bytes;
+        totalBytes += bytes;
+    }
+
+    void moveBytes(int sourceKey, int targetKey, long bytes) {
+        addBytes(sourceKey, -bytes);
+        addBytes(targetKey, bytes);
     }
 
     static int getApplicationKey(long attribution) {

@@ -69,7 +69,9 @@ public record Outcome(
                         && WireFormat.getTagFieldNumber(body.byteAt(0)) == CommandResult.CALL_ID_FIELD_NUMBER)) {
             return this;
         }
-        ByteString callId = WireWriter.wrapField(CommandResult.CALL_ID_FIELD_NUMBER, ByteString.copyFromUtf8(scopeId));
-        return new Outcome(key, fingerprint, timeSeconds, false, callId.concat(body), idGroup, idTimeMillis);
+        var result = new WireWriter(scopeId.length() + body.size() + WireWriter.MAX_VARINT_BYTES);
+        result.writeString(CommandResult.CALL_ID_FIELD_NUMBER, scopeId);
+        result.appendBytes(body);
+        return new Outcome(key, fingerprint, timeSeconds, false, result.toByteString(), idGroup, idTimeMillis);
     }
 }

@@ -6,6 +6,7 @@ import io.callswitch.protocol.wire.WireWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,9 +62,14 @@ public final class OutcomeLog {
         if (outcomes.isEmpty()) {
             return EMPTY;
         }
-        var log = new OutcomeLog(
-                new byte[outcomes.stream().mapToInt(OutcomeLog::getRecordBytes).sum()], 0);
-        outcomes.forEach(log::writeOutcome);
+        int sizeBytes = 0;
+        for (int index = 0; index < outcomes.size(); index++) {
+            sizeBytes += getRecordBytes(outcomes.get(index));
+        }
+        var log = new OutcomeLog(new byte[sizeBytes], 0);
+        for (int index = 0; index < outcomes.size(); index++) {
+            log.writeOutcome(outcomes.get(index));
+        }
         return log;
     }
 
@@ -77,7 +83,8 @@ public final class OutcomeLog {
 
     void writeLog(WireWriter output, int field) {
         if (size > 0) {
-            output.writeContent(field, encodeLog());
+            output.writeHeader(field, size);
+            output.appendRange(bytes, 0, size);
         }
     }
 
@@ -128,6 +135,19 @@ public final class OutcomeLog {
 
     Outcome getOldestOutcome() {
         return readOutcome(0);
+    }
+
+    /** Returns the {@link Inheritance#hashCommand} of each outcome, big-endian. */
+    byte[] hashCommands() {
+        int outcomeCount = 0;
+        for (int offset = 0; offset < size; offset = getNextOffset(offset)) {
+            outcomeCount++;
+        }
+        ByteBuffer hashes = ByteBuffer.allocate(outcomeCount * Integer.BYTES);
+        for (int offset = 0; offset < size; offset = getNextOffset(offset)) {
+            hashes.putInt(Inheritance.hashCommand(getKey(offset), (int) INTS.get(bytes, offset + FINGERPRINT_OFFSET)));
+        }
+        return hashes.array();
     }
 
     /** Returns a log of at least {@code minBytes} without the oldest expired outcomes, which it adds to {@code droppedIds}. */

@@ -3,8 +3,7 @@ package io.callswitch.shard.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.LegDirective;
-import io.callswitch.protocol.wire.Wire;
-import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.PendingRelease;
 import io.callswitch.shard.proto.ShardEntry;
@@ -14,7 +13,6 @@ import java.util.function.LongUnaryOperator;
 
 /** The directives of the legs that hung up, until their trunks acknowledge them. */
 public final class PendingReleases {
-    private static final int LAST_FIELD = PendingRelease.DIRECTIVE_FIELD_NUMBER;
 
     /** Encoded {@link PendingRelease} messages, oldest first. */
     private final Long2ObjectLinkedOpenHashMap<byte[]> releasesByLegKey = new Long2ObjectLinkedOpenHashMap<>();
@@ -37,27 +35,33 @@ public final class PendingReleases {
     }
 
     void restoreRelease(ByteString encoded) {
-        addRelease(WireMessage.wrapContent(encoded, LAST_FIELD));
+        addRelease(WireReader.wrapContent(encoded));
     }
 
-    void addReleases(WireEntry entry) {
-        entry.listMessages(ShardEntry.RELEASES_FIELD_NUMBER, LAST_FIELD).forEach(this::addRelease);
-    }
-
-    void removeAcknowledgedReleases(WireEntry entry) {
-        for (long legKey : entry.listElements(
-                ShardEntry.RELEASED_LEG_KEYS_FIELD_NUMBER,
-                (bytes, offset) -> Wire.readVarint(bytes, Wire.skipVarint(bytes, offset)))) {
-            releasesByLegKey.remove(legKey);
+    /** Adds the new releases of {@code entry} and removes its acknowledged ones. Returns whether it added any. */
+    boolean applyEntry(WireEntry entry) {
+        WireReader input = entry.readReleaseFields();
+        boolean added = false;
+        WireReader release;
+        while ((release = input.readContent(ShardEntry.RELEASES_FIELD_NUMBER)) != null) {
+            addRelease(release);
+            added = true;
         }
+        while (input.hasVarint(ShardEntry.RELEASED_LEG_KEYS_FIELD_NUMBER)) {
+            releasesByLegKey.remove(input.readVarint(ShardEntry.RELEASED_LEG_KEYS_FIELD_NUMBER));
+        }
+        ShardFormat.requireEnd("ShardEntry", input);
+        return added;
     }
 
     /** Removes those created by {@code cutoffMicros}. Returns when the oldest other one was, or {@link Long#MAX_VALUE}. */
     long expireReleases(long cutoffMicros, LongUnaryOperator toRetentionStart) {
         while (!releasesByLegKey.isEmpty()) {
             byte[] oldest = releasesByLegKey.get(releasesByLegKey.firstLongKey());
-            long createdAtMicros = toRetentionStart.applyAsLong(new WireMessage(oldest, 0, oldest.length, LAST_FIELD)
-                    .getLong(PendingRelease.CREATED_AT_MICROS_FIELD_NUMBER));
+            var release = new WireReader(oldest, 0, oldest.length);
+            release.readFixed64(PendingRelease.LEG_KEY_FIELD_NUMBER);
+            long createdAtMicros =
+                    toRetentionStart.applyAsLong(release.readFixed64(PendingRelease.CREATED_AT_MICROS_FIELD_NUMBER));
             if (createdAtMicros > cutoffMicros) {
                 return createdAtMicros;
             }
@@ -66,7 +70,8 @@ public final class PendingReleases {
         return Long.MAX_VALUE;
     }
 
-    private void addRelease(WireMessage release) {
-        releasesByLegKey.put(release.getLong(PendingRelease.LEG_KEY_FIELD_NUMBER), release.toByteArray());
+    private void addRelease(WireReader release) {
+        byte[] encoded = release.toByteArray();
+        releasesByLegKey.put(release.readFixed64(PendingRelease.LEG_KEY_FIELD_NUMBER), encoded);
     }
 }

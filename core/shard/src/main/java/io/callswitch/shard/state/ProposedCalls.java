@@ -3,7 +3,6 @@ package io.callswitch.shard.state;
 import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -13,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProposedCalls {
     private final CallTable appliedCalls;
     /** Each call after the last of its entries in flight. */
-    private final Long2ObjectOpenHashMap<WireCall> calls = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<WireCall> calls = new Long2ObjectOpenHashMap<>(4);
 
-    private final Long2LongMap conferences = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap conferences = new Long2LongOpenHashMap();
 
     public ProposedCalls(CallTable appliedCalls) {
         this.appliedCalls = appliedCalls;
@@ -37,28 +36,29 @@ public final class ProposedCalls {
         return proposedNumber != 0 ? proposedNumber : appliedCalls.resolveCallNumber(targetId);
     }
 
-    public void addChanges(List<ChangedCall> changes) {
-        for (int index = 0; index < changes.size(); index++) {
-            WireCall call = changes.get(index).call();
+    /** Returns the new states, for {@link #removeChanges}. */
+    public WireCall[] addChanges(List<ChangedCall> changes) {
+        var states = new WireCall[changes.size()];
+        for (int index = 0; index < states.length; index++) {
+            ChangedCall change = changes.get(index);
+            WireCall call = change.call();
+            states[index] = call;
             calls.put(call.getNumber(), call);
-            if (movesConference(changes.get(index))) {
+            if (change.created() && call.isConference()) {
                 conferences.put(CallIds.parseCallNumber(call.getConferenceId()), call.getNumber());
             }
         }
+        return states;
     }
 
     /** Forgets the oldest entry in flight. */
-    public void removeChanges(List<ChangedCall> changes) {
-        for (int index = 0; index < changes.size(); index++) {
-            WireCall call = changes.get(index).call();
-            calls.remove(call.getNumber(), call);
-            if (movesConference(changes.get(index))) {
-                conferences.remove(CallIds.parseCallNumber(call.getConferenceId()), call.getNumber());
+    public void removeChanges(WireEntry entry, WireCall[] states) {
+        for (int index = 0; index < states.length; index++) {
+            WireChange change = entry.getChange(index);
+            calls.remove(change.number(), states[index]);
+            if (change.created() && states[index].isConference()) {
+                conferences.remove(CallIds.parseCallNumber(states[index].getConferenceId()), change.number());
             }
         }
-    }
-
-    private static boolean movesConference(ChangedCall change) {
-        return change.created() && !change.call().getConferenceId().isEmpty();
     }
 }

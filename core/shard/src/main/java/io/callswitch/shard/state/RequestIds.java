@@ -1,41 +1,44 @@
 package io.callswitch.shard.state;
 
 import java.util.HexFormat;
-import java.util.UUID;
 
 /** Reads the time in a request id, and hashes its application. */
 public final class RequestIds {
     /** The time of an id that is not a UUIDv7. */
     public static final long NO_TIME = -1;
 
-    /** Each {@code x} is a hexadecimal digit, and {@code v} is the variant. */
-    private static final String UUID_V7_LAYOUT = "xxxxxxxx-xxxx-7xxx-vxxx-xxxxxxxxxxxx";
+    /** A UUIDv7 is {@code tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx} in hexadecimal, with the time t and the variant v. */
+    private static final int UUID_LENGTH = 36;
+
+    private static final long HYPHEN_INDEX_BITS = (1 << 8) | (1 << 13) | (1 << 18) | (1 << 23);
+    private static final int VERSION_INDEX = 14;
+    private static final int VARIANT_INDEX = 19;
 
     private RequestIds() {}
 
     /** Returns the time of a UUIDv7 since the Unix epoch, or {@link #NO_TIME}. */
     public static long parseTimeMicros(String requestId) {
-        if (!isUuidV7(requestId)) {
+        if (requestId.length() != UUID_LENGTH
+                || requestId.charAt(VERSION_INDEX) != '7'
+                || "89abAB".indexOf(requestId.charAt(VARIANT_INDEX)) < 0) {
             return NO_TIME;
         }
-        return (UUID.fromString(requestId).getMostSignificantBits() >>> Short.SIZE) * 1000;
+        long timeMillis = 0;
+        for (int index = 0; index < UUID_LENGTH; index++) {
+            char character = requestId.charAt(index);
+            boolean expectsHyphen = (HYPHEN_INDEX_BITS & (1L << index)) != 0;
+            if (expectsHyphen ? character != '-' : !HexFormat.isHexDigit(character)) {
+                return NO_TIME;
+            }
+            if (index < VERSION_INDEX && !expectsHyphen) {
+                timeMillis = timeMillis * 16 + HexFormat.fromHexDigit(character);
+            }
+        }
+        return timeMillis * 1000;
     }
 
     /** Returns a hash that is never 0, and whose two low bits are clear for the flags of {@link DroppedIds}. */
     public static int computeApplicationKey(String application) {
         return ((int) LegLocations.toLegKey(application) << 3) | 0b100;
-    }
-
-    private static boolean isUuidV7(String requestId) {
-        boolean matches = requestId.length() == UUID_V7_LAYOUT.length();
-        for (int index = 0; matches && index < requestId.length(); index++) {
-            char character = requestId.charAt(index);
-            matches = switch (UUID_V7_LAYOUT.charAt(index)) {
-                case 'x' -> HexFormat.isHexDigit(character);
-                case 'v' -> "89abAB".indexOf(character) >= 0;
-                default -> character == UUID_V7_LAYOUT.charAt(index);
-            };
-        }
-        return matches;
     }
 }

@@ -1,7 +1,9 @@
 package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
+import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.SortedPairs;
 import io.callswitch.shard.proto.StoredCreations;
@@ -34,6 +36,13 @@ public final class ShardFormat {
         if (version != FORMAT_VERSION) {
             throw new IllegalStateException(
                     "Shard data has format version " + version + ", and this release reads " + FORMAT_VERSION);
+        }
+    }
+
+    /** Throws unless {@code input} is read to its end, since a replica that skipped an unknown field would diverge. */
+    static void requireEnd(String messageName, WireReader input) {
+        if (input.getRemainingBytes() != 0) {
+            throw Messages.createUnknownFieldError(messageName, input.peekField());
         }
     }
 }

@@ -4,16 +4,12 @@ import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.ShardSettings;
-import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.Cleanup;
 import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Decision;
 import io.callswitch.shard.proto.Lock;
-import io.callswitch.shard.proto.SavedOutcome;
-import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.recovery.ShardGenerations;
@@ -164,35 +160,26 @@ public final class ShardState {
     }
 
     public void applyEntry(long index, WireEntry entry) {
-        clock.applyEntry(entry.getLong(ShardEntry.CLOCK_MICROS_FIELD_NUMBER), entry.getControl());
+        clock.applyEntry(entry.getClockMicros(), entry.getControl());
         if (entry.getControl().getClockStepped()) {
             oldestRecordMicros = 0;
         }
         expireRecords();
-        if (entry.hasField(ShardEntry.CONTROL_FIELD_NUMBER)) {
+        if (entry.hasControl()) {
             applyJoinChange(entry.getControl());
             applyRepair(entry.getControl());
         }
         // The outcome comes first, so that a call that this entry supersedes passes it on.
-        int applicationKey = 0;
-        if (entry.hasField(ShardEntry.OUTCOME_FIELD_NUMBER)) {
-            WireMessage saved =
-                    entry.getMessage(ShardEntry.OUTCOME_FIELD_NUMBER, SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER);
-            WireEntry.requireKnownFields("SavedOutcome", saved);
-            applicationKey = (int) saved.getLong(SavedOutcome.APPLICATION_KEY_FIELD_NUMBER);
-            addOutcome(saved, applicationKey);
+        NewOutcome outcome = entry.getOutcome();
+        if (outcome != null) {
+            addOutcome(outcome);
         }
-        applyCallChanges(entry, applicationKey);
-        if (entry.hasField(ShardEntry.RELEASES_FIELD_NUMBER)) {
-            releases.addReleases(entry);
+        applyCallChanges(entry, outcome == null ? 0 : outcome.applicationKey());
+        if (entry.hasReleaseFields() && releases.applyEntry(entry)) {
             oldestRecordMicros = Math.min(oldestRecordMicros, getClockMicros());
         }
-        if (entry.hasField(ShardEntry.RELEASED_LEG_KEYS_FIELD_NUMBER)) {
-            releases.removeAcknowledgedReleases(entry);
-        }
-        if (entry.hasField(ShardEntry.CLEANUP_FIELD_NUMBER)) {
-            Cleanup cleanup =
-                    Messages.requireKnownFields(entry.parseField(ShardEntry.CLEANUP_FIELD_NUMBER, Cleanup.parser()));
+        Cleanup cleanup = entry.getCleanup();
+        if (cleanup != null) {
             cleanup.getFinishedTransactionsList().forEach(decisions::remove);
             cleanup.getExpiredLegsList().forEach(legLocations::removeLeg);
             cleanup.getTrunkProgressList().forEach(trunkProgress::putRecord);
@@ -226,59 +213,50 @@ public final class ShardState {
         }
     }
 
-    private void addOutcome(WireMessage saved, int applicationKey) {
-        long key = saved.getLong(SavedOutcome.KEY_FIELD_NUMBER);
-        int fingerprint = (int) saved.getLong(SavedOutcome.FINGERPRINT_FIELD_NUMBER);
-        long callNumber = saved.getLong(SavedOutcome.CALL_NUMBER_FIELD_NUMBER);
-        if (saved.hasField(SavedOutcome.CREATION_ID_TIME_MICROS_FIELD_NUMBER)) {
+    private void addOutcome(NewOutcome outcome) {
+        if (outcome.kind() == NewOutcome.Kind.CREATION) {
             creations.addCreation(
-                    key,
-                    saved.getLong(SavedOutcome.CREATION_ID_TIME_MICROS_FIELD_NUMBER),
-                    applicationKey,
-                    new CreationTable.Creation(fingerprint, callNumber));
+                    outcome.key(),
+                    outcome.idTimeMicros(),
+                    outcome.applicationKey(),
+                    new CreationTable.Creation(outcome.fingerprint(), outcome.callNumber()));
             return;
         }
-        boolean rejected = saved.hasField(SavedOutcome.REJECTION_FIELD_NUMBER);
-        ByteString body =
-                saved.getContent(rejected ? SavedOutcome.REJECTION_FIELD_NUMBER : SavedOutcome.RESULT_FIELD_NUMBER);
-        long conferenceNumber = saved.getLong(SavedOutcome.CONFERENCE_NUMBER_FIELD_NUMBER);
-        long idTimeMillis = saved.getLong(SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER);
-        int idGroup = idTimeMillis == 0
-                ? 0
-                : DroppedIds.computeGroup(applicationKey, conferenceNumber != 0, idTimeMillis, getClockMicros());
         calls.addOutcome(
-                callNumber,
-                conferenceNumber,
-                applicationKey,
-                new Outcome(
-                        key, fingerprint, Outcome.toSeconds(getClockMicros()), rejected, body, idGroup, idTimeMillis));
+                outcome.callNumber(),
+                outcome.conferenceNumber(),
+                outcome.applicationKey(),
+                outcome.toOutcome(getClockMicros()));
         // An entry of release 0.1.0, which has no application key, expires none.
-        if (conferenceNumber != 0 && applicationKey != 0) {
-            calls.expireConferenceOutcomes(conferenceNumber, clock);
+        if (outcome.conferenceNumber() != 0 && outcome.applicationKey() != 0) {
+            calls.expireConferenceOutcomes(outcome.conferenceNumber(), clock);
         }
     }
 
     private void applyCallChanges(WireEntry entry, int applicationKey) {
-        List<WireMessage> changes = entry.listMessages(ShardEntry.CHANGES_FIELD_NUMBER, CallRecord.LAST_CHANGE_FIELD);
-        CallOrigin origin = createOrigin(changes, entry.getControl(), applicationKey);
-        for (int index = 0; index < changes.size(); index++) {
-            WireMessage change = WireEntry.requireKnownFields("CallChange", changes.get(index));
-            CallRecord call = change.hasField(CallChange.CREATED_FIELD_NUMBER)
-                    ? addCall(change, origin, applicationKey)
-                    : changeCall(change, applicationKey);
-            if (change.hasField(CallChange.STATE_FIELD_NUMBER)) {
+        CallOrigin origin = createOrigin(entry, applicationKey);
+        for (int index = 0; index < entry.getChangeCount(); index++) {
+            WireChange change = entry.getChange(index);
+            CallRecord call =
+                    change.created() ? addCall(change, origin, applicationKey) : changeCall(change, applicationKey);
+            if (change.replacesState()) {
                 closeIfInactive(call);
             }
         }
     }
 
-    /** Returns what the calls that {@code changes} create receive from their sources. */
-    private CallOrigin createOrigin(List<WireMessage> changes, Control control, int applicationKey) {
-        long firstParent = findSource(changes, 0);
-        if (firstParent == 0 || !changes.getLast().hasField(CallChange.CREATED_FIELD_NUMBER)) {
+    /** Returns what the calls that {@code entry} creates receive from their sources, which precede them. */
+    private CallOrigin createOrigin(WireEntry entry, int applicationKey) {
+        int changeCount = entry.getChangeCount();
+        if (changeCount < 2
+                || entry.getChange(0).created()
+                || !entry.getChange(changeCount - 1).created()) {
             return CallOrigin.NONE;
         }
-        long secondParent = findSource(changes, 1);
+        long firstParent = entry.getChange(0).number();
+        long secondParent =
+                entry.getChange(1).created() ? 0 : entry.getChange(1).number();
+        Control control = entry.getControl();
         // An entry of release 0.1.0, which has no application key, must give the state that its snapshots have.
         return applicationKey == 0
                 ? new CallOrigin(
@@ -287,13 +265,6 @@ public final class ShardState {
                         OutcomeLog.decodeLog(control.getInheritedOutcomes()),
                         Inheritance.NONE)
                 : inheritedOutcomes.createOrigin(firstParent, secondParent, control.getInheritance(), getClockMicros());
-    }
-
-    /** Returns the number of the call at {@code index} if its entry does not create it, and otherwise 0. */
-    private static long findSource(List<WireMessage> changes, int index) {
-        return index < changes.size() && !changes.get(index).hasField(CallChange.CREATED_FIELD_NUMBER)
-                ? changes.get(index).getLong(CallChange.NUMBER_FIELD_NUMBER)
-                : 0;
     }
 
     private void closeIfInactive(CallRecord call) {
@@ -307,8 +278,8 @@ public final class ShardState {
         }
     }
 
-    private CallRecord addCall(WireMessage change, CallOrigin origin, int applicationKey) {
-        var call = new CallRecord(change.getLong(CallChange.NUMBER_FIELD_NUMBER), origin);
+    private CallRecord addCall(WireChange change, CallOrigin origin, int applicationKey) {
+        var call = new CallRecord(change.number(), origin);
         calls.addCall(call);
         calls.changeCall(call, change, getClockMicros(), applicationKey);
         // Only a join or split passes on legs or a conference id.
@@ -322,10 +293,10 @@ public final class ShardState {
         return call;
     }
 
-    private CallRecord changeCall(WireMessage change, int applicationKey) {
-        long number = change.getLong(CallChange.NUMBER_FIELD_NUMBER);
+    private CallRecord changeCall(WireChange change, int applicationKey) {
+        long number = change.number();
         CallRecord call = calls.getCall(number);
-        if (!call.isActive() || locks.containsKey(number)) {
+        if (!call.isActive() || (!locks.isEmpty() && locks.containsKey(number))) {
             throw new IllegalStateException("Call " + CallIds.formatCallId(shard, number) + " changed "
                     + (call.isActive() ? "under the lock " + locks.get(number) : "after it closed"));
         }

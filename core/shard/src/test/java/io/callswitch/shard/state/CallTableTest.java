@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
-import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.ShardSnapshot;
@@ -110,6 +110,6 @@ class CallTableTest {
         CallChange change = CallChange.newBuilder()
                 .setState(CallState.newBuilder().setCallId(CallIds.formatCallId(0, call.getNumber())))
                 .build();
-        call.applyChange(WireMessage.wrapContent(change.toByteString(), CallRecord.LAST_CHANGE_FIELD), 0);
+        call.applyChange(WireChange.readChange(WireReader.wrapContent(change.toByteString())), 0);
     }
 }

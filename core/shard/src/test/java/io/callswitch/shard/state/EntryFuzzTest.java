@@ -129,8 +129,7 @@ class EntryFuzzTest implements CallContext {
                     4));
             encoder.addChanges(transition.changes(), /* adopted= */ false);
             encoder.addReleases(transition.directives(), getNowMicros());
-            entries.add(encoder.finishEntry(Control.getDefaultInstance(), transition)
-                    .toByteArray());
+            entries.add(encoder.finishEntry(Control.getDefaultInstance(), transition));
         }
         return entries;
     }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.wire.WireEditor;
-import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.shard.proto.CallChange;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +49,7 @@ class StatePatchTest {
     }
 
     private void applyChange(CallChange.Builder change) {
-        stored.applyChange(WireMessage.wrapContent(change.build().toByteString(), CallRecord.LAST_CHANGE_FIELD), 0);
+        stored.applyChange(
+                WireChange.readChange(WireReader.wrapContent(change.build().toByteString())), 0);
     }
 }

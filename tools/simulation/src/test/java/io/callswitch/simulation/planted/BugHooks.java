@@ -1,10 +1,11 @@
 package io.callswitch.simulation.planted;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.JoinMessage;
 import io.callswitch.shard.proto.ShardEntry;
-import io.callswitch.shard.state.WireEntry;
 import io.callswitch.simulation.SeedRun;
 import io.callswitch.storage.WalStorage;
 import io.callswitch.testkit.SimulatedDisk;
@@ -53,13 +54,13 @@ public final class BugHooks {
     }
 
     /** Only followers read payloads, so the owner still knows every request id until it fails. */
-    public static WireEntry dropOutcome(WireEntry entry) {
+    public static ByteString dropOutcome(ByteString payload) {
         return isActive(PlantedBug.FORGET_REQUEST_IDS_ON_FAILOVER)
-                ? WireEntry.wrapPayload(entry.parseMessage(ShardEntry.parser()).toBuilder()
+                ? Messages.parseMessage(ShardEntry.parser(), payload).toBuilder()
                         .clearOutcome()
                         .build()
-                        .toByteString())
-                : entry;
+                        .toByteString()
+                : payload;
     }
 
     /** Returns another disk for the caller to wipe. */

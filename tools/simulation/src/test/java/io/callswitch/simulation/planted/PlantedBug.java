@@ -41,7 +41,7 @@ public enum PlantedBug {
     FORGET_REQUEST_IDS_ON_FAILOVER(
             "OUTCOME_CHANGED|DUPLICATE_RESULT",
             List.of(CRASH),
-            Site.afterCall("shard.owner.DeferredEntries", "wrapPayload", "dropOutcome")),
+            Site.beforeCall("shard.owner.DeferredEntries", "appendWithoutEvents", "dropOutcome")),
     VOTE_WITH_EMPTY_DISK(
             "conflicts with the local log|different events|OUTCOME_CHANGED|CALL_NOT_FOUND|Stale read",
             List.of(EMPTY_DISK, ISOLATION, CRASH),

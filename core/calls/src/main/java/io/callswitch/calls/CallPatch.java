@@ -1,0 +1,125 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.proto.Attribute;
+import io.callswitch.protocol.proto.AttributeChanges;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.NewLeg;
+import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.protocol.wire.WireEditor;
+import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireWriter;
+import java.util.List;
+
+/** Changes the fields of a copy of an encoded call. A method that takes an event copies the new value from its payload. */
+final class CallPatch {
+    private final WireCall call;
+    private final WireEditor editor;
+
+    /** Appends each edit to {@code patch}. */
+    CallPatch(WireCall call, WireWriter patch) {
+        this.call = call;
+        this.editor = new WireEditor(call, patch);
+    }
+
+    void setSequence(long sequence) {
+        editor.setVarint(CallState.SEQUENCE_FIELD_NUMBER, sequence);
+    }
+
+    void mergeAttributes(WireEvent event) {
+        mergeChanges(
+                event.getMessage(Event.ATTRIBUTE_CHANGES_FIELD_NUMBER, AttributeChanges.ATTRIBUTES_FIELD_NUMBER),
+                AttributeChanges.ATTRIBUTES_FIELD_NUMBER);
+    }
+
+    void mergeAttributes(WireCall source) {
+        mergeChanges(source, CallState.ATTRIBUTES_FIELD_NUMBER);
+    }
+
+    /** Also sets the call's queue. */
+    void startQueueStay(WireEvent event) {
+        editor.setField(
+                CallState.QUEUE_FIELD_NUMBER,
+                event.getMessage(Event.QUEUE_STAY_FIELD_NUMBER, QueueStay.QUEUE_FIELD_NUMBER),
+                QueueStay.QUEUE_FIELD_NUMBER);
+        editor.setField(CallState.QUEUE_STAY_FIELD_NUMBER, event, Event.QUEUE_STAY_FIELD_NUMBER);
+    }
+
+    void setQueueStay(QueueStay stay) {
+        editor.setMessage(CallState.QUEUE_STAY_FIELD_NUMBER, stay);
+    }
+
+    void clearQueueStay() {
+        editor.clearField(CallState.QUEUE_STAY_FIELD_NUMBER);
+    }
+
+    void setRecording(WireEvent event) {
+        editor.setField(CallState.RECORDING_FIELD_NUMBER, event, Event.RECORDING_FIELD_NUMBER);
+    }
+
+    void clearRecording() {
+        editor.clearField(CallState.RECORDING_FIELD_NUMBER);
+    }
+
+    void addPlayback(WireEvent event) {
+        editor.appendElement(CallState.PLAYBACKS_FIELD_NUMBER, event, Event.PLAYBACK_FIELD_NUMBER);
+    }
+
+    void removePlayback(WirePlayback playback) {
+        editor.removeElement(CallState.PLAYBACKS_FIELD_NUMBER, playback);
+    }
+
+    /** Also counts the leg, and takes the call's caller from it. */
+    void addLeg(WireEvent event) {
+        WireMessage newLeg = event.getMessage(Event.NEW_LEG_FIELD_NUMBER, NewLeg.ATTRIBUTES_FIELD_NUMBER);
+        editor.setVarint(CallState.CREATED_LEG_COUNT_FIELD_NUMBER, call.getCreatedLegCount() + 1);
+        editor.appendElement(CallState.LEGS_FIELD_NUMBER, newLeg, NewLeg.LEG_FIELD_NUMBER);
+        if (!newLeg.getString(NewLeg.CALLER_FIELD_NUMBER).equals(call.getCaller())) {
+            editor.setField(CallState.CALLER_FIELD_NUMBER, newLeg, NewLeg.CALLER_FIELD_NUMBER);
+        }
+    }
+
+    void removeLeg(WireLeg leg) {
+        editor.removeElement(CallState.LEGS_FIELD_NUMBER, leg);
+    }
+
+    void addEndedInheritedLeg(WireLeg leg) {
+        editor.appendElement(CallState.ENDED_INHERITED_LEG_IDS_FIELD_NUMBER, leg, Leg.LEG_ID_FIELD_NUMBER);
+    }
+
+    /** The caller ends the result with {@link LegPatch#finishLeg}. */
+    LegPatch editLeg(WireLeg leg) {
+        return new LegPatch(leg, editor.editElement(CallState.LEGS_FIELD_NUMBER, leg));
+    }
+
+    /** This patch must not be used afterwards. */
+    WireCall toCall() {
+        return new WireCall(editor.toMessage(), call.getNumber());
+    }
+
+    /** Both lists are sorted by key. A change with an empty value removes its key. */
+    private void mergeChanges(WireMessage source, int sourceField) {
+        List<WireMessage> attributes =
+                call.listMessages(CallState.ATTRIBUTES_FIELD_NUMBER, Attribute.VALUE_JSON_FIELD_NUMBER);
+        int index = 0;
+        for (WireMessage change : source.listMessages(sourceField, Attribute.VALUE_JSON_FIELD_NUMBER)) {
+            while (index < attributes.size() && compareKeys(attributes.get(index), change) < 0) {
+                index++;
+            }
+            if (index < attributes.size() && compareKeys(attributes.get(index), change) == 0) {
+                editor.removeElement(CallState.ATTRIBUTES_FIELD_NUMBER, attributes.get(index++));
+            }
+            if (change.hasField(Attribute.VALUE_JSON_FIELD_NUMBER)) {
+                editor.insertElement(
+                        CallState.ATTRIBUTES_FIELD_NUMBER,
+                        index < attributes.size() ? attributes.get(index) : null,
+                        change);
+            }
+        }
+    }
+
+    private static int compareKeys(WireMessage first, WireMessage second) {
+        return first.compareStrings(Attribute.KEY_FIELD_NUMBER, second);
+    }
+}

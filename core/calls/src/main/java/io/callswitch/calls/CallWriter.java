@@ -1,0 +1,161 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.proto.Attribute;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.protocol.wire.WireWriter;
+import java.util.List;
+
+/** Encodes a new {@link CallState} from values and from parts of other calls. The caller uses its methods in their order here. */
+final class CallWriter {
+    private static final int USUAL_ENDED_BYTES = 96;
+
+    private final WireWriter output;
+
+    CallWriter(int capacityBytes) {
+        output = new WireWriter(capacityBytes);
+    }
+
+    /** Returns the state of the new call {@code call} after its first event. */
+    static WireCall copyWithFirstSequence(WireCall call) {
+        var writer = new CallWriter(call.getSizeBytes() + WireWriter.MAX_VARINT_BYTES)
+                .copyCallId(call)
+                .setSequence(1);
+        writer.output.copyFields(call, CallState.SEQUENCE_FIELD_NUMBER + 1, WireCall.LAST_FIELD);
+        return writer.toCall(call.getNumber());
+    }
+
+    /** Keeps only what late commands, signals and reads need. A call with no successor has ended. */
+    static WireCall encodeClosedCall(WireCall call, long sequence, long timeMicros, List<Successor> successors) {
+        var writer = new CallWriter(successors.isEmpty() ? USUAL_ENDED_BYTES : 2 * USUAL_ENDED_BYTES)
+                .copyCallId(call)
+                .setSequence(sequence);
+        WireWriter output = writer.output;
+        output.writeVarint(
+                CallState.STATUS_FIELD_NUMBER,
+                successors.isEmpty() ? CallState.Status.ENDED_VALUE : CallState.Status.SUPERSEDED_VALUE);
+        output.copyFields(call, CallState.INTERACTION_ID_FIELD_NUMBER, CallState.DIRECTIVE_VERSION_BASE_FIELD_NUMBER);
+        output.writeFixed64(CallState.CLOSED_AT_MICROS_FIELD_NUMBER, timeMicros);
+        for (Successor successor : successors) {
+            int start = output.beginMessage(CallState.SUCCESSORS_FIELD_NUMBER);
+            output.writeString(CallState.Successor.CALL_ID_FIELD_NUMBER, successor.callId());
+            for (String legId : successor.legIds()) {
+                output.writeString(CallState.Successor.LEG_IDS_FIELD_NUMBER, legId);
+            }
+            output.endContent(start);
+        }
+        return writer.toCall(call.getNumber());
+    }
+
+    CallWriter setCallId(String callId) {
+        output.writeString(CallState.CALL_ID_FIELD_NUMBER, callId);
+        return this;
+    }
+
+    CallWriter setInteractionId(String interactionId) {
+        output.writeString(CallState.INTERACTION_ID_FIELD_NUMBER, interactionId);
+        return this;
+    }
+
+    CallWriter setConferenceId(String conferenceId) {
+        output.writeString(CallState.CONFERENCE_ID_FIELD_NUMBER, conferenceId);
+        return this;
+    }
+
+    CallWriter setCreatedLegCount(int legCount) {
+        output.writeVarint(CallState.CREATED_LEG_COUNT_FIELD_NUMBER, legCount);
+        return this;
+    }
+
+    CallWriter setDirectiveVersionBase(long version) {
+        output.writeVarint(CallState.DIRECTIVE_VERSION_BASE_FIELD_NUMBER, version);
+        return this;
+    }
+
+    CallWriter addLeg(LegDraft leg) {
+        leg.writeField(output, CallState.LEGS_FIELD_NUMBER);
+        return this;
+    }
+
+    CallWriter copyLegs(WireCall source) {
+        output.copyField(source, CallState.LEGS_FIELD_NUMBER);
+        return this;
+    }
+
+    CallWriter addAttribute(Attribute attribute) {
+        writeAttribute(output, CallState.ATTRIBUTES_FIELD_NUMBER, attribute);
+        return this;
+    }
+
+    CallWriter copyAttributes(WireCall source) {
+        output.copyField(source, CallState.ATTRIBUTES_FIELD_NUMBER);
+        return this;
+    }
+
+    CallWriter setAddresses(String from, String to) {
+        output.writeString(CallState.FROM_FIELD_NUMBER, from);
+        output.writeString(CallState.TO_FIELD_NUMBER, to);
+        return this;
+    }
+
+    CallWriter copyAddresses(WireCall source) {
+        output.copyFields(source, CallState.FROM_FIELD_NUMBER, CallState.TO_FIELD_NUMBER);
+        return this;
+    }
+
+    CallWriter setQueue(String queue) {
+        output.writeString(CallState.QUEUE_FIELD_NUMBER, queue);
+        return this;
+    }
+
+    CallWriter setQueueStay(QueueStay stay) {
+        output.writeMessage(CallState.QUEUE_STAY_FIELD_NUMBER, stay);
+        return this;
+    }
+
+    CallWriter copyRecording(WireCall source) {
+        output.copyField(source, CallState.RECORDING_FIELD_NUMBER);
+        return this;
+    }
+
+    CallWriter copyPlaybacks(WireCall source) {
+        output.copyField(source, CallState.PLAYBACKS_FIELD_NUMBER);
+        return this;
+    }
+
+    CallWriter setEndDeadlineMicros(long deadlineMicros) {
+        output.writeFixed64(CallState.END_DEADLINE_MICROS_FIELD_NUMBER, deadlineMicros);
+        return this;
+    }
+
+    CallWriter setReleasePolicy(CallState.ReleasePolicy policy) {
+        output.writeVarint(CallState.RELEASE_POLICY_FIELD_NUMBER, policy.getNumber());
+        return this;
+    }
+
+    CallWriter setCaller(String caller) {
+        output.writeString(CallState.CALLER_FIELD_NUMBER, caller);
+        return this;
+    }
+
+    WireCall toCall(long number) {
+        return new WireCall(output.wrapMessage(0, WireCall.LAST_FIELD), number);
+    }
+
+    static void writeAttribute(WireWriter output, int field, Attribute attribute) {
+        int start = output.beginMessage(field);
+        output.writeString(Attribute.KEY_FIELD_NUMBER, attribute.getKey());
+        output.writeString(Attribute.VALUE_JSON_FIELD_NUMBER, attribute.getValueJson());
+        output.endContent(start);
+    }
+
+    private CallWriter copyCallId(WireCall source) {
+        output.copyField(source, CallState.CALL_ID_FIELD_NUMBER);
+        return this;
+    }
+
+    private CallWriter setSequence(long sequence) {
+        output.writeVarint(CallState.SEQUENCE_FIELD_NUMBER, sequence);
+        return this;
+    }
+}
