@@ -9,6 +9,7 @@ import { type HttpMethod, IS_NODE } from "./transport/http.js";
 import { appendFilter, appendQuery, formatResourcePath } from "./transport/paths.js";
 import { Requests, type SendOptions } from "./transport/requests.js";
 import type { RequestOptions } from "./transport/retries.js";
+import { ShardOwners } from "./transport/shard-owners.js";
 
 /** An unfiltered snapshot can have tens of megabytes. */
 const SNAPSHOT_ATTEMPT_TIMEOUT_MS = 5000;
@@ -23,8 +24,10 @@ export interface ClientOptions {
   token: string;
   /** The nodes for commands, signals and `getCall`, which may be switch nodes. The default is `urls`. */
   commandUrls?: readonly string[];
-  /** `websocket` pipelines commands and signals on one connection, in Node.js only. The default is `http`. */
+  /** `websocket` pipelines commands and signals on one connection per node, in Node.js only. The default is `http`. */
   commandTransport?: "http" | "websocket";
+  /** Whether a busy client sends a command or signal to the one of `commandUrls` that owns its call. The default is true. */
+  ownerRouting?: boolean;
   /** The limit for all attempts of a request together. The default is 30,000. */
   requestTimeoutMs?: number;
   /**
@@ -44,6 +47,7 @@ export class CallswitchClient {
   readonly #gateways: Endpoints;
   readonly #commandNodes: Endpoints;
   readonly #requests: Requests;
+  readonly #owners: ShardOwners | undefined;
   readonly #usesWebSocket: boolean;
   readonly #consumers = new Set<EventConsumer>();
   #closed = false;
@@ -60,6 +64,9 @@ export class CallswitchClient {
     this.#gateways = new Endpoints(options.urls);
     this.#commandNodes = new Endpoints(options.commandUrls ?? options.urls);
     this.#requests = new Requests({ authorization: `Bearer ${token}` }, requestTimeoutMs, attemptTimeoutMs);
+    if ((options.ownerRouting ?? true) && !this.#commandNodes.hasSingleUrl) {
+      this.#owners = new ShardOwners(this.#requests, this.#commandNodes.urls);
+    }
   }
 
   /** Starts a call, once, however many attempts that takes. */
@@ -74,10 +81,7 @@ export class CallswitchClient {
 
   /** Reports what a phone did. Needs the `trunk` scope. */
   async sendSignal(callId: string, signal: api.Signal, options?: RequestOptions): Promise<api.SignalResult> {
-    const path = `${formatResourcePath("calls", callId)}/signals`;
-    return this.#usesWebSocket
-      ? this.#requests.sendWebSocketMessage(this.#commandNodes, { call_id: callId, signal }, path, signal, options)
-      : this.#requests.sendHttp(this.#commandNodes, "POST", path, signal, options);
+    return this.#sendAction(callId, `${formatResourcePath("calls", callId)}/signals`, "signal", signal, options);
   }
 
   async getCall(callId: string, options?: RequestOptions): Promise<api.Call> {
@@ -185,15 +189,7 @@ export class CallswitchClient {
   ): Promise<T> {
     const command = { ...fields, request_id: fields.request_id ?? generateRequestId() };
     try {
-      return await (this.#usesWebSocket
-        ? this.#requests.sendWebSocketMessage<T>(
-            this.#commandNodes,
-            { call_id: callId, command },
-            path,
-            command,
-            options,
-          )
-        : this.#requests.sendHttp<T>(this.#commandNodes, "POST", path, command, options));
+      return await this.#sendAction<T>(callId, path, "command", command, options);
     } catch (error) {
       if (!(error instanceof CallswitchError)) throw error;
       // The commands of a failed WebSocket share one error, so each gets a copy.
@@ -201,6 +197,19 @@ export class CallswitchClient {
       copy.requestId = command.request_id;
       throw copy;
     }
+  }
+
+  #sendAction<T>(
+    callId: string | undefined,
+    path: string,
+    kind: "command" | "signal",
+    body: object,
+    requestOptions?: RequestOptions,
+  ): Promise<T> {
+    const options = { ...requestOptions, route: callId === undefined ? undefined : this.#owners?.routeRequest(callId) };
+    return this.#usesWebSocket
+      ? this.#requests.sendWebSocketMessage(this.#commandNodes, { call_id: callId, [kind]: body }, path, body, options)
+      : this.#requests.sendHttp(this.#commandNodes, "POST", path, body, options);
   }
 
   #startConsumer(

@@ -8,7 +8,7 @@ const RESPONSE_WEIGHT = 1 / 8;
 
 /** Interchangeable nodes. Uses one, chosen at random, until it fails. */
 export class Endpoints {
-  readonly #urls: string[];
+  readonly urls: readonly string[];
   #index: number;
   /** The moving average of the fraction of responses that took over half of a short attempt's timeout. */
   #slowResponseFraction = 0;
@@ -17,16 +17,16 @@ export class Endpoints {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\/[^/]/.test(url))) {
       throw new TypeError(`Expected at least one URL, each http:// or https://, but got ${JSON.stringify(urls)}`);
     }
-    this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
+    this.urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
     this.#index = Math.floor(Math.random() * urls.length);
   }
 
   get currentUrl(): string {
-    return this.#urls[this.#index]!;
+    return this.urls[this.#index]!;
   }
 
   get hasSingleUrl(): boolean {
-    return this.#urls.length === 1;
+    return this.urls.length === 1;
   }
 
   /** False while most responses are slow, because short attempts would only add to an overloaded cluster's work. */
@@ -41,6 +41,6 @@ export class Endpoints {
 
   /** Concurrent failures of one node advance the selection only once. */
   reportFailure(url: string): void {
-    if (url === this.currentUrl) this.#index = (this.#index + 1) % this.#urls.length;
+    if (url === this.currentUrl) this.#index = (this.#index + 1) % this.urls.length;
   }
 }

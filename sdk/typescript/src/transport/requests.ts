@@ -3,7 +3,7 @@ import { formatJson } from "../json.js";
 import { CommandSocket } from "./command-socket.js";
 import type { Endpoints } from "./endpoints.js";
 import { fetchResponse, type HttpMethod, readJson } from "./http.js";
-import { type AttemptSender, type RequestOptions, sendWithRetries } from "./retries.js";
+import { type AttemptSender, type RequestOptions, type RoutingOptions, sendWithRetries } from "./retries.js";
 
 const MAX_PENDING_REQUESTS = 16_384;
 const MAX_BODY_BYTES = 64 * 1024;
@@ -44,7 +44,7 @@ export class Requests {
     method: HttpMethod,
     path: string,
     body?: object,
-    options?: SendOptions,
+    options?: SendOptions & RoutingOptions,
   ): Promise<T> {
     return this.#sendRequest(endpoints, options, this.#createHttpSender<T>(method, path, body));
   }
@@ -55,7 +55,7 @@ export class Requests {
     message: object,
     path: string,
     body: object,
-    options?: SendOptions,
+    options?: SendOptions & RoutingOptions,
   ): Promise<T> {
     const messageJson = serializeBody(message);
     let sendHttpAttempt: AttemptSender<T> | undefined;
@@ -90,7 +90,7 @@ export class Requests {
 
   async #sendRequest<T>(
     endpoints: Endpoints,
-    options: SendOptions | undefined,
+    options: (SendOptions & RoutingOptions) | undefined,
     sendAttempt: AttemptSender<T>,
   ): Promise<T> {
     const {
@@ -109,7 +109,7 @@ export class Requests {
     signal?.addEventListener("abort", abortRequest);
     this.#pendingRequests.add(controller);
     try {
-      const policy = { timeoutMs, idempotent, attemptTimeoutMs, signal: controller.signal };
+      const policy = { ...options, timeoutMs, idempotent, attemptTimeoutMs, signal: controller.signal };
       return await sendWithRetries(endpoints, policy, sendAttempt);
     } finally {
       this.#pendingRequests.delete(controller);

@@ -14,7 +14,18 @@ export interface RequestOptions {
   signal?: AbortSignal;
 }
 
-export interface RetryPolicy extends RequestOptions {
+/** The node that a request tries first. */
+export interface Route {
+  url: string;
+  reportFailure(): void;
+}
+
+export interface RoutingOptions {
+  route?: Route;
+  singleAttempt?: boolean;
+}
+
+export interface RetryPolicy extends RequestOptions, RoutingOptions {
   timeoutMs: number;
   signal: AbortSignal;
   /** Whether the request may be sent again after an attempt with an unknown outcome. */
@@ -37,7 +48,8 @@ export async function sendWithRetries<T>(
   let mayHaveTakenEffect = false;
 
   for (let attemptCount = 1; !policy.signal.aborted; attemptCount++) {
-    const url = endpoints.currentUrl;
+    const route = attemptCount === 1 ? policy.route : undefined;
+    const url = route?.url ?? endpoints.currentUrl;
     const attempt = new AttemptController(policy.signal);
     const isShort = usesDefaultTimeout && attemptCount <= SHORT_ATTEMPT_COUNT && endpoints.allowsShortAttempts;
     const startMs = performance.now();
@@ -52,7 +64,9 @@ export async function sendWithRetries<T>(
       attempt.detachFromParent();
     }
     mayHaveTakenEffect ||= failure.outcome === "unknown";
-    if (!failure.retryable || policy.signal.aborted) break;
+    if (!failure.retryable || policy.signal.aborted || policy.singleAttempt) break;
+    // Forwarding would only add to the work of an overloaded owner.
+    if (failure.code !== "overloaded") route?.reportFailure();
     endpoints.reportFailure(url);
     // An attempt just before the deadline could only time out, and turn a refusal into an unknown outcome.
     const backoffMs = getBackoffMs(attemptCount, MAX_BACKOFF_MS);

@@ -30,7 +30,7 @@ export async function startMockNode(context: TestContext, respond: Responder, op
     await client.close();
     server.close().closeAllConnections();
   });
-  return { client, requests, server };
+  return { client, requests, server, url };
 }
 
 export function sendJson(response: ServerResponse, body: object = {}): void {

@@ -18,6 +18,7 @@ import io.callswitch.client.transport.EndpointGroup;
 import io.callswitch.client.transport.Paths;
 import io.callswitch.client.transport.Requests;
 import io.callswitch.client.transport.RetryPolicy;
+import io.callswitch.client.transport.ShardOwners;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
@@ -43,17 +44,23 @@ public final class CallswitchClient implements AutoCloseable {
     private final EventLoopGroup eventLoops;
     private final boolean ownsEventLoops;
     private final Requests requests;
+    private final ShardOwners owners;
     private final Consumers consumers;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     record Settings(
-            EndpointGroup nodes, EndpointGroup gateways, RetryPolicy policy, CommandTransport commandTransport) {}
+            EndpointGroup nodes,
+            EndpointGroup gateways,
+            RetryPolicy policy,
+            CommandTransport commandTransport,
+            boolean ownerRouting) {}
 
     CallswitchClient(Settings settings, Connector connector, EventLoopGroup eventLoops, boolean ownsEventLoops) {
         this.settings = settings;
         this.eventLoops = eventLoops;
         this.ownsEventLoops = ownsEventLoops;
         this.requests = new Requests(eventLoops.next(), connector);
+        this.owners = new ShardOwners(requests, settings.nodes(), settings.ownerRouting());
         this.consumers = new Consumers(eventLoops, requests, settings.gateways(), settings.policy());
     }
 
@@ -74,6 +81,11 @@ public final class CallswitchClient implements AutoCloseable {
     /** Posts a signal and returns its confirmation once it is saved. */
     public CompletableFuture<JsonNode> sendSignal(String callId, Signal signal) {
         return sendAction(callId, "signal", signal.toMap());
+    }
+
+    /** Returns whether a command to {@code callId} would now go straight to the node that last reported owning it. */
+    public boolean knowsOwner(String callId) {
+        return owners.knowsOwner(callId);
     }
 
     public CompletableFuture<Call> getCall(String callId) {
@@ -160,16 +172,16 @@ public final class CallswitchClient implements AutoCloseable {
     }
 
     private CompletableFuture<JsonNode> sendAction(@Nullable String callId, String kind, Map<String, Object> body) {
+        EndpointGroup nodes = callId == null ? settings.nodes() : owners.routeRequest(callId);
         if (settings.commandTransport() == CommandTransport.WEBSOCKET) {
             byte[] envelope = Json.MAPPER.writeValueAsBytes(
                     callId == null ? Map.of(kind, body) : Map.of("call_id", callId, kind, body));
             if (envelope.length <= MAX_PIPELINED_BYTES) {
                 return requests.sendPipelined(
-                        settings.nodes(), settings.policy(), envelope, () -> formatActionPath(callId, kind), kind);
+                        nodes, settings.policy(), envelope, () -> formatActionPath(callId, kind), kind);
             }
         }
-        return requests.sendHttp(
-                settings.nodes(), settings.policy(), HttpMethod.POST, formatActionPath(callId, kind), body);
+        return requests.sendHttp(nodes, settings.policy(), HttpMethod.POST, formatActionPath(callId, kind), body);
     }
 
     private static String formatActionPath(@Nullable String callId, String kind) {

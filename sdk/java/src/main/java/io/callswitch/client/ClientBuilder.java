@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -39,6 +40,7 @@ public final class ClientBuilder {
     private @Nullable EventLoopGroup eventLoops;
     private Class<? extends Channel> channelClass = NioSocketChannel.class;
     private @Nullable IntSupplier nodeSelector;
+    private @Nullable Boolean ownerRouting;
     private @Nullable SslContext sslContext;
 
     ClientBuilder() {}
@@ -90,6 +92,12 @@ public final class ClientBuilder {
     /** Sets the function that returns the index of the node to which a request goes first. The default is uniform. */
     public ClientBuilder nodeSelector(IntSupplier nodeSelector) {
         this.nodeSelector = nodeSelector;
+        return this;
+    }
+
+    /** Sets whether a command or signal goes first to the node URL that owns its call. The default is true, unless {@link #nodeSelector} is set. */
+    public ClientBuilder ownerRouting(boolean enabled) {
+        ownerRouting = enabled;
         return this;
     }
 
@@ -148,7 +156,8 @@ public final class ClientBuilder {
                 nodeSelector == null ? EndpointGroup.createUniform(nodes) : new EndpointGroup(nodes, nodeSelector),
                 EndpointGroup.createUniform(gateways),
                 new RetryPolicy(requestTimeout, failoverTimeout, true),
-                commandTransport);
+                commandTransport,
+                Objects.requireNonNullElse(ownerRouting, nodeSelector == null));
         var connector = new Connector(channelClass, context, token);
         if (eventLoops != null) {
             return new CallswitchClient(settings, connector, eventLoops, /* ownsEventLoops= */ false);

@@ -224,6 +224,13 @@ class RunningClusterTest {
         }
         BenchResult merged = ResultMerger.mergeResults(reread.reversed());
         assertThat(merged.passed()).isTrue();
+        assertThat(merged.serverProfile()).isEqualTo(results.getFirst().serverProfile());
+        assertThat(merged.serverProfile().stages()).hasSize(3).allMatch(stage -> stage.p50Ms() > 0);
+        assertThat(merged.serverProfile().roles())
+                .hasSize(3)
+                .allSatisfy(role -> assertThat(
+                                List.of(role.cpuMicros(), role.syncs(), role.socketWrites(), role.allocatedBytes()))
+                        .allMatch(cost -> cost > 0));
         assertThat(merged.consumerCount()).isEqualTo(24);
         assertThat(merged.checked().unverifiedByCause()).isEmpty();
         assertThat(merged.commandLatencyMs().max())

@@ -4,6 +4,7 @@ import io.callswitch.client.model.CallswitchException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -38,35 +39,41 @@ final class HealthChecks {
 
     /** Returns whether {@code endpoint} answers {@code GET path} with success within {@code timeout}. */
     CompletableFuture<Boolean> probe(Endpoint endpoint, String path, Duration timeout) {
+        long startNanos = System.nanoTime();
+        return fetchBody(endpoint, path, timeout).thenApply(body -> {
+            if (body.isEmpty()) {
+                endpoint.getAddresses().reportFailure(startNanos);
+            }
+            return body.isPresent();
+        });
+    }
+
+    /** Returns the body of a successful response to {@code GET path} within {@code timeout}. */
+    CompletableFuture<Optional<JsonNode>> fetchBody(Endpoint endpoint, String path, Duration timeout) {
         if (closed) {
-            return CompletableFuture.completedFuture(false);
+            return CompletableFuture.completedFuture(Optional.empty());
         }
-        var succeeded = new CompletableFuture<Boolean>();
+        var result = new CompletableFuture<Optional<JsonNode>>();
         var attempt = new Attempt(endpoint) {
             @Override
             void onSuccess(JsonNode body) {
-                succeeded.complete(true);
+                result.complete(Optional.of(body));
             }
 
             @Override
             void onFailure(CallswitchException failure) {
-                succeeded.complete(false);
+                result.complete(Optional.empty());
             }
         };
         connections.sendRequest(attempt, HttpMethod.GET, path, new byte[0]);
         loop.schedule(
                 () -> {
                     attempt.cancel();
-                    succeeded.complete(false);
+                    result.complete(Optional.empty());
                 },
                 timeout.toNanos(),
                 TimeUnit.NANOSECONDS);
-        return succeeded.thenApply(success -> {
-            if (!success) {
-                endpoint.getAddresses().reportFailure(attempt.startNanos);
-            }
-            return success;
-        });
+        return result;
     }
 
     void close() {

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** Sends requests with retries and failover. Thread-safe; all results complete on one event loop. */
 public final class Requests {
@@ -84,6 +85,15 @@ public final class Requests {
     /** Returns whether the process of {@code endpoint} responds within {@code timeout}. Call it on the event loop. */
     public CompletableFuture<Boolean> probeLiveness(Endpoint endpoint, Duration timeout) {
         return healthChecks.probe(endpoint, "/healthz", timeout);
+    }
+
+    /** Sends {@code GET path} to {@code endpoint} with no retry. After a failure, {@code callback} gets a missing node. */
+    void fetchOnce(Endpoint endpoint, String path, Duration timeout, Consumer<JsonNode> callback) {
+        runOnLoop(() -> {
+            var unused = healthChecks
+                    .fetchBody(endpoint, path, timeout)
+                    .thenAccept(body -> callback.accept(body.orElse(MissingNode.getInstance())));
+        });
     }
 
     /** Fails the pending requests and closes the connections. */

@@ -56,6 +56,10 @@ final class CheckedCommands {
         }
     }
 
+    boolean knowsOwner(String callId) {
+        return client.knowsOwner(callId);
+    }
+
     int getPendingCount() {
         return pendingCount;
     }

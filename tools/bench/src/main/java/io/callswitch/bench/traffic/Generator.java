@@ -38,6 +38,7 @@ final class Generator {
                 .configureClient(scheduler, workload.retries())
                 .commandTransport(workload.commandTransport())
                 .nodeSelector(entryNodes)
+                .ownerRouting(workload.ownerRouting())
                 .build();
         runner = new StepRunner(
                 context.clock(),

@@ -60,11 +60,12 @@ record StepRunner(
             for (Map.Entry<String, Object> field : step.with().entrySet()) {
                 command = command.with(field.getKey(), variables.resolveTemplate(field.getValue()));
             }
-            command = command.withUserData(
-                    startAction(step.getType().equals("attended_transfer"), entryNodes.reserveIndex()));
             String callId = step.createsCall()
                     ? null
                     : variables.resolveTemplate(step.call()).toString();
+            int entryNodeIndex =
+                    callId != null && commands.knowsOwner(callId) ? Stamps.NO_ENTRY_NODE : entryNodes.reserveIndex();
+            command = command.withUserData(startAction(step.getType().equals("attended_transfer"), entryNodeIndex));
             commands.sendCommand(
                     callId,
                     callId == null ? addCallFields(command) : command,

@@ -18,6 +18,7 @@ public record Workload(
         double fillSeconds,
         double warmUpSeconds,
         CommandTransport commandTransport,
+        boolean ownerRouting,
         Distributions distributions,
         Payload payload,
         Retries retries,

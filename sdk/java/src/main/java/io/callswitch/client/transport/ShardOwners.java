@@ -1,0 +1,84 @@
+package io.callswitch.client.transport;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Learns which of a client's URLs owns each shard, by asking each one about itself. It never uses another address, and
+ * a node forwards what it does not own, so an outdated or proxied answer costs only that hop. Thread-safe.
+ */
+public final class ShardOwners {
+    /** Keeps the refreshes of a quiet client to a tenth of its requests. */
+    private static final int REQUESTS_PER_REFRESHED_URL = 10;
+
+    private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+
+    private final Requests requests;
+    private final EndpointGroup nodes;
+    private final List<Owner> candidates;
+    private final Map<String, Owner> ownersByShard = new ConcurrentHashMap<>();
+    private long requestCount;
+    private long nextRefreshNanos = System.nanoTime();
+
+    /** {@code group} has all nodes, and prefers {@code endpoint}. */
+    private record Owner(Endpoint endpoint, EndpointGroup group) {}
+
+    /** Unless it is {@code enabled}, it knows no owner. */
+    public ShardOwners(Requests requests, EndpointGroup nodes, boolean enabled) {
+        this.requests = requests;
+        this.nodes = nodes;
+        List<Endpoint> endpoints = nodes.endpoints();
+        candidates = IntStream.range(0, enabled && !nodes.hasSingleUrl() ? endpoints.size() : 0)
+                .mapToObj(index -> new Owner(endpoints.get(index), new EndpointGroup(endpoints, () -> index)))
+                .toList();
+    }
+
+    /** Returns the nodes for one request to {@code callId}. They prefer its owner if that is known and healthy. */
+    public EndpointGroup routeRequest(String callId) {
+        if (countRequest()) {
+            candidates.forEach(owner -> requests.fetchOnce(
+                    owner.endpoint(), "/v1/shards", REFRESH_INTERVAL, response -> replaceShards(owner, response)));
+        }
+        Owner owner = findHealthyOwner(callId);
+        return owner == null ? nodes : owner.group();
+    }
+
+    public boolean knowsOwner(String callId) {
+        return findHealthyOwner(callId) != null;
+    }
+
+    private @Nullable Owner findHealthyOwner(String callId) {
+        int shardEnd = callId.indexOf('-');
+        Owner owner = shardEnd < 1 ? null : ownersByShard.get(callId.substring(1, shardEnd));
+        return owner != null && owner.endpoint().isHealthy() ? owner : null;
+    }
+
+    /** Returns whether a refresh is due. */
+    private synchronized boolean countRequest() {
+        if (++requestCount < (long) REQUESTS_PER_REFRESHED_URL * candidates.size()
+                || System.nanoTime() - nextRefreshNanos < 0) {
+            return false;
+        }
+        requestCount = 0;
+        nextRefreshNanos = System.nanoTime() + REFRESH_INTERVAL.toNanos();
+        return true;
+    }
+
+    /** A node that gave no {@code response} has no shards. */
+    private void replaceShards(Owner owner, JsonNode response) {
+        Set<String> shards = new HashSet<>();
+        response.path("owned_shards").forEach(shard -> shards.add(shard.asString("")));
+        shards.forEach(shard -> ownersByShard.put(shard, owner));
+        ownersByShard
+                .entrySet()
+                .removeIf(entry ->
+                        entry.getValue().endpoint().equals(owner.endpoint()) && !shards.contains(entry.getKey()));
+    }
+}

@@ -1,0 +1,60 @@
+import type { OwnedShards } from "../generated/schemas.js";
+import { Endpoints } from "./endpoints.js";
+import type { Requests } from "./requests.js";
+import type { Route } from "./retries.js";
+
+/** Keeps the refreshes of a quiet client to a tenth of its requests. */
+const REQUESTS_PER_REFRESHED_URL = 10;
+const REFRESH_INTERVAL_MS = 1000;
+
+/**
+ * Learns which of a client's URLs owns each shard, by asking each one about itself. It never uses another address, and
+ * a node forwards what it does not own, so an outdated or proxied answer costs only that hop.
+ */
+export class ShardOwners {
+  readonly #routesByShard = new Map<number, Route>();
+  #requestCount = 0;
+  #nextRefreshMs = 0;
+
+  constructor(
+    private readonly requests: Requests,
+    private readonly urls: readonly string[],
+  ) {}
+
+  /** Returns the route for one request to `callId`, if its owner is known. */
+  routeRequest(callId: string): Route | undefined {
+    if (
+      ++this.#requestCount >= REQUESTS_PER_REFRESHED_URL * this.urls.length &&
+      performance.now() >= this.#nextRefreshMs
+    ) {
+      this.#requestCount = 0;
+      this.#nextRefreshMs = performance.now() + REFRESH_INTERVAL_MS;
+      for (const url of this.urls) void this.#refreshShards(url);
+    }
+    return this.#routesByShard.get(Number.parseInt(callId.slice(1), 10));
+  }
+
+  async #refreshShards(url: string): Promise<void> {
+    const route = { url, reportFailure: () => this.#forgetShards(url) };
+    const options = { timeoutMs: REFRESH_INTERVAL_MS, attemptTimeoutMs: REFRESH_INTERVAL_MS, singleAttempt: true };
+    try {
+      const response = await this.requests.sendHttp<OwnedShards>(
+        new Endpoints([url]),
+        "GET",
+        "/v1/shards",
+        undefined,
+        options,
+      );
+      this.#forgetShards(url);
+      for (const shard of response.owned_shards) this.#routesByShard.set(shard, route);
+    } catch {
+      this.#forgetShards(url);
+    }
+  }
+
+  #forgetShards(url: string): void {
+    for (const [shard, route] of this.#routesByShard) {
+      if (route.url === url) this.#routesByShard.delete(shard);
+    }
+  }
+}
