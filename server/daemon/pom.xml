@@ -31,11 +31,6 @@
     </dependency>
     <dependency>
       <groupId>io.callswitch</groupId>
-      <artifactId>callswitch-client</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.callswitch</groupId>
       <artifactId>callswitch-console</artifactId>
       <version>${project.version}</version>
     </dependency>

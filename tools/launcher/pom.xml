@@ -31,6 +31,12 @@
     </dependency>
     <dependency>
       <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
       <artifactId>callswitch-testkit</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -2,17 +2,13 @@ package io.callswitch.server;
 
 import io.callswitch.assembly.Genesis;
 import io.callswitch.assembly.NodeSettings;
-import io.callswitch.client.CallswitchClient;
-import io.callswitch.client.ClientBuilder;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.Secrets;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
-import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
-import io.callswitch.transport.Sockets;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
@@ -37,7 +33,6 @@ final class WarmUp {
     private static final String NAME = "warm-up";
     private static final int SHARD_COUNT = 4;
     private static final HostPort ANY_LOOPBACK_PORT = new HostPort("127.0.0.1", 0);
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     private WarmUp() {}
 
@@ -88,14 +83,9 @@ final class WarmUp {
                     .writeNode(NAME, disk, config.internal().storage());
         }
         try (var server = new NodeServer(config, WarmUp::logFailure);
-                EventLoopScheduler scheduler = EventLoopScheduler.start(NAME, 0, WarmUp::logFailure)) {
-            ClientBuilder clients = CallswitchClient.builder()
-                    .nodeUrls("http://" + new HostPort(ANY_LOOPBACK_PORT.host(), server.startHttpServer()))
-                    .token(token)
-                    .requestTimeout(TIMEOUT)
-                    .failoverTimeout(TIMEOUT)
-                    .eventLoops(scheduler.getEventLoop(), Sockets.getChannelClass());
-            WarmUpTraffic.sendTraffic(clients, config.roles().contains(NodeRole.GATEWAY));
+                var client =
+                        new WarmUpClient(new HostPort(ANY_LOOPBACK_PORT.host(), server.startHttpServer()), token)) {
+            new WarmUpTraffic(client).sendTraffic(config.roles().contains(NodeRole.GATEWAY));
         }
     }
 
@@ -107,7 +97,7 @@ final class WarmUp {
                         : List.of(NodeRole.SWITCH, NodeRole.SEQUENCER),
                 directory,
                 new NodeConfig.Cluster(NAME, Secrets.generateSecret(), Secrets.generateSecret(), Map.of(), Map.of()),
-                new NodeConfig.Http(ANY_LOOPBACK_PORT, List.of(), TIMEOUT, 100),
+                new NodeConfig.Http(ANY_LOOPBACK_PORT, List.of(), WarmUpClient.TIMEOUT, 100),
                 new NodeConfig.Peer(ANY_LOOPBACK_PORT, Map.of()),
                 /* tls= */ null,
                 /* allowPlaintext= */ false,

@@ -1,22 +1,18 @@
 package io.callswitch.server;
 
-import io.callswitch.client.CallswitchClient;
-import io.callswitch.client.ClientBuilder;
-import io.callswitch.client.CommandTransport;
-import io.callswitch.client.consumer.EventConsumer;
-import io.callswitch.client.consumer.StreamTransport;
-import io.callswitch.client.model.Command;
-import io.callswitch.client.model.CommandResult;
-import io.callswitch.client.model.Filter;
-import io.callswitch.client.model.Signal;
-import io.callswitch.client.model.Subscription;
-import java.util.ArrayList;
+import java.net.http.WebSocket;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import tools.jackson.databind.JsonNode;
 
 /** The calls and consumers of a {@link WarmUp}. */
 final class WarmUpTraffic {
@@ -25,105 +21,146 @@ final class WarmUpTraffic {
     /** On a slow machine, no round starts after this time. */
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final List<Filter> FILTERS = List.of(
-            Filter.ALL,
-            Filter.ALL.withQueues("queue"),
-            Filter.ALL.withAgentIds("agent"),
-            Filter.ALL.withTypes("leg.held"));
+    private static final List<Map<String, ?>> FILTERS = List.of(
+            Map.of(),
+            Map.of("queues", List.of("queue")),
+            Map.of("agent_ids", List.of("agent")),
+            Map.of("types", List.of("leg.held")));
 
-    private WarmUpTraffic() {}
+    private static final Map<String, ?> CREATION = Map.of(
+            "type", "incoming", "to", "100", "from", "200", "queue", "queue", "attributes", Map.of("language", "en"));
 
-    static void sendTraffic(ClientBuilder clients, boolean withConsumers) {
+    /** The commands that each call gets, as functions of its leg id. */
+    private static final List<Function<String, Map<String, ?>>> COMMANDS = List.of(
+            legId -> Map.of("type", "answer", "leg_id", legId),
+            _ -> Map.of("type", "enqueue", "queue", "queue"),
+            _ -> Map.of("type", "play", "text", "text"),
+            _ -> Map.of("type", "dequeue"),
+            _ -> Map.of("type", "dial", "to", "300", "agent_id", "agent"),
+            _ -> Map.of("type", "start_recording"),
+            legId -> Map.of("type", "hold", "leg_id", legId),
+            legId -> Map.of("type", "unhold", "leg_id", legId),
+            legId -> Map.of("type", "mute", "leg_id", legId),
+            _ -> Map.of("type", "set_attributes", "attributes", Map.of("score", 1)),
+            legId -> Map.of("type", "gather", "leg_id", legId, "max_digits", 1));
+
+    private static final List<Map<String, ?>> SIGNALS = List.of(
+            Map.of("type", "dtmf", "signal_sequence", 1, "digit", "1"),
+            Map.of("type", "speech", "signal_sequence", 2, "text", "text"));
+
+    private final Map<Integer, CompletableFuture<JsonNode>> pendingReplies = new ConcurrentHashMap<>();
+    private final WarmUpClient client;
+    private final WebSocket commandSocket;
+    private int nextMessageId;
+
+    private record Call(String id, String legId) {}
+
+    WarmUpTraffic(WarmUpClient client) {
+        this.client = client;
+        commandSocket = client.openWebSocket(
+                "/v1/commands",
+                reply -> Objects.requireNonNull(
+                                pendingReplies.remove(reply.path("id").asInt()))
+                        .complete(reply));
+    }
+
+    void sendTraffic(boolean withConsumers) {
         long startNanos = System.nanoTime();
-        try (CallswitchClient http =
-                        clients.commandTransport(CommandTransport.HTTP).build();
-                CallswitchClient webSocket =
-                        clients.commandTransport(CommandTransport.WEBSOCKET).build()) {
-            for (int round = 0; round < ROUND_COUNT && System.nanoTime() - startNanos < TIMEOUT_NANOS; round++) {
-                // This call's event is also the backlog that makes the consumers catch up.
-                http.getCall(http.createCall(Command.originate("100")).join().getCallId())
-                        .join();
-                // A round with no consumers leaves a longer backlog for the next.
-                List<EventConsumer> consumers = withConsumers && round % 3 != 1 ? startConsumers(http) : List.of();
-                runCalls(webSocket);
-                consumers.forEach(EventConsumer::close);
+        for (int round = 0; round < ROUND_COUNT && System.nanoTime() - startNanos < TIMEOUT_NANOS; round++) {
+            // This call's event is also the backlog that makes the first consumers catch up.
+            JsonNode call =
+                    client.sendRequest("POST", "/v1/calls", completeCommand(Map.of("type", "originate", "to", "100")));
+            client.sendRequest("GET", "/v1/calls/" + call.path("call_id").asString(), Map.of());
+            if (withConsumers) {
+                startConsumers();
             }
+            runCalls();
         }
     }
 
-    private static List<EventConsumer> startConsumers(CallswitchClient client) {
-        List<EventConsumer> consumers = new ArrayList<>();
-        for (StreamTransport transport : StreamTransport.values()) {
-            for (Filter filter : FILTERS) {
-                String name = "consumer-" + consumers.size();
-                client.getSubscriptions()
-                        .createSubscription(name, filter, Subscription.Start.EARLIEST)
-                        .join();
-                consumers.add(client.consumeSubscription(name)
-                        .transport(transport)
-                        .compression(consumers.size() % 3 == 0)
-                        .handleOnIoThread()
-                        .start(_ -> {}));
+    /** Each stream supersedes that of the previous round, and catches up on the events that it left unacknowledged. */
+    private void startConsumers() {
+        for (int index = 0; index < 2 * FILTERS.size(); index++) {
+            String path = "/v1/subscriptions/consumer-" + index;
+            String streamPath = path + "/events?compression=" + (index % 3 == 0 ? "zstd" : "none");
+            client.sendRequest("PUT", path, Map.of("filter", FILTERS.get(index / 2), "start", "earliest"));
+            if (index % 2 == 0) {
+                client.openEventStream(streamPath);
+            } else {
+                client.openWebSocket(streamPath, _ -> {});
             }
+            JsonNode consumerEpoch = client.sendRequest("GET", path, Map.of()).path("consumer_epoch");
+            // Each message so far has produced at least one event.
+            client.sendRequest(
+                    "POST", path + "/acks", Map.of("consumer_epoch", consumerEpoch, "offset", nextMessageId / 2));
         }
-        return consumers;
     }
 
-    private static void runCalls(CallswitchClient client) {
-        Command creation =
-                Command.incoming("100").withFrom("200").withQueue("queue").withAttributes(Map.of("language", "en"));
-        List<CommandResult> calls = sendAll(CALLS_PER_ROUND, _ -> client.createCall(creation));
-        List<List<Command>> commands =
-                calls.stream().map(call -> createCommands(call.getLegId())).toList();
-        IntStream.range(0, commands.getFirst().size())
-                .forEach(step -> sendAll(
-                        calls.size(),
-                        index -> client.sendCommand(
-                                calls.get(index).getCallId(),
-                                commands.get(index).get(step).withUserData("data"))));
+    private void runCalls() {
+        List<Call> calls = sendAll(
+                Collections.nCopies(CALLS_PER_ROUND, CREATION),
+                creation -> sendMessage(Map.of("command", completeCommand(creation))));
+        for (var command : COMMANDS) {
+            sendAll(calls, call -> sendCommand(call, command.apply(call.legId())));
+        }
+        for (var signal : SIGNALS) {
+            sendAll(
+                    calls,
+                    call -> sendMessage(
+                            Map.of("call_id", call.id(), "signal", addField(signal, "leg_id", call.legId()))));
+        }
+        List<Call> joinedCalls = sendAll(
+                calls.stream().gather(Gatherers.windowFixed(2)).toList(),
+                pair -> transferCall(pair.getFirst(), pair.getLast()));
+        int splitCount = joinedCalls.size() / 4;
         sendAll(
-                calls.size(),
-                index -> client.sendSignal(
-                        calls.get(index).getCallId(),
-                        Signal.dtmf(calls.get(index).getLegId(), 1, '1')));
+                joinedCalls.subList(0, splitCount),
+                call -> sendCommand(call, Map.of("type", "blind_transfer", "leg_id", call.legId(), "to", "400")));
         sendAll(
-                calls.size(),
-                index -> client.sendSignal(
-                        calls.get(index).getCallId(),
-                        Signal.speech(calls.get(index).getLegId(), 2, "text")));
-        List<CommandResult> joined = sendAll(calls.size() / 2, index -> {
-            CommandResult other = calls.get(2 * index + 1);
-            return client.sendCommand(
-                    calls.get(2 * index).getCallId(),
-                    Command.attendedTransfer(other.getCallId(), List.of(other.getLegId())));
+                joinedCalls.subList(splitCount, joinedCalls.size()),
+                call -> sendCommand(call, Map.of("type", "hangup")));
+    }
+
+    private CompletableFuture<Call> transferCall(Call call, Call otherCall) {
+        var command = Map.of(
+                "type",
+                "attended_transfer",
+                "other_call_id",
+                otherCall.id(),
+                "drop_leg_ids",
+                List.of(otherCall.legId()));
+        return sendCommand(call, command).thenApply(joinedCall -> new Call(joinedCall.id(), call.legId()));
+    }
+
+    private CompletableFuture<Call> sendCommand(Call call, Map<String, ?> command) {
+        return sendMessage(Map.of("call_id", call.id(), "command", completeCommand(command)));
+    }
+
+    private CompletableFuture<Call> sendMessage(Map<String, ?> message) {
+        int messageId = nextMessageId++;
+        var pendingReply = new CompletableFuture<JsonNode>();
+        pendingReplies.put(messageId, pendingReply);
+        client.sendMessage(commandSocket, addField(message, "id", messageId));
+        return pendingReply.thenApply(reply -> {
+            JsonNode body = reply.path("body");
+            WarmUpClient.requireSuccess(reply.path("status").asInt(), body);
+            return new Call(
+                    body.path("call_id").asString(""), body.path("leg_id").asString(""));
         });
-        sendAll(
-                joined.size(),
-                index -> client.sendCommand(
-                        joined.get(index).getCallId(),
-                        index % 4 == 0
-                                ? Command.blindTransfer(calls.get(2 * index).getLegId(), "400")
-                                : Command.hangup()));
     }
 
-    private static List<Command> createCommands(String legId) {
-        return List.of(
-                Command.answer(legId),
-                Command.enqueue("queue"),
-                Command.playText("text"),
-                Command.dequeue(),
-                Command.dial("300").withAgentId("agent"),
-                Command.startRecording(),
-                Command.hold(legId),
-                Command.unhold(legId),
-                Command.mute(legId),
-                Command.setAttributes(Map.of("score", 1)),
-                Command.gather(legId, 1));
+    private static Map<String, ?> completeCommand(Map<String, ?> command) {
+        return addField(addField(command, "request_id", UUID.randomUUID().toString()), "user_data", "data");
     }
 
-    private static <T> List<T> sendAll(int count, IntFunction<CompletableFuture<T>> sendRequest) {
-        List<CompletableFuture<T>> responses =
-                IntStream.range(0, count).mapToObj(sendRequest).toList();
-        return responses.stream().map(CompletableFuture::join).toList();
+    private static Map<String, ?> addField(Map<String, ?> object, String name, Object value) {
+        Map<String, Object> result = new HashMap<>(object);
+        result.put(name, value);
+        return result;
+    }
+
+    private static <T> List<Call> sendAll(List<T> inputs, Function<T, CompletableFuture<Call>> sendRequest) {
+        List<CompletableFuture<Call>> replies = inputs.stream().map(sendRequest).toList();
+        return replies.stream().map(WarmUpClient::awaitResult).toList();
     }
 }
