@@ -80,7 +80,7 @@ final class Acknowledger {
         this.context = context;
         this.fanOut = fanOut;
         this.catchUp = catchUp;
-        saveTokens = new TokenBucket(BURST_SAVE_COUNT, MICROS_PER_SECOND / context.divideLimit(SAVES_PER_SECOND));
+        saveTokens = new TokenBucket(BURST_SAVE_COUNT, MICROS_PER_SECOND / SAVES_PER_SECOND);
     }
 
     void acknowledge(SubscriptionKey key, Acknowledgment acknowledgment, Consumer<Result<Subscription>> callback) {
@@ -127,6 +127,7 @@ final class Acknowledger {
     private void startSaves() {
         while (!waitingForTokens && !readyQueues.isEmpty()) {
             if (saveTokens.tryAcquire(context.scheduler().getMonotonicMicros())) {
+                reserveTokens(context.limits().getShareCount() - 1);
                 startSave(readyQueues.removeNext());
             } else {
                 waitingForTokens = true;
@@ -135,6 +136,13 @@ final class Acknowledger {
                     startSaves();
                 });
             }
+        }
+    }
+
+    /** Each loop's bucket has the rate of the whole gateway, so a save costs one token for each loop that shares it. */
+    private void reserveTokens(int tokenCount) {
+        for (int count = 0; count < tokenCount; count++) {
+            saveTokens.reserveToken(context.scheduler().getMonotonicMicros());
         }
     }
 
@@ -156,9 +164,9 @@ final class Acknowledger {
     private void finishSave(RequestQueue queue, List<Request> batch, Result<Subscription> result) {
         if (result instanceof Result.Success<Subscription>(Subscription saved)) {
             queue.maxBatchSize = (int) Math.min(2L * queue.maxBatchSize, Integer.MAX_VALUE);
-            for (int count = saved.ackedOffsetsAboveCursor().size() / OFFSETS_PER_SAVE; count > 0; count--) {
-                saveTokens.reserveToken(context.scheduler().getMonotonicMicros());
-            }
+            reserveTokens(saved.ackedOffsetsAboveCursor().size()
+                    / OFFSETS_PER_SAVE
+                    * context.limits().getShareCount());
         }
         if (batch.size() > 1
                 && result instanceof Result.Failure<Subscription>(Problem problem)

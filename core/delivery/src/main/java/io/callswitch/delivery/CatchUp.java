@@ -37,19 +37,14 @@ final class CatchUp {
         this.context = context;
         this.fanOut = fanOut;
         DeliverySettings settings = context.settings();
-        var renderedCache = new PageCache((long) RENDERED_CACHE_READS * settings.pagesPerRead() * settings.pageBytes());
-        var compactCache = new PageCache(context.divideLimit(settings.pageCacheBytes()));
+        var renderedCache =
+                new PageCache(() -> (long) RENDERED_CACHE_READS * settings.pagesPerRead() * settings.pageBytes());
+        var compactCache = new PageCache(() -> context.divideLimit(settings.pageCacheBytes()));
         renderedLoader = new PageLoader(
                 context, fanOut, renderedCache, batch -> new RenderedPage(batch, expectedEncoders), this::addReader);
         compactLoader = new PageLoader(
                 context, fanOut, compactCache, batch -> new CompactPage(batch, renderedEvents), this::addReader);
         readTask = new CycleEndTask(context.scheduler(), this::serveReaders);
-    }
-
-    int countReaders(String application) {
-        return readyReaders.countElements(application)
-                + renderedLoader.countWaitingReaders(application)
-                + compactLoader.countWaitingReaders(application);
     }
 
     private boolean isIdle() {

@@ -6,11 +6,9 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -26,7 +24,6 @@ public final class DeliveryLoop {
     private final Acknowledger acknowledger;
     private final ReadThrottle readThrottle;
     private final Set<EventStream> streams = new LinkedHashSet<>();
-    private final Map<String, Integer> openingCountsByApplication = new HashMap<>();
 
     DeliveryLoop(LoopContext context, StreamRegistry registry, long endOffset) {
         this.context = context;
@@ -44,15 +41,17 @@ public final class DeliveryLoop {
     /** Starts opening a stream. {@code sink} learns the outcome, possibly before this method returns. */
     public EventStream openStream(StreamRequest request, StreamSink sink) {
         var stream = new EventStream(this, request, sink);
+        if (streams.isEmpty()) {
+            setActive(true);
+        }
         streams.add(stream);
         String application = request.source().application();
-        int openingCount = openingCountsByApplication.merge(application, 1, Integer::sum);
+        context.limits().addStartingStreams(application, 1);
         context.metrics().openStreams.increment();
         DeliverySettings settings = context.settings();
-        if (streams.size() > context.divideLimit(settings.maxStreams())) {
+        if (context.metrics().openStreams.sum() > settings.maxStreams()) {
             refuseAdmission(stream, "This gateway is at its limit of %d streams.".formatted(settings.maxStreams()));
-        } else if (openingCount + catchUp.countReaders(application)
-                > context.divideLimit(settings.maxStartingStreams())) {
+        } else if (context.limits().getStartingStreamCount(application) > settings.maxStartingStreams()) {
             refuseAdmission(
                     stream,
                     "Application \"%s\" is at this gateway's limit of %d streams that are connecting or catching up."
@@ -85,12 +84,11 @@ public final class DeliveryLoop {
         return catchUp;
     }
 
-    void onOpeningFinished(String application) {
-        openingCountsByApplication.computeIfPresent(application, (_, count) -> count == 1 ? null : count - 1);
-    }
-
     void removeStream(EventStream stream, StreamRequest request) {
         streams.remove(stream);
+        if (streams.isEmpty()) {
+            setActive(false);
+        }
         context.metrics().openStreams.decrement();
         if (request.source() instanceof StreamRequest.Durable durable) {
             unregisterStream(durable.key(), stream);
@@ -117,6 +115,11 @@ public final class DeliveryLoop {
         if (remaining.hasNext()) {
             getScheduler().schedule(DRAIN_STEP_MICROS, () -> closeNextStreams(remaining, countPerStep, problem));
         }
+    }
+
+    private void setActive(boolean active) {
+        context.limits().addActiveLoops(active ? 1 : -1);
+        fanOut.setActive(active);
     }
 
     private void refuseAdmission(EventStream stream, String detail) {

@@ -8,8 +8,6 @@ import io.callswitch.feed.FeedSettings;
  *
  * @param maxStreams the limit on a gateway's streams
  * @param maxStartingStreams the limit on one application's streams on a gateway that are connecting or catching up
- * @param writesPerSecond the rate of live socket writes above which a gateway spaces its rounds of writes
- * @param maxRoundIntervalMicros the limit on that spacing
  * @param roundBytes the size of the live events that one round sends
  * @param maxPendingBytes the live events that may wait for a round; past it a loop's streams catch up from the feed
  * @param recentBytes the size of the latest events that stay rendered
@@ -26,8 +24,6 @@ import io.callswitch.feed.FeedSettings;
 public record DeliverySettings(
         int maxStreams,
         int maxStartingStreams,
-        int writesPerSecond,
-        long maxRoundIntervalMicros,
         int roundBytes,
         int maxPendingBytes,
         int recentBytes,
@@ -48,8 +44,6 @@ public record DeliverySettings(
         return new DeliverySettings(
                 /* maxStreams= */ 20_000,
                 /* maxStartingStreams= */ 2048,
-                /* writesPerSecond= */ 30_000,
-                /* maxRoundIntervalMicros= */ 5000,
                 /* roundBytes= */ 384 << 10,
                 /* maxPendingBytes= */ 16 << 20,
                 /* recentBytes= */ 1 << 20,
@@ -68,8 +62,6 @@ public record DeliverySettings(
         return new DeliverySettings(
                 /* maxStreams= */ 128,
                 /* maxStartingStreams= */ 32,
-                /* writesPerSecond= */ 2000,
-                /* maxRoundIntervalMicros= */ 8000,
                 /* roundBytes= */ 1 << 10,
                 /* maxPendingBytes= */ 8 << 10,
                 /* recentBytes= */ 2 << 10,

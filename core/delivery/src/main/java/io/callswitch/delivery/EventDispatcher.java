@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Hands the events that the core thread applied in one cycle to every delivery loop, still encoded. At high rates, workers
- * render and compress the pages ahead of the loops, which do whatever the workers have not started.
+ * Hands the events that the core thread applied in one cycle to every delivery loop, still encoded. While a loop is busy with
+ * earlier pages, workers render and compress the large ones. The loops do whatever the workers have not started.
  */
 final class EventDispatcher implements FeedListener {
     private static final int WORKER_COUNT = 3;
@@ -39,7 +39,7 @@ final class EventDispatcher implements FeedListener {
         largePageBytes = settings.getLargePageBytes();
         this.feed = feed;
         this.loops = loops;
-        maxPageBytes = settings.roundBytes() / 2;
+        maxPageBytes = settings.roundBytes() / 4;
         dispatchTask = new CycleEndTask(core, this::dispatchPage);
         lastOffset = feed.getEndOffset();
     }
@@ -79,7 +79,11 @@ final class EventDispatcher implements FeedListener {
         if (batches.isEmpty()) {
             return;
         }
-        List<PageEncoder> encoders = byteCount < largePageBytes
+        boolean usesWorker = byteCount >= largePageBytes
+                && preparingCount < MAX_PREPARING_PAGES
+                && metrics.liveStreams.sum() > 0
+                && loops.stream().anyMatch(loop -> loop.getFanOut().isBusy());
+        List<PageEncoder> encoders = !usesWorker
                 ? List.of()
                 : loops.stream()
                         .flatMap(loop -> loop.getFanOut().getLatestEncoders().stream())
@@ -88,7 +92,7 @@ final class EventDispatcher implements FeedListener {
         var page = new RenderedPage(
                 EventBatch.concatenateBatches(batches.getFirst().getFirstOffset(), batches), encoders);
         DeliveryMetrics.recordLatency(metrics.feedLatency, page, core.getWallMicros());
-        if (byteCount >= largePageBytes && metrics.liveStreams.sum() > 0 && preparingCount < MAX_PREPARING_PAGES) {
+        if (usesWorker) {
             Worker worker = workers.size() < WORKER_COUNT ? core.createWorker("render") : workers.remove();
             workers.add(worker);
             preparingCount++;

@@ -166,13 +166,12 @@ public final class EventStream {
 
     private void setState(State next) {
         switch (state) {
-            case OPENING -> loop.onOpeningFinished(request.source().application());
+            case OPENING, CATCHING_UP -> addStartingStreams(-1);
             case BLOCKED -> metrics.blockedStreams.decrement();
             case LIVE -> {
                 position = getScannedOffset();
                 loop.getFanOut().removeStream(this);
             }
-            case CATCHING_UP -> {}
             case CLOSED -> throw new IllegalStateException("A closed stream cannot become " + next);
         }
         state = next;
@@ -180,7 +179,13 @@ public final class EventStream {
             loop.getFanOut().addStream(this);
         } else if (next == State.BLOCKED) {
             metrics.blockedStreams.increment();
+        } else if (next == State.CATCHING_UP) {
+            addStartingStreams(1);
         }
+    }
+
+    private void addStartingStreams(int delta) {
+        loop.getContext().limits().addStartingStreams(request.source().application(), delta);
     }
 
     private long getScannedOffset() {

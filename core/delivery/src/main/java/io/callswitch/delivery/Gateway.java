@@ -30,9 +30,10 @@ public final class Gateway {
         this.feed = feed;
         registry = new StreamRegistry(feed, this::closeStreams, this::drainStreams);
         metrics = new DeliveryMetrics(environment.metrics());
+        var limits = new GatewayLimits();
         loops = schedulers.stream()
-                .map(scheduler -> new LoopContext(
-                        scheduler, new FeedClient(feed, core, scheduler), settings, schedulers.size(), metrics))
+                .map(scheduler ->
+                        new LoopContext(scheduler, new FeedClient(feed, core, scheduler), settings, limits, metrics))
                 .map(context -> new DeliveryLoop(context, registry, feed.getEndOffset()))
                 .toList();
         queries = new CallQueries(core, feed, settings, metrics);

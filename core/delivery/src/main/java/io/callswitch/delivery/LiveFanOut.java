@@ -1,7 +1,6 @@
 package io.callswitch.delivery;
 
 import io.callswitch.runtime.CycleEndTask;
-import io.callswitch.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -13,18 +12,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends new events to the streams that have no backlog, in rounds of at most one write per stream. A socket write costs
- * more than the events in it, so each round delays the next in proportion to its writes. An idle loop sends at once.
- *
- * <p>After that delay, the next round starts with the next commit, whose events then do not wait at all. A timer starts it
- * if no commit follows.
+ * Sends new events to the streams that have no backlog, in rounds of at most one write per stream. Each commit of the
+ * feed starts a round. The commits that arrive during a round share the next one, so a loop that is short of time makes
+ * fewer and larger writes.
  */
 final class LiveFanOut {
-    private static final long MICROS_PER_SECOND = 1_000_000;
-
-    /** The shortest interval between two rounds, as a fraction of the longest. */
-    private static final double MIN_INTERVAL_FRACTION = 0.625;
-
     private final LoopContext context;
     private final DeliverySettings settings;
     private final StreamGroups groups = new StreamGroups();
@@ -42,15 +34,16 @@ final class LiveFanOut {
     private long sentBytes;
     private long totalWriteCount;
     private long offset;
-    private volatile long nextRoundMicros;
-    private Scheduler.Timer deadlineTimer = () -> {};
+    private volatile boolean active;
+
+    /** The size of the pages that the core thread has submitted since it last requested a round. */
+    private long unrequestedBytes;
 
     LiveFanOut(LoopContext context, long offset) {
         this.context = context;
         this.settings = context.settings();
         this.offset = offset;
-        nextRoundMicros = context.scheduler().getMonotonicMicros();
-        recentPages = new PageCache(settings.recentBytes());
+        recentPages = new PageCache(settings::recentBytes);
         roundTask = new CycleEndTask(context.scheduler(), this::runRound);
     }
 
@@ -93,26 +86,35 @@ final class LiveFanOut {
         context.metrics().liveStreams.decrement();
     }
 
-    /** Adds the events that directly follow those added before. Thread-safe. */
+    /** Sets whether each commit starts a round. Otherwise only {@link DeliverySettings#roundBytes} of events do. */
+    void setActive(boolean active) {
+        this.active = active;
+        requestRound();
+    }
+
+    /** Returns whether streams wait for a round to finish. Thread-safe. */
+    boolean isBusy() {
+        return active && roundRequested.get();
+    }
+
+    /** Adds the events that directly follow those added before. Called on the core thread. */
     void submitPage(RenderedPage page) {
-        submitChange(() -> addPage(page));
+        submittedChanges.add(() -> addPage(page));
+        unrequestedBytes += page.getByteCount();
+        if (active || unrequestedBytes >= settings.roundBytes()) {
+            unrequestedBytes = 0;
+            requestRound();
+        }
     }
 
     /** Continues after {@code newOffset}. The live streams read the events up to it from the feed. Thread-safe. */
     void submitSkip(long newOffset) {
-        submitChange(() -> skipTo(newOffset));
+        submittedChanges.add(() -> skipTo(newOffset));
+        requestRound();
     }
 
-    /** Wakes the loop only if a round is due, so a busy loop wakes per round and not per commit. */
-    private void submitChange(Runnable change) {
-        submittedChanges.add(change);
-        requestRoundIfDue();
-    }
-
-    private void requestRoundIfDue() {
-        if (context.scheduler().getMonotonicMicros() >= nextRoundMicros
-                && !submittedChanges.isEmpty()
-                && !roundRequested.getAndSet(true)) {
+    private void requestRound() {
+        if (!submittedChanges.isEmpty() && !roundRequested.getAndSet(true)) {
             context.scheduler().execute(roundTask::requestRun);
         }
     }
@@ -134,7 +136,6 @@ final class LiveFanOut {
     }
 
     private void runRound() {
-        roundRequested.set(true);
         for (Runnable change = submittedChanges.poll(); change != null; change = submittedChanges.poll()) {
             change.run();
         }
@@ -154,7 +155,10 @@ final class LiveFanOut {
             }
             latestEncoders = List.copyOf(roundEncoders);
             roundEncoders.clear();
-            pages.forEach(this::recordLatency);
+            if (active) {
+                // Runs after the sinks' own end-of-cycle tasks, which write to the sockets.
+                context.scheduler().runAtCycleEnd(() -> pages.forEach(this::recordLatency));
+            }
             offset = pages.getLast().getLastOffset();
         }
         scheduleNextRound();
@@ -166,7 +170,7 @@ final class LiveFanOut {
             context.scheduler().execute(roundTask::requestRun);
         } else {
             roundRequested.set(false);
-            requestRoundIfDue();
+            requestRound();
         }
     }
 
@@ -190,20 +194,6 @@ final class LiveFanOut {
         }
         fullStreams.forEach(EventStream::startCatchUp);
         totalWriteCount += writeCount;
-        delayNextRound(nowMicros, writeCount);
         context.metrics().rounds.increment();
-    }
-
-    private void delayNextRound(long startMicros, long writeCount) {
-        long minIntervalMicros =
-                Math.min(writeCount * MICROS_PER_SECOND / context.divideLimit(settings.writesPerSecond()), (long)
-                        (settings.maxRoundIntervalMicros() * MIN_INTERVAL_FRACTION));
-        long elapsedMicros = context.scheduler().getMonotonicMicros() - startMicros;
-        nextRoundMicros = startMicros + minIntervalMicros;
-        deadlineTimer.cancel();
-        if (elapsedMicros < minIntervalMicros) {
-            long maxIntervalMicros = (long) (minIntervalMicros / MIN_INTERVAL_FRACTION);
-            deadlineTimer = context.scheduler().schedule(maxIntervalMicros - elapsedMicros, roundTask::requestRun);
-        }
     }
 }

@@ -4,9 +4,13 @@ import io.callswitch.runtime.Scheduler;
 
 /** What the parts of one {@link DeliveryLoop} have in common. */
 record LoopContext(
-        Scheduler scheduler, FeedClient feedClient, DeliverySettings settings, int loopCount, DeliveryMetrics metrics) {
-    /** Returns this loop's part of a limit that applies to the whole gateway. */
+        Scheduler scheduler,
+        FeedClient feedClient,
+        DeliverySettings settings,
+        GatewayLimits limits,
+        DeliveryMetrics metrics) {
+    /** Returns this loop's current part of a limit that applies to the whole gateway. */
     int divideLimit(int gatewayLimit) {
-        return Math.ceilDiv(gatewayLimit, loopCount);
+        return Math.ceilDiv(gatewayLimit, limits.getShareCount());
     }
 }

@@ -4,16 +4,17 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Pages by offset, up to a total size. It evicts the page that was added first. */
 final class PageCache {
-    private final long maxBytes;
+    private final LongSupplier maxBytes;
     private final NavigableMap<Long, EventPage> pagesByFirstOffset = new TreeMap<>();
     private final LinkedHashSet<EventPage> pagesByAge = new LinkedHashSet<>();
     private long byteCount;
 
-    PageCache(long maxBytes) {
+    PageCache(LongSupplier maxBytes) {
         this.maxBytes = maxBytes;
     }
 
@@ -34,7 +35,7 @@ final class PageCache {
             removePage(replaced);
         }
         byteCount += page.getByteCount();
-        while (byteCount > maxBytes && !pagesByAge.isEmpty()) {
+        while (byteCount > maxBytes.getAsLong() && !pagesByAge.isEmpty()) {
             removePage(pagesByAge.getFirst());
         }
         pagesByFirstOffset.put(page.getFirstOffset(), page);

@@ -89,10 +89,6 @@ final class PageLoader {
         this.onReaderReady = onReaderReady;
     }
 
-    int countWaitingReaders(String application) {
-        return waitingReaders.countElements(application);
-    }
-
     boolean isIdle() {
         return waitingReaders.isEmpty();
     }

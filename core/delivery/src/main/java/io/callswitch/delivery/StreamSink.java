@@ -27,9 +27,9 @@ public interface StreamSink {
      */
     void sendEvents(List<FeedEvent> events);
 
-    /** Returns the conversion that may run on a worker, once for all streams. The default is for a sink with no bytes. */
+    /** Returns the conversion that may run on a worker, once for all streams. */
     default PageEncoder getEncoder() {
-        return _ -> new byte[0];
+        return PageEncoder.NONE;
     }
 
     /** Sends events that {@link #getEncoder} has converted to {@code pages}, as {@link #sendEvents} does. */

@@ -56,8 +56,6 @@ class LoadTest {
                 new DeliverySettings(
                         SETTINGS.maxStreams(),
                         SETTINGS.maxStartingStreams(),
-                        SETTINGS.writesPerSecond(),
-                        SETTINGS.maxRoundIntervalMicros(),
                         SETTINGS.roundBytes(),
                         /* maxPendingBytes= */ Integer.MAX_VALUE,
                         /* recentBytes= */ Integer.MAX_VALUE,
@@ -84,17 +82,41 @@ class LoadTest {
     }
 
     @Test
-    void keepsWritesWithinTheirRateUnderLoad() {
+    void writesEachCommitOnceToEachStreamWithNoDelay() {
         List<RecordingSink> sinks = startStreams(10, ALL, Long.MAX_VALUE);
         node.runBriefly();
-        for (int index = 0; index < 5000; index++) {
-            node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 1)));
-            node.simulation.runFor(SECOND_MICROS / 5000);
+        for (int commitCount = 1; commitCount <= 500; commitCount++) {
+            node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 3)));
+            node.simulation.runFor(1000);
+            assertThat(node.getMetric("writes")).isEqualTo(10 * commitCount);
         }
+
+        assertThat(sinks).allSatisfy(sink -> assertThat(sink.offsets).isEqualTo(listOffsets(1, 1500)));
+    }
+
+    @Test
+    void wakesALoopWithNoStreamOnlyForAFullRound() {
+        LiveFanOut fanOut = node.gateway.getLoops().getFirst().getFanOut();
+        node.publishEvents("sales", 1);
+        assertThat(fanOut.getOffset()).isZero();
+
+        node.publishEvents("sales", 100);
+        assertThat(fanOut.getOffset()).isPositive();
+
+        node.publishEvents("sales", 1);
+        assertThat(node.streamEvents(ALL, 101).offsets).containsExactly(102L);
+    }
+
+    @Test
+    void admitsTheLimitOfTheWholeGatewayOnOneLoop() {
+        node.publishEvents("sales", 300);
+        var request = new StreamRequest(new StreamRequest.Ephemeral(ALL), OptionalLong.of(0));
+        List<RecordingSink> sinks = IntStream.rangeClosed(0, SETTINGS.maxStartingStreams())
+                .mapToObj(_ -> new RecordingSink(node.gateway.getLoops().getFirst(), request, Long.MAX_VALUE))
+                .toList();
         node.runBriefly();
 
-        assertThat(node.getMetric("writes")).isLessThan(SETTINGS.writesPerSecond() * 1.05);
-        assertThat(sinks).allSatisfy(sink -> assertThat(sink.offsets).isEqualTo(listOffsets(1, 5000)));
+        assertThat(sinks).filteredOn(sink -> sink.ready).hasSize(SETTINGS.maxStartingStreams());
     }
 
     @Test
@@ -162,6 +184,16 @@ class LoadTest {
 
     @Test
     void admitsAnotherApplicationAndGivesItsReaderAnEqualShare() {
+        // With equal shares per stream, the replays would have received 16,000 events on each loop.
+        assertThat(IntStream.rangeClosed(1, 8)
+                        .map(this::countReplayedEventsBesideAnotherReader)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(10_000);
+    }
+
+    private int countReplayedEventsBesideAnotherReader(int seed) {
+        node = new TestGateway(seed, SETTINGS);
         node.publishEvents("sales", 40_000);
         List<RecordingSink> replays = LongStream.rangeClosed(0, SETTINGS.maxStartingStreams())
                 .mapToObj(index -> startReplay("archive", index * 1000))
@@ -169,10 +201,12 @@ class LoadTest {
         RecordingSink other = startReplay("crm", 35_000);
         node.runUntil(() -> other.hasEnded() || other.offsets.size() >= 1000);
 
-        assertThat(replays.getLast().refusal.detail()).contains("archive");
+        assertThat(replays)
+                .filteredOn(RecordingSink::hasEnded)
+                .singleElement()
+                .matches(sink -> sink.refusal.detail().contains("archive"));
         assertThat(other.hasEnded()).isFalse();
-        // With equal shares per stream, the replays would have received 16,000 events on each loop.
-        assertThat(replays.stream().mapToInt(sink -> sink.offsets.size()).sum()).isLessThan(10_000);
+        return replays.stream().mapToInt(sink -> sink.offsets.size()).sum();
     }
 
     @Test

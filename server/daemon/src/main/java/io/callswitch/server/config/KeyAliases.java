@@ -31,16 +31,18 @@ final class KeyAliases {
 
     /** The keys of release 0.1.0 that have no successor. */
     private static final List<String> OBSOLETE_KEYS = List.of(
-            "cluster.shard_count", "threads.core_cycle_interval_micros", "threads.delivery_cycle_interval_micros");
+            "cluster.shard_count",
+            "threads.core_cycle_interval_micros",
+            "threads.delivery_cycle_interval_micros",
+            "settings.delivery.writes_per_second",
+            "settings.delivery.max_round_interval_micros");
 
     /** The documented keys that set one value of a module. */
     private static final List<Alias> MODULE_KEYS = List.of(
             exposeDuration("stop_timeout", "controller.stop_timeout_micros"),
             exposeCount("delivery.max_streams"),
             exposeCount("delivery.max_starting_streams"),
-            exposeCount("delivery.max_pending_queries"),
-            exposeCount("delivery.writes_per_second"),
-            exposeDuration("delivery.max_batch_delay", "delivery.max_round_interval_micros"));
+            exposeCount("delivery.max_pending_queries"));
 
     private KeyAliases() {}
 

@@ -19,6 +19,7 @@ import io.callswitch.server.http.Json;
 import io.callswitch.server.http.ProblemJson;
 import io.callswitch.server.http.StreamConnection;
 import io.callswitch.server.http.StreamListener;
+import io.callswitch.transport.DirectOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -44,11 +45,13 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private final StreamRequest request;
     private final StreamFormat format;
     private final DeliveryLoop loop;
-    private final FrameCache frameCache;
+    private final EventWriter eventWriter;
+    private final DirectOutput eventOutput;
     private final Consumer<Result<Subscription>> acknowledgmentCallback = this::finishAcknowledgment;
     private @Nullable EventStream stream;
     private @Nullable StreamConnection connection;
     private long openedAtMicros;
+    private long lastFlushNumber;
     private Scheduler.Timer ticketTimer = () -> {};
     private int pendingAcknowledgmentCount;
 
@@ -61,12 +64,13 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private int unsentReplyCount;
 
     ConsumerConnection(
-            Exchange exchange, StreamRequest request, StreamFormat format, DeliveryLoop loop, FrameCache frameCache) {
+            Exchange exchange, StreamRequest request, StreamFormat format, DeliveryLoop loop, EventWriter eventWriter) {
         this.exchange = exchange;
         this.request = request;
         this.format = format;
         this.loop = loop;
-        this.frameCache = frameCache;
+        this.eventWriter = eventWriter;
+        eventOutput = exchange.createDirectOutput();
     }
 
     void open() {
@@ -81,7 +85,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public boolean isWritable() {
-        return getConnection().isWritable();
+        return getFlushedConnection().isWritable();
     }
 
     @Override
@@ -117,19 +121,18 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void sendEvents(List<FeedEvent> events) {
-        writeFrames(frameCache.getFrames(
-                format, events, () -> format.frameEvents(getConnection().getAllocator(), events)));
+        sendEncodedEvents(events, List.of());
     }
 
     @Override
     public PageEncoder getEncoder() {
-        return format.getCacheKey();
+        return format.getPageEncoder();
     }
 
     @Override
     public void sendEncodedEvents(List<FeedEvent> events, List<byte[]> pages) {
-        writeFrames(frameCache.getFrames(
-                format, events, () -> StreamFormat.joinPages(getConnection().getAllocator(), pages)));
+        eventWriter.flushIfPending(lastFlushNumber);
+        lastFlushNumber = eventWriter.addWrite(eventOutput, format, events, pages);
     }
 
     @Override
@@ -147,7 +150,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
                 "superseded",
                 formatRetryField(SUPERSEDED_RETRY.toMillis()),
                 generator -> generator.writeStringProperty("reason", Json.formatEnum(cause)));
-        getConnection().close();
+        getFlushedConnection().close();
     }
 
     @Override
@@ -158,7 +161,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
                 "closing",
                 formatRetryField(retryMillis),
                 generator -> ProblemJson.writeClosingProperties(generator, problem, retryMillis));
-        getConnection().close();
+        getFlushedConnection().close();
     }
 
     @Override
@@ -207,13 +210,13 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         if (unsentResult == null) {
             return;
         }
-        ByteBuf reply = format.addTransportHeader(frameReply(unsentResult));
-        ByteBuf replies = getConnection().getAllocator().ioBuffer(unsentReplyCount * reply.readableBytes());
+        ByteBuf reply = frameReply(unsentResult);
+        ByteBuf replies = getFlushedConnection().getAllocator().ioBuffer(unsentReplyCount * reply.readableBytes());
         for (int count = 0; count < unsentReplyCount; count++) {
             replies.writeBytes(reply, reply.readerIndex(), reply.readableBytes());
         }
         reply.release();
-        getConnection().write(replies);
+        getFlushedConnection().write(replies);
         pendingAcknowledgmentCount -= unsentReplyCount;
         bufferedReplyCount = isWritable() ? 0 : bufferedReplyCount + unsentReplyCount;
         unsentResult = null;
@@ -222,7 +225,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     }
 
     private ByteBuf frameReply(Result<Subscription> result) {
-        ByteBufAllocator allocator = getConnection().getAllocator();
+        ByteBufAllocator allocator = getFlushedConnection().getAllocator();
         return switch (result) {
             case Result.Success<Subscription>(Subscription subscription) ->
                 format.frameControl(
@@ -241,17 +244,15 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     /** Bounds both the running acknowledgments and the replies to a client that does not read. */
     private void updateReading() {
-        getConnection()
+        getFlushedConnection()
                 .setReading(pendingAcknowledgmentCount < MAX_PENDING_ACKNOWLEDGMENTS
                         && bufferedReplyCount < MAX_BUFFERED_REPLIES);
     }
 
     private void sendControl(String type, String eventStreamFields, Consumer<JsonGenerator> propertyWriter) {
-        writeFrames(format.frameControl(getConnection().getAllocator(), type, eventStreamFields, propertyWriter));
-    }
-
-    private void writeFrames(ByteBuf frames) {
-        getConnection().write(format.addTransportHeader(frames));
+        getFlushedConnection()
+                .write(format.frameControl(
+                        getFlushedConnection().getAllocator(), type, eventStreamFields, propertyWriter));
     }
 
     /** The jitter spreads the consumers of a failed gateway over time. */
@@ -267,7 +268,9 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         return "retry: " + retryMillis + "\n";
     }
 
-    private StreamConnection getConnection() {
+    /** Writes the pending events first, so that messages stay in order and writability is exact. */
+    private StreamConnection getFlushedConnection() {
+        eventWriter.flushIfPending(lastFlushNumber);
         return Objects.requireNonNull(connection, "The stream has not started");
     }
 }

@@ -38,11 +38,7 @@ final class FrameCompressor {
 
     private FrameCompressor() {}
 
-    static int getMaxFrameBytes(int contentBytes) {
-        return Math.toIntExact(Zstd.compressBound(contentBytes));
-    }
-
-    /** Appends {@code content} as one frame. Both buffers are direct, and {@link #getMaxFrameBytes} are writable. */
+    /** Appends {@code content} as one frame. Both buffers are direct. */
     static void writeFrame(ByteBuf target, ByteBuf content) {
         int length = content.readableBytes();
         if (length < MIN_COMPRESSED_BYTES) {
@@ -54,7 +50,8 @@ final class FrameCompressor {
             return;
         }
         int start = target.writerIndex();
-        int capacity = target.writableBytes();
+        int capacity = target.ensureWritable(Math.toIntExact(Zstd.compressBound(length)))
+                .writableBytes();
         int frameBytes = CONTEXT.get()
                 .compressDirectByteBuffer(
                         target.nioBuffer(start, capacity), 0, capacity, content.nioBuffer(), 0, length);

@@ -27,12 +27,15 @@ public final class GatewayRoutes {
     private static final int MAX_INSTANCE_ID_LENGTH = 128;
 
     private final Gateway gateway;
-    private final Map<Scheduler, FrameCache> frameCaches = new HashMap<>();
+    private final Map<Scheduler, EventWriter> eventWriters = new HashMap<>();
 
     /** The loops of {@code gateway} must run on the schedulers that serve HTTP connections. */
     public GatewayRoutes(Gateway gateway) {
         this.gateway = gateway;
-        gateway.getLoops().forEach(loop -> frameCaches.put(loop.getScheduler(), new FrameCache(loop.getScheduler())));
+        gateway.getLoops()
+                .forEach(loop -> eventWriters.put(
+                        loop.getScheduler(),
+                        new EventWriter(loop.getScheduler(), gateway.getLoops().size())));
     }
 
     public void register(Router router) {
@@ -78,7 +81,7 @@ public final class GatewayRoutes {
                         request,
                         parseFormat(exchange),
                         gateway.getLoop(scheduler),
-                        Objects.requireNonNull(frameCaches.get(scheduler)))
+                        Objects.requireNonNull(eventWriters.get(scheduler)))
                 .open();
     }
 

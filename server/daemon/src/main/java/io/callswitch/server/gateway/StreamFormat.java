@@ -1,9 +1,11 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.FeedEvent;
 import io.callswitch.delivery.PageEncoder;
 import io.callswitch.server.http.Json;
 import io.callswitch.server.http.WebSocketFrames;
+import io.callswitch.transport.ScratchBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -19,46 +21,39 @@ import tools.jackson.core.JsonGenerator;
  *     message
  */
 record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) implements PageEncoder {
-    /** Covers either transport's framing of one event. */
-    private static final int MAX_FRAMING_BYTES = 32;
+    private static final int OFFSET_VALUE_INDEX = "{\"offset\":".length();
+    private static final byte[] ID_FIELD = "id: ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] DATA_FIELD = "\ndata: ".getBytes(StandardCharsets.US_ASCII);
+    private static final int MESSAGE_END = ('\n' << Byte.SIZE) | '\n';
+    private static final ScratchBuffer UNCOMPRESSED = new ScratchBuffer();
+    private static final ScratchBuffer PAGE = new ScratchBuffer();
 
-    private static final byte[] MESSAGE_END = {'\n', '\n'};
+    /** Returns whether framing only copies the events' JSON, which is cheaper than sharing the result. */
+    boolean isPlain() {
+        return !cloudEvents && !compressed;
+    }
+
+    /** Returns one encoder for all formats whose pages are the same. */
+    PageEncoder getPageEncoder() {
+        return isPlain() ? PageEncoder.NONE : new StreamFormat(usesTextFrames(), cloudEvents, compressed);
+    }
 
     @Override
     public byte[] encodeEvents(List<FeedEvent> events) {
-        ByteBuf frames = frameEvents(ByteBufAllocator.DEFAULT, events);
-        byte[] bytes = ByteBufUtil.getBytes(frames);
-        frames.release();
-        return bytes;
+        ByteBuf page = PAGE.getEmptyBuffer();
+        writePage(page, events);
+        return ByteBufUtil.getBytes(page);
     }
 
-    /** Joins results of {@link #encodeEvents}, with room for {@link #addTransportHeader}. */
-    static ByteBuf joinPages(ByteBufAllocator allocator, List<byte[]> pages) {
-        int start = WebSocketFrames.MAX_HEADER_BYTES;
-        ByteBuf frames = allocator
-                .directBuffer(
-                        start + pages.stream().mapToInt(page -> page.length).sum())
-                .setIndex(start, start);
-        pages.forEach(frames::writeBytes);
-        return frames;
-    }
-
-    ByteBuf frameEvents(ByteBufAllocator allocator, List<FeedEvent> events) {
-        int capacity = 0;
-        for (int index = 0; index < events.size(); index++) {
-            capacity += events.get(index).getJson().length + MAX_FRAMING_BYTES;
+    /** Fills the empty direct buffer {@code target} with {@code events}, or with their encoded {@code pages} if there are any. */
+    ByteBuf frameEvents(ByteBuf target, List<FeedEvent> events, List<byte[]> pages) {
+        reserveTransportHeader(target);
+        if (isPlain() || pages.isEmpty()) {
+            writePage(target, events);
+        } else {
+            pages.forEach(target::writeBytes);
         }
-        ByteBuf frames = allocator.directBuffer(capacity);
-        for (int index = 0; index < events.size(); index++) {
-            FeedEvent event = events.get(index);
-            byte[] json = cloudEvents ? CloudEventJson.renderCloudEvent(event) : event.getJson();
-            if (webSocket && !compressed) {
-                writeTextFrame(frames, json);
-            } else {
-                writeServerSentEvent(frames, "id: " + event.getOffset() + "\ndata: ", json);
-            }
-        }
-        return compressed ? compressMessages(frames) : frames;
+        return addTransportHeader(target);
     }
 
     /**
@@ -73,33 +68,47 @@ record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) 
             generator.writeStringProperty("type", type);
             propertyWriter.accept(generator);
         });
-        ByteBuf frame = allocator.directBuffer();
-        if (webSocket && !compressed) {
-            writeTextFrame(frame, json);
+        ByteBuf frame = reserveTransportHeader(allocator.directBuffer());
+        ByteBuf message = compressed ? UNCOMPRESSED.getEmptyBuffer() : frame;
+        if (usesTextFrames()) {
+            writeTextFrame(message, json);
         } else {
-            writeServerSentEvent(frame, eventStreamFields + "event: " + type + "\ndata: ", json);
+            ByteBufUtil.writeAscii(message, eventStreamFields + "event: " + type);
+            writeDataField(message, json);
         }
-        return compressed ? compressMessages(frame) : frame;
+        if (compressed) {
+            FrameCompressor.writeFrame(frame, message);
+        }
+        return addTransportHeader(frame);
     }
 
-    /** Releases {@code messages}. */
-    private ByteBuf compressMessages(ByteBuf messages) {
-        int start = WebSocketFrames.MAX_HEADER_BYTES;
-        ByteBuf frame =
-                messages.alloc().directBuffer(start + FrameCompressor.getMaxFrameBytes(messages.readableBytes()));
-        FrameCompressor.writeFrame(frame.setIndex(start, start), messages);
-        messages.release();
-        return frame;
+    private boolean usesTextFrames() {
+        return webSocket && !compressed;
     }
 
-    /** Completes a result of {@link #frameEvents} or {@link #frameControl}, and changes none of its readable bytes. */
-    ByteBuf addTransportHeader(ByteBuf frames) {
+    private void writePage(ByteBuf target, List<FeedEvent> events) {
+        ByteBuf messages = compressed ? UNCOMPRESSED.getEmptyBuffer() : target;
+        for (int index = 0; index < events.size(); index++) {
+            FeedEvent event = events.get(index);
+            byte[] json = cloudEvents ? CloudEventJson.renderCloudEvent(event) : event.getJson();
+            if (usesTextFrames()) {
+                writeTextFrame(messages, json);
+            } else {
+                writeIdField(messages, event.getJson());
+                writeDataField(messages, json);
+            }
+        }
+        if (compressed) {
+            FrameCompressor.writeFrame(target, messages);
+        }
+    }
+
+    private static ByteBuf reserveTransportHeader(ByteBuf target) {
+        return target.setIndex(WebSocketFrames.MAX_HEADER_BYTES, WebSocketFrames.MAX_HEADER_BYTES);
+    }
+
+    private ByteBuf addTransportHeader(ByteBuf frames) {
         return webSocket && compressed ? WebSocketFrames.prependBinaryHeader(frames) : frames;
-    }
-
-    /** Returns one format for all those whose {@link #frameEvents} is the same. */
-    StreamFormat getCacheKey() {
-        return compressed ? new StreamFormat(/* webSocket= */ false, cloudEvents, /* compressed= */ true) : this;
     }
 
     private static void writeTextFrame(ByteBuf target, byte[] json) {
@@ -107,9 +116,17 @@ record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) 
         target.writeBytes(json);
     }
 
-    private static void writeServerSentEvent(ByteBuf target, String prefix, byte[] json) {
-        target.writeBytes(prefix.getBytes(StandardCharsets.ISO_8859_1))
-                .writeBytes(json)
-                .writeBytes(MESSAGE_END);
+    /** Copies the digits of the offset, which {@link EventJson} renders first. */
+    private static void writeIdField(ByteBuf target, byte[] eventJson) {
+        int endIndex = OFFSET_VALUE_INDEX;
+        while (eventJson[endIndex] != ',') {
+            endIndex++;
+        }
+        target.writeBytes(ID_FIELD).writeBytes(eventJson, OFFSET_VALUE_INDEX, endIndex - OFFSET_VALUE_INDEX);
+    }
+
+    /** Ends the current line, and then the server-sent event. */
+    private static void writeDataField(ByteBuf target, byte[] json) {
+        target.writeBytes(DATA_FIELD).writeBytes(json).writeShort(MESSAGE_END);
     }
 }

@@ -5,6 +5,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.Principal;
+import io.callswitch.transport.DirectOutput;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.List;
@@ -113,5 +114,10 @@ public final class Exchange {
     public StreamConnection acceptWebSocket(StreamListener listener) {
         return connection.startStream(
                 request, getPrincipal(), /* contentType= */ null, /* contentEncoding= */ null, listener);
+    }
+
+    /** Returns a second output for a started stream. Use it only in a cycle in which that stream was writable. */
+    public DirectOutput createDirectOutput() {
+        return connection.createDirectOutput();
     }
 }

@@ -6,6 +6,7 @@ import io.callswitch.protocol.ProblemException;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.transport.ConnectionLimiter;
+import io.callswitch.transport.DirectOutput;
 import io.callswitch.transport.EventLoopScheduler;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -63,6 +64,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     EventLoopScheduler getScheduler() {
         return scheduler;
+    }
+
+    DirectOutput createDirectOutput() {
+        return new DirectOutput(channel);
     }
 
     boolean isOpen() {

@@ -110,10 +110,10 @@ public final class HttpServer {
                 .build();
     }
 
-    /** Registers accepted sockets with the schedulers in turn, which are not a Netty event loop group. */
+    /** Registers accepted sockets with the schedulers, which are not a Netty event loop group. */
     private final class Acceptor extends ChannelInboundHandlerAdapter {
         private final ChannelHandler commonInitializer;
-        private int nextIndex;
+        private final SchedulerSelector selector = new SchedulerSelector(schedulers.size());
 
         Acceptor(ChannelHandler commonInitializer) {
             this.commonInitializer = commonInitializer;
@@ -121,9 +121,10 @@ public final class HttpServer {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
-            EventLoopScheduler scheduler = schedulers.get(nextIndex);
-            nextIndex = (nextIndex + 1) % schedulers.size();
+            int schedulerIndex = selector.addConnection();
+            EventLoopScheduler scheduler = schedulers.get(schedulerIndex);
             var channel = (Channel) accepted;
+            channel.closeFuture().addListener(_ -> selector.removeConnection(schedulerIndex));
             channel.pipeline()
                     .addLast(
                             commonInitializer,

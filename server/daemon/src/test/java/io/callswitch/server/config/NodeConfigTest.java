@@ -83,10 +83,9 @@ class NodeConfigTest {
             settings: {feed: {max_disk_percent: 80}} | cluster_settings: {max_event_disk_percent: 80}
             settings: {shard: {retention: {creation_micros: 60000000}}} | cluster_settings: {creation_id_lifetime: 1m}
             settings: {controller: {stop_timeout_micros: 1000000}} | stop_timeout: 1s
-            settings: {delivery: {max_round_interval_micros: 9000}} | delivery: {max_batch_delay: 9ms}
-            settings: {delivery: {max_starting_streams: 9}} | delivery: {max_starting_streams: 9}
+            settings: {delivery: {max_streams: 9, max_round_interval_micros: 9000}} | delivery: {max_streams: 9}
+            settings: {delivery: {max_starting_streams: 9, writes_per_second: 9}} | delivery: {max_starting_streams: 9}
             settings: {delivery: {max_pending_queries: 9}} | delivery: {max_pending_queries: 9}
-            settings: {delivery: {writes_per_second: 9}} | delivery: {writes_per_second: 9}
             """)
     void readsAFormerKeyAsItsSuccessor(String formerKey, String currentKey) throws IOException {
         NodeConfig config = readConfig(MINIMAL_CONFIG, formerKey);
