@@ -46,6 +46,6 @@ test("parties that move between conferences, at 20 joins/s, leave latency and me
     }
 
     await Promise.all([sampleMemory(), ...Array.from({ length: PARTY_COUNT }, (_, index) => moveParty(index))]);
-    assert.ok(memoryBytes[20]! < 1.1 * memoryBytes[16]!, memoryBytes.join());
+    assert.ok(memoryBytes[20]! < 1.02 * memoryBytes[16]!, memoryBytes.join());
   });
 });

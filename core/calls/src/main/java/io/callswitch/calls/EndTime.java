@@ -29,9 +29,14 @@ public record EndTime(long micros, boolean estimated) {
         return estimateEnd(leg, context).micros() >= micros - MAX_UNCONFIRMED_MICROS;
     }
 
-    /** Returns whether the phone of {@code leg} may have answered before this time, which changes more than a duration. */
+    /**
+     * Returns whether the phone of {@code leg} may have answered before this time, which changes more than a duration. No report can
+     * reach the present, so the time of a command is exempt.
+     */
     boolean mayLackAnswer(WireLeg leg, CallContext context) {
-        return !leg.isAnswered() && estimateEnd(leg, context).micros() < Math.min(micros, context.getNowMicros());
+        return !leg.isAnswered()
+                && micros < context.getNowMicros()
+                && estimateEnd(leg, context).micros() < micros;
     }
 
     /** A delayed cause can precede the creation of {@code leg}, or the time at which its phone rang or answered. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.ErrorCode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
     @Test
@@ -108,6 +110,28 @@ class RetentionTest {
 
         cluster.view.setCurrent(true);
         cluster.runUntil(() -> feed.getFloorOffset() == feed.getEndOffset());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {30, -30})
+    void keepsRetentionWhenLeaderRestartsWhileAllClocksAreWrong(long jumpDays) {
+        var cluster = new FeedCluster(7, FeedCluster.SMALL_SETTINGS);
+        cluster.setRetention(30_000_000, 1 << 30);
+        cluster.publishRandomActions(20);
+        for (long sign : new long[] {1, -1}) {
+            cluster.nodes
+                    .getNodeIds()
+                    .forEach(id -> cluster.getMachine(id).jumpWallClock(sign * jumpDays * 86_400_000_000L));
+            cluster.getMachine(cluster.getLeaderId()).crash();
+            cluster.startNodes();
+            cluster.simulation.runFor(10_000_000);
+            cluster.publishRandomActions(20);
+        }
+        Feed feed = cluster.getFeed("gateway-4");
+        assertThat(feed.getFloorOffset()).isZero();
+
+        cluster.simulation.runFor(35_000_000);
+        assertThat(feed.getFloorOffset()).isEqualTo(feed.getEndOffset());
     }
 
     @Test

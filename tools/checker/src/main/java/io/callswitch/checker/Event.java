@@ -50,6 +50,8 @@ record Event(
     record Data(
             String reason,
             @Nullable Instant occurredAt,
+            @Nullable Instant createdAt,
+            @Nullable Instant ringingAt,
             @Nullable Instant answeredAt,
             @Nullable Instant endedAt,
             long talkMs,

@@ -107,6 +107,8 @@ record EventParser(JsonParser parser) {
     private Data readData() {
         String reason = "";
         Instant occurredAt = null;
+        Instant createdAt = null;
+        Instant ringingAt = null;
         Instant answeredAt = null;
         Instant endedAt = null;
         long talkMs = 0;
@@ -138,6 +140,8 @@ record EventParser(JsonParser parser) {
             switch (parser.currentName()) {
                 case "reason" -> reason = readString();
                 case "occurred_at" -> occurredAt = Timestamps.parseInstant(readString());
+                case "created_at" -> createdAt = Timestamps.parseInstant(readString());
+                case "ringing_at" -> ringingAt = Timestamps.parseInstant(readString());
                 case "answered_at" -> answeredAt = Timestamps.parseInstant(readString());
                 case "ended_at" -> endedAt = Timestamps.parseInstant(readString());
                 case "talk_ms" -> talkMs = parser.getLongValue();
@@ -170,6 +174,8 @@ record EventParser(JsonParser parser) {
         return new Data(
                 reason,
                 occurredAt,
+                createdAt,
+                ringingAt,
                 answeredAt,
                 endedAt,
                 talkMs,

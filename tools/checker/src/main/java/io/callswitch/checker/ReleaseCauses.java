@@ -1,5 +1,7 @@
 package io.callswitch.checker;
 
+import java.util.stream.Stream;
+
 /** Derives the time of the cause of each release in one call. */
 final class ReleaseCauses {
     private long expiresAtMicros = Long.MAX_VALUE;
@@ -39,7 +41,12 @@ final class ReleaseCauses {
         } else if (hangup.data().estimated() && !cause.estimated()) {
             peerCause = cause;
         } else {
-            peerCause = new Cause(cause.earliestMicros(), Math.min(endedAtMicros, latestMicros), cause.estimated());
+            // A leg that ends after its set-up shows the exact time of its cause.
+            Event.Data bill = hangup.data();
+            boolean exact = Stream.of(bill.createdAt(), bill.ringingAt(), bill.answeredAt())
+                    .allMatch(time -> Event.toMicros(time) < Event.toMicros(bill.endedAt()));
+            long causeMicros = Math.min(endedAtMicros, latestMicros);
+            peerCause = new Cause(exact ? causeMicros : cause.earliestMicros(), causeMicros, cause.estimated());
         }
         return cause;
     }

@@ -141,6 +141,17 @@ class PhoneRulesTest extends CheckerFixture {
         assertViolatedRules(Rule.BILL_MISMATCH);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 7})
+    void checksThatPeerEndsAtRingDeadline(int endSecond) {
+        String hangup = "F %d leg.hangup {'leg_id':'%s','time':'%s','data':{'reason':'%s','ended_at':'%s'}}";
+        history.addEvent("F 2 leg.created {'leg_id':'g','data':{}}");
+        history.addEvent(hangup.formatted(3, "g", formatSecond(40), "ring_timeout", formatSecond(5)));
+        history.addEvent(hangup.formatted(4, "f", formatSecond(40), "peer_hangup", formatSecond(endSecond)));
+
+        assertViolatedRules(endSecond == 5 ? new Rule[0] : new Rule[] {Rule.BILL_MISMATCH});
+    }
+
     private static long toMicros(int second) {
         return ValidHistory.START_MICROS + second * 1_000_000L;
     }

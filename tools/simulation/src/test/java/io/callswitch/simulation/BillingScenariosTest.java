@@ -14,6 +14,7 @@ import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.simulation.cluster.SimulatedNode;
+import io.callswitch.simulation.workload.RandomTraffic;
 import io.callswitch.testkit.MessageInterceptor;
 import java.util.List;
 import java.util.Objects;
@@ -56,6 +57,46 @@ class BillingScenariosTest {
         assertBill(early, Reason.HANGUP, 5, false);
         assertBill(late, Reason.MAX_DURATION, 15, false);
         assertBill(endless, Reason.MAX_DURATION, 15, false);
+    }
+
+    /** The checker accepts an estimate for any released leg. */
+    @Test
+    void estimatesNoBillWithoutFault() {
+        var traffic = new RandomTraffic(scenario.cluster, scenario.client, scenario.phones);
+        runSeconds(20);
+        traffic.stop();
+
+        assertThat(scenario.cluster.getHistory().getEvents())
+                .filteredOn(Event::hasBill)
+                .hasSizeGreaterThan(20)
+                .noneMatch(hangup -> hangup.getBill().getEstimated());
+    }
+
+    @Test
+    void appliesDelayedSignalsBeforeCommandsThatChangeBill() {
+        CommandResult talking = originateCall("talk-2000", "");
+        CommandResult ringing = scenario.sendCommand("", "{'type':'incoming','to':'800'}");
+        runSeconds(1);
+        var trunk = scenario.phones.getTrunk();
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        trunk.sendSignal(
+                Objects.requireNonNull(trunk.getLeg(ringing.getLegId())),
+                Signal.newBuilder().setType(Signal.Type.ANSWER));
+        runSeconds(1.5);
+
+        submitLegCommand(ringing, "answer");
+        submitLegCommand(talking, "hold");
+        runSeconds(0.5);
+        submitLegCommand(talking, "unhold");
+        runSeconds(0.2);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(1.8);
+        scenario.sendCommand(ringing.getCallId(), "{'type':'hangup'}");
+
+        assertBill(ringing, Reason.HANGUP, 4, false);
+        assertBill(talking, Reason.HANGUP, 2, false);
+        assertThat(scenario.cluster.getHistory().getEvents())
+                .allMatch(event -> event.getBill().getLeg().getHoldMicros() == 0);
     }
 
     @Test
@@ -190,6 +231,11 @@ class BillingScenariosTest {
                 caller.getCallId(), "{'type':'send_dtmf','digits':'42','leg_id':'" + caller.getLegId() + "'}");
         scenario.sendCommand(caller.getCallId(), "{'type':'enqueue','queue':'sales'}");
         return caller;
+    }
+
+    private void submitLegCommand(CommandResult leg, String type) {
+        String json = "{'type':'" + type + "','leg_id':'" + leg.getLegId() + "'}";
+        scenario.client.submitCommand(leg.getCallId(), scenario.client.parseCommand(json), _ -> {});
     }
 
     private CommandResult originateCall(String number, String fields) {

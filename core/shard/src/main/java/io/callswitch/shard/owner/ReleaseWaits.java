@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Delays a task that would release a leg whose earlier answer or hangup may still be on its way, as after an outage. If
- * the trunk is unreachable or does not deliver in time, the task runs and the bill is an estimate.
+ * Delays a task that would release a leg, or change its bill, while an earlier signal may still be on its way, as after an
+ * outage. If the trunk is unreachable or does not deliver in time, the task runs and the bill is an estimate.
  */
 final class ReleaseWaits {
     /** How long a wait outlasts its tasks, so that a retried request does not restart the timeout. */
@@ -43,7 +43,7 @@ final class ReleaseWaits {
             return true;
         }
         return switch (command.getType()) {
-            case HANGUP, BLIND_TRANSFER, ATTENDED_TRANSFER, LEAVE_CONFERENCE ->
+            case ANSWER, HOLD, UNHOLD, HANGUP, BLIND_TRANSFER, ATTENDED_TRANSFER, LEAVE_CONFERENCE ->
                 waitForSignals(call, EndTime.listUnconfirmedLegs(call, proposer), task);
             default -> false;
         };

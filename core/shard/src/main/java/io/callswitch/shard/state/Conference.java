@@ -9,7 +9,7 @@ public final class Conference {
     private static final int RETAINED_BYTES = 64 << 10;
 
     /** An expiry copies the log, so it waits until the oldest outcome is overdue by its lifetime divided by this. */
-    private static final int EXPIRY_DELAY_DIVISOR = 8;
+    private static final int EXPIRY_DELAY_DIVISOR = 16;
 
     private final long number;
     private final DroppedIds expiredIds;

@@ -22,8 +22,10 @@ import io.callswitch.testkit.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,6 +48,7 @@ public final class ApiClient {
     private final ReadVerifier reads;
     private final List<String> pendingRequests = new ArrayList<>();
     private final Map<String, String> firstTargetsByRequestId = new HashMap<>();
+    private final Set<String> succeededRequestIds = new HashSet<>();
     private long commandCount;
 
     public ApiClient(SimulatedCluster cluster, ClientNetwork network) {
@@ -58,7 +61,6 @@ public final class ApiClient {
     /** Parses a command under a new request id. In {@code json}, an apostrophe stands for a quote. */
     public Command parseCommand(String json) {
         JsonNode body = RequestJson.parseObject(json.replace('\'', '"').getBytes(UTF_8));
-
         boolean creation =
                 List.of("originate", "incoming").contains(body.path("type").asString());
         long timeMillis =
@@ -82,14 +84,20 @@ public final class ApiClient {
         String description =
                 command.getRequestId() + " " + command.getType() + " " + targetId + " " + command.getOtherCallId();
         String firstTargetId = firstTargetsByRequestId.computeIfAbsent(command.getRequestId(), _ -> targetId);
+        boolean addressesFirstTarget = targetId.equals(firstTargetId);
+        boolean stored = succeededRequestIds.contains(command.getRequestId());
         long number = UUID.fromString(command.getRequestId()).getLeastSignificantBits() - Long.MIN_VALUE;
         submitRequest(
                 description,
                 () -> !Commands.isCreation(command)
                         && commandCount - number >= INHERITED_OUTCOME_COUNT
-                        && (CallIds.isConferenceId(targetId) || !targetId.equals(firstTargetId)),
+                        && (!addressesFirstTarget || (CallIds.isConferenceId(targetId) && !stored)),
                 (node, onResult) -> sendCommandOnce(node, targetId, command, onResult),
-                callback);
+                callback.andThen(result -> {
+                    if (addressesFirstTarget && result instanceof Result.Success<CommandResult>) {
+                        succeededRequestIds.add(command.getRequestId());
+                    }
+                }));
     }
 
     public void sendCommandOnce(

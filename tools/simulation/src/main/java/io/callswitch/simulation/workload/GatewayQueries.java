@@ -7,6 +7,7 @@ import io.callswitch.delivery.CallQueries.Snapshot;
 import io.callswitch.delivery.FeedEvent;
 import io.callswitch.delivery.Lease;
 import io.callswitch.delivery.filter.CallSearch;
+import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -69,9 +70,14 @@ final class GatewayQueries {
                                     ? minEventCount
                                     : (int) events.getFirst().getSequence() - 1;
                             int endIndex = expiredCount + events.size();
+                            int pageBytes = events.stream()
+                                    .mapToInt(Event::getSerializedSize)
+                                    .sum();
                             yield (mayExpire || expiredCount == 0)
                                     && (journal.truncated() ? expiredCount > 0 || events.isEmpty() : expiredCount == 0)
-                                    && (journal.hasMore() || endIndex >= minEventCount)
+                                    && (journal.hasMore()
+                                            ? pageBytes >= JournalPage.MAX_BYTES
+                                            : endIndex >= minEventCount)
                                     && events.equals(getJournal(callId).subList(expiredCount, endIndex));
                         }
                         case Result.Failure<Journal>(Problem problem) ->
