@@ -84,7 +84,7 @@ tests:
           - exp_labels: {severity: warning, job: callswitch, instance: failing}
             exp_annotations:
               summary: failing refuses actions at a quota.
-              description: Check that the feed accepts events. If callswitch_shard_memory_bytes is high, raise -Xmx or add switch nodes.
+              description: Check that the feed accepts events. If callswitch_shard_memory_bytes is high, raise -Xmx or add switch nodes. If callswitch_shard_live_call_bytes is high, raise max_live_call_memory.
   - interval: 1m
     input_series:
       - {series: 'callswitch_delivery_latency_seconds_bucket{job="callswitch", instance="failing", le="0.2"}', values: 0+90x20}

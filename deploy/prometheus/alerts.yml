@@ -49,7 +49,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses actions at a quota."
-          description: Check that the feed accepts events. If callswitch_shard_memory_bytes is high, raise -Xmx or add switch nodes.
+          description: Check that the feed accepts events. If callswitch_shard_memory_bytes is high, raise -Xmx or add switch nodes. If callswitch_shard_live_call_bytes is high, raise max_live_call_memory.
       - alert: CallswitchDeliverySlow
         expr: histogram_quantile(0.99, rate(callswitch_delivery_latency_seconds_bucket[2m])) > 0.2
         for: 5m
