@@ -78,17 +78,17 @@ final class ActiveSegment implements Segment {
     static ActiveSegment recover(
             SegmentDirectory directory, long firstOffset, Consumer<CorruptSegmentException> damageListener) {
         StoredRecord checkpoint = directory.readRecord(firstOffset, 0);
-        Lineage lineage = Lineage.restoreLineage(checkpoint.content().getCheckpoint());
+        Lineage lineage = Lineage.restoreLineage(checkpoint.decodeContent().getCheckpoint());
         SegmentFile file = directory.openSegment(firstOffset);
         var segment = new ActiveSegment(directory, file, firstOffset, lineage, checkpoint.endPosition());
         long position = checkpoint.endPosition();
         try {
             while (position < file.getSize()) {
                 StoredRecord record = file.readRecord(position);
-                if (!record.content().hasBlock()) {
+                if (!record.decodeContent().hasBlock()) {
                     break;
                 }
-                if (record.content().getBlock().getFirstOffset() != segment.lastOffset + 1) {
+                if (record.decodeContent().getBlock().getFirstOffset() != segment.lastOffset + 1) {
                     throw new CorruptSegmentException(firstOffset, position);
                 }
                 segment.indexBlock(position, List.of(record.toBatch()));

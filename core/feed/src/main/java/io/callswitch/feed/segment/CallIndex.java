@@ -13,8 +13,8 @@ import java.util.Collection;
  */
 final class CallIndex {
 
-    /** Keeps nearly every slot empty, so that a scan's lookups do not mispredict. */
-    private static final float QUERY_LOAD_FACTOR = 1f / 32;
+    private static final int FILTER_INDEX_BITS = 8;
+    private static final int FILTER_WORD_COUNT = 1 << FILTER_INDEX_BITS;
 
     private final LongArrayList entries = new LongArrayList();
 
@@ -27,12 +27,19 @@ final class CallIndex {
     }
 
     void collectBlocks(Collection<String> callIds, int firstBlockNumber, IntSet blockNumbers) {
-        var hashes = new IntOpenHashSet(callIds.size(), QUERY_LOAD_FACTOR);
-        callIds.forEach(callId -> hashes.add(EventHeader.hashCallId(callId)));
-        for (int index = entries.size() - 1; index >= 0 && (int) entries.getLong(index) >= firstBlockNumber; index--) {
-            long entry = entries.getLong(index);
-            if (hashes.contains((int) (entry >>> Integer.SIZE))) {
-                blockNumbers.add((int) entry);
+        var hashes = new IntOpenHashSet(callIds.size());
+        // A Bloom filter, so that the scan for one call looks up almost no entry.
+        long[] filter = new long[FILTER_WORD_COUNT];
+        for (String callId : callIds) {
+            int hash = EventHeader.hashCallId(callId);
+            hashes.add(hash);
+            filter[selectFilterWord(hash)] |= 1L << hash;
+        }
+        long[] elements = entries.elements();
+        for (int index = entries.size() - 1; index >= 0 && (int) elements[index] >= firstBlockNumber; index--) {
+            int hash = (int) (elements[index] >>> Integer.SIZE);
+            if ((filter[selectFilterWord(hash)] & (1L << hash)) != 0 && hashes.contains(hash)) {
+                blockNumbers.add((int) elements[index]);
             }
         }
     }
@@ -41,5 +48,9 @@ final class CallIndex {
         long[] sortedEntries = entries.toLongArray();
         LongArrays.radixSort(sortedEntries);
         return sortedEntries;
+    }
+
+    private static int selectFilterWord(int hash) {
+        return hash >>> (Integer.SIZE - FILTER_INDEX_BITS);
     }
 }

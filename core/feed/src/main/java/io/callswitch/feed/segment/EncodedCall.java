@@ -8,6 +8,7 @@ import io.callswitch.calls.CallReducer;
 import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireEvent;
+import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.proto.StoredCalls;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.Wire;
@@ -25,6 +26,11 @@ final class EncodedCall {
         Event.INTERACTION_ID_FIELD_NUMBER, Event.AGENT_IDS_FIELD_NUMBER, Event.QUEUE_FIELD_NUMBER
     };
 
+    /** Lowest for the oldest call: the offset of the first event, or a lower number for a call of a checkpoint. */
+    private final long creationOrder;
+
+    private final long callKey;
+
     private byte[] buffer = {};
     private int size;
     private long epoch;
@@ -37,9 +43,13 @@ final class EncodedCall {
     /** Whether a {@link LiveCall} refers to the buffer, which must then not change. */
     private boolean shared;
 
-    EncodedCall() {}
+    EncodedCall(long callKey, long creationOrder) {
+        this.callKey = callKey;
+        this.creationOrder = creationOrder;
+    }
 
-    EncodedCall(StoredCalls.Call stored) {
+    EncodedCall(long creationOrder, StoredCalls.Call stored) {
+        this(stored.getKey(), creationOrder);
         setState(stored.getState());
         epoch = stored.getEpoch();
         timeMicros = stored.getTimeMicros();
@@ -47,13 +57,23 @@ final class EncodedCall {
         keyBits = stored.getKeyBits();
     }
 
+    String getCallId() {
+        return CallKeys.toCallId(callKey);
+    }
+
+    long getCreationOrder() {
+        return creationOrder;
+    }
+
     /** The first event must hold the whole state. */
-    void applyEvent(long callNumber, WireMessage event) {
+    void applyEvent(WireMessage event) {
         setState(
                 size == 0
                         ? event.getContent(Event.CALL_FIELD_NUMBER)
                         : CallReducer.applyEvent(
-                                        new WireCall(new WireMessage(buffer, 0, size, WireCall.LAST_FIELD), callNumber),
+                                        new WireCall(
+                                                new WireMessage(buffer, 0, size, WireCall.LAST_FIELD),
+                                                CallKeys.toCallNumber(callKey)),
                                         new WireEvent(event))
                                 .toByteString());
         epoch = event.getLong(Event.EPOCH_FIELD_NUMBER);
@@ -98,6 +118,7 @@ final class EncodedCall {
     /** The result is valid only until the next event. */
     StoredCalls.Call.Builder toStoredCall() {
         return StoredCalls.Call.newBuilder()
+                .setKey(callKey)
                 .setState(UnsafeByteOperations.unsafeWrap(buffer, 0, size))
                 .setEpoch(epoch)
                 .setTimeMicros(timeMicros)

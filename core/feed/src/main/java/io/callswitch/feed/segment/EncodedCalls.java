@@ -4,24 +4,32 @@ import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
-import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.StoredCalls;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** The live calls after a prefix of the feed, oldest first. */
+/** The live calls after a prefix of the feed. Different threads may apply the events of different partitions at the same time. */
 final class EncodedCalls {
     private static final int FORMAT_VERSION = 2;
 
     private static final int RECORD_BYTES = 160 << 10;
 
-    private final Long2ObjectLinkedOpenHashMap<EncodedCall> callsByKey = new Long2ObjectLinkedOpenHashMap<>();
+    /** Each has its calls by key, oldest first. */
+    private final List<Long2ObjectLinkedOpenHashMap<EncodedCall>> partitions = Stream.generate(
+                    Long2ObjectLinkedOpenHashMap<EncodedCall>::new)
+            .limit(Projection.PARTITION_COUNT)
+            .toList();
+
+    private long nextRestoredOrder = Long.MIN_VALUE;
 
     /** Passes each record that {@link #writeCalls} wrote to {@code consumer}. */
     static void readRecords(SegmentFile file, Consumer<StoredCalls> consumer) {
@@ -29,7 +37,7 @@ final class EncodedCalls {
         long position = 0;
         do {
             SegmentFile.StoredRecord record = file.readRecord(position);
-            stored = record.content().getCalls();
+            stored = record.decodeContent().getCalls();
             if (stored.getFormatVersion() != FORMAT_VERSION) {
                 throw new IllegalStateException("The live calls have format version " + stored.getFormatVersion()
                         + ", expected " + FORMAT_VERSION);
@@ -40,60 +48,60 @@ final class EncodedCalls {
     }
 
     void removeCall(long callKey) {
-        callsByKey.remove(callKey);
+        partitions.get(selectPartition(callKey)).remove(callKey);
     }
 
     /**
      * Applies the events of {@code batch}, except a call's events through its offset in {@code closingOffsets}. That map
-     * has every call that the batch closes, and the caller has removed those calls.
+     * has every call that the batch closes, and the caller has removed those calls. Only the partitions
+     * whose bits are set in {@code partitionMask} change.
      */
-    void applyEvents(EventBatch batch, Long2LongMap closingOffsets) {
+    void applyEvents(EventBatch batch, Long2LongMap closingOffsets, int partitionMask) {
         for (int index = 0; index < batch.getEventCount(); index++) {
             EventHeader header = batch.readHeader(index);
             long callKey = header.getCallKey();
-            if (batch.getFirstOffset() + index <= closingOffsets.get(callKey)) {
+            int partition = selectPartition(callKey);
+            long offset = batch.getFirstOffset() + index;
+            if ((partitionMask & (1 << partition)) == 0 || offset <= closingOffsets.get(callKey)) {
                 continue;
             }
+            EncodedCall call = partitions.get(partition).get(callKey);
             // A resynchronization has sequence 0.
             if (header.getSequence() <= 1) {
-                callsByKey.put(callKey, new EncodedCall());
+                call = new EncodedCall(callKey, call == null ? offset : call.getCreationOrder());
+                partitions.get(partition).put(callKey, call);
             }
-            EncodedCall call = callsByKey.get(callKey);
             // A call is unknown after its first event only if that event was lost on every replica.
             if (call != null) {
-                call.applyEvent(CallKeys.toCallNumber(callKey), batch.wrapEvent(index, WireEvent.LAST_FIELD));
+                call.applyEvent(batch.wrapEvent(index, WireEvent.LAST_FIELD));
             }
         }
     }
 
-    /** Returns a superset of the calls that match {@code filter}. */
+    /** Returns a superset of the calls that match {@code filter}, oldest first. */
     List<LiveCall> findCandidates(Filter filter, Descendants descendants) {
         long[] agentBits = selectKeyBits(filter.getAgentIdsList());
         long[] queueBits = selectKeyBits(filter.getQueuesList());
         long[] interactionBits = selectKeyBits(filter.getInteractionIdsList());
-        List<LiveCall> candidates = new ArrayList<>();
-        callsByKey.long2ObjectEntrySet().fastForEach(entry -> {
-            EncodedCall call = entry.getValue();
-            long callKey = entry.getLongKey();
-            if ((agentBits.length == 0 || call.mayHaveKey(agentBits))
-                    && (queueBits.length == 0 || call.mayHaveKey(queueBits))
-                    && (filter.getCallIdsCount() == 0 || descendants.ofCallIds().contains(CallKeys.toCallId(callKey)))
-                    && (interactionBits.length == 0
-                            || call.mayHaveKey(interactionBits)
-                            || descendants.ofInteractionIds().contains(CallKeys.toCallId(callKey)))) {
-                candidates.add(call.captureCall());
-            }
-        });
-        return candidates;
+        return listCalls(call -> (agentBits.length == 0 || call.mayHaveKey(agentBits))
+                        && (queueBits.length == 0 || call.mayHaveKey(queueBits))
+                        && (filter.getCallIdsCount() == 0
+                                || descendants.ofCallIds().contains(call.getCallId()))
+                        && (interactionBits.length == 0
+                                || call.mayHaveKey(interactionBits)
+                                || descendants.ofInteractionIds().contains(call.getCallId())))
+                .stream()
+                .map(EncodedCall::captureCall)
+                .toList();
     }
 
     /** Syncs each record, because one large sync would delay the write-ahead log. */
     void writeCalls(SegmentFile file) {
         var stored = StoredCalls.newBuilder();
         int recordBytes = 0;
-        for (var entry : callsByKey.long2ObjectEntrySet()) {
-            StoredCalls.Call.Builder call = entry.getValue().toStoredCall();
-            stored.addCalls(call.setKey(entry.getLongKey()));
+        for (EncodedCall liveCall : listCalls(_ -> true)) {
+            StoredCalls.Call.Builder call = liveCall.toStoredCall();
+            stored.addCalls(call);
             recordBytes += call.getState().size();
             if (recordBytes >= RECORD_BYTES) {
                 writeRecord(file, stored);
@@ -107,9 +115,24 @@ final class EncodedCalls {
     void restoreCalls(SegmentFile file) {
         readRecords(file, stored -> {
             for (StoredCalls.Call call : stored.getCallsList()) {
-                callsByKey.put(call.getKey(), new EncodedCall(call));
+                partitions
+                        .get(selectPartition(call.getKey()))
+                        .put(call.getKey(), new EncodedCall(nextRestoredOrder++, call));
             }
         });
+    }
+
+    /** Returns the calls that pass {@code callFilter}, oldest first. */
+    private List<EncodedCall> listCalls(Predicate<EncodedCall> callFilter) {
+        return partitions.stream()
+                .flatMap(partition -> partition.values().stream())
+                .filter(callFilter)
+                .sorted(Comparator.comparingLong(EncodedCall::getCreationOrder))
+                .toList();
+    }
+
+    private static int selectPartition(long callKey) {
+        return Math.floorMod(HashCommon.mix(callKey) >>> Integer.SIZE, Projection.PARTITION_COUNT);
     }
 
     private static void writeRecord(SegmentFile file, StoredCalls.Builder stored) {

@@ -130,7 +130,7 @@ public final class ReplayPlanner {
         if (calls == null) {
             throw discardFirstCheckpoint();
         }
-        return directory.readRecord(firstOffset, 0).content().getCheckpoint().toBuilder()
+        return directory.readRecord(firstOffset, 0).decodeContent().getCheckpoint().toBuilder()
                 .setLiveCalls(calls)
                 .build();
     }

@@ -72,8 +72,9 @@ final class SealedSegment implements Segment {
 
     @Override
     public Function<SegmentFile, ClosedCalls> captureClosedCalls() {
-        return file ->
-                file.readRecord(summary.getClosedCallsPosition()).content().getClosedCalls();
+        return file -> file.readRecord(summary.getClosedCallsPosition())
+                .decodeContent()
+                .getClosedCalls();
     }
 
     @Override
@@ -98,7 +99,7 @@ final class SealedSegment implements Segment {
                 pageNumber <= lastPageNumber;
                 pageNumber++) {
             IndexPage page = file.readRecord(summary.getPagePositions(pageNumber))
-                    .content()
+                    .decodeContent()
                     .getIndexPage();
             for (int index = 0; index < page.getEntriesCount(); index++) {
                 long entry = page.getEntries(index);
@@ -110,6 +111,6 @@ final class SealedSegment implements Segment {
     }
 
     private SegmentRecord readRecord(long position) {
-        return directory.readRecord(firstOffset, position).content();
+        return directory.readRecord(firstOffset, position).decodeContent();
     }
 }

@@ -1,14 +1,15 @@
 package io.callswitch.feed.segment;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.ReleasedEvents;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.feed.proto.SegmentRecord;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -27,7 +28,8 @@ final class SegmentFile implements AutoCloseable {
     private final long firstOffset;
     private long size;
 
-    // Reused by each append.
+    // Reused by each append and read.
+    private byte[] readBuffer = {};
     private byte[] contentBuffer = {};
     private byte[] writeBuffer = {};
 
@@ -40,6 +42,11 @@ final class SegmentFile implements AutoCloseable {
         size = file.getSize();
     }
 
+    /** Returns a view of this open file for another thread, with its own buffers. The caller does not close it. */
+    SegmentFile createReader() {
+        return new SegmentFile(file, firstOffset);
+    }
+
     long getSize() {
         return size;
     }
@@ -48,8 +55,7 @@ final class SegmentFile implements AutoCloseable {
     long appendRecord(SegmentRecord.Builder record) {
         SegmentRecord content = record.build();
         int contentBytes = content.getSerializedSize();
-        contentBuffer = ByteArrays.grow(contentBuffer, contentBytes, 0);
-        Messages.putMessage(ByteBuffer.wrap(contentBuffer), content);
+        Messages.putMessage(ByteBuffer.wrap(reserveContentBuffer(contentBytes)), content);
         int blockStart = unwrittenBytes + HEADER_BYTES;
         writeBuffer = ByteArrays.grow(
                 writeBuffer, blockStart + LZ4.fastCompressor().maxCompressedLength(contentBytes), unwrittenBytes);
@@ -86,7 +92,7 @@ final class SegmentFile implements AutoCloseable {
     SegmentRecord readTrailer() {
         return readRecord(ByteBuffer.wrap(readBytes(size - Long.BYTES, Long.BYTES))
                         .getLong(0))
-                .content();
+                .decodeContent();
     }
 
     /** Returns the size of the record at {@code position}, with its header, and does not verify it. */
@@ -96,23 +102,42 @@ final class SegmentFile implements AutoCloseable {
                         ByteBuffer.wrap(readBytes(position, HEADER_BYTES)).getInt(Integer.BYTES));
     }
 
-    /** Returns the record at {@code position} as it is stored, after verifying its checksum. */
-    byte[] readEncodedRecord(long position) {
-        byte[] encoded = readBytes(position, readRecordSize(position));
-        if (encoded.length == HEADER_BYTES
-                || ByteBuffer.wrap(encoded).getInt(0) != computeChecksum(position, encoded, 0, encoded.length)) {
+    /** Loads the record at {@code position} into {@code readBuffer}, verifies its checksum and returns its size. */
+    int verifyRecord(long position) {
+        long storedBytes = readRecordSize(position);
+        requireRange(position, storedBytes);
+        int recordBytes = (int) storedBytes;
+        readBuffer = ByteArrays.grow(readBuffer, recordBytes, 0);
+        ByteBuffer record = ByteBuffer.wrap(readBuffer, 0, recordBytes);
+        file.read(position, record);
+        if (recordBytes == HEADER_BYTES || record.getInt(0) != computeChecksum(position, readBuffer, 0, recordBytes)) {
             throw new CorruptSegmentException(firstOffset, position);
         }
-        return encoded;
+        return recordBytes;
     }
 
     StoredRecord readRecord(long position) {
-        byte[] encoded = readEncodedRecord(position);
-        byte[] content = new byte[ByteBuffer.wrap(encoded).getInt(2 * Integer.BYTES)];
-        LZ4.safeDecompressor().decompress(encoded, HEADER_BYTES, encoded.length - HEADER_BYTES, content, 0);
+        return readRecord(position, byte[]::new);
+    }
+
+    /** The result is valid only until the next use of this file. */
+    StoredRecord readTransientRecord(long position) {
+        return readRecord(position, this::reserveContentBuffer);
+    }
+
+    private StoredRecord readRecord(long position, IntFunction<byte[]> allocator) {
+        int recordBytes = verifyRecord(position);
+        int contentBytes = ByteBuffer.wrap(readBuffer).getInt(2 * Integer.BYTES);
+        byte[] content = allocator.apply(contentBytes);
+        LZ4.safeDecompressor()
+                .decompress(readBuffer, HEADER_BYTES, recordBytes - HEADER_BYTES, content, 0, contentBytes);
         return new StoredRecord(
-                Messages.parseMessage(SegmentRecord.parser(), UnsafeByteOperations.unsafeWrap(content)),
-                position + encoded.length);
+                new WireMessage(content, 0, contentBytes, SegmentRecord.BLOCK_FIELD_NUMBER), position + recordBytes);
+    }
+
+    private byte[] reserveContentBuffer(int contentBytes) {
+        contentBuffer = ByteArrays.grow(contentBuffer, contentBytes, 0);
+        return contentBuffer;
     }
 
     void truncate(long newSize) {
@@ -136,12 +161,16 @@ final class SegmentFile implements AutoCloseable {
     }
 
     byte[] readBytes(long position, long byteCount) {
-        if (position < 0 || byteCount > Math.min(size - position, Integer.MAX_VALUE)) {
-            throw new CorruptSegmentException(firstOffset, position);
-        }
+        requireRange(position, byteCount);
         byte[] content = new byte[(int) byteCount];
         file.read(position, ByteBuffer.wrap(content));
         return content;
+    }
+
+    private void requireRange(long position, long byteCount) {
+        if (position < 0 || byteCount > Math.min(size - position, Integer.MAX_VALUE)) {
+            throw new CorruptSegmentException(firstOffset, position);
+        }
     }
 
     private int computeChecksum(long position, byte[] array, int start, int byteCount) {
@@ -154,13 +183,27 @@ final class SegmentFile implements AutoCloseable {
         return (int) checksum.getValue();
     }
 
-    record StoredRecord(SegmentRecord content, long endPosition) {
+    record StoredRecord(WireMessage encoded, long endPosition) {
+        /** The result shares the record's memory. */
+        SegmentRecord decodeContent() {
+            return Messages.parseMessage(SegmentRecord.parser(), encoded.toByteString());
+        }
+
         EventBatch toBatch() {
-            EventBlock block = content.getBlock();
-            return new EventBatch(
-                    block.getFirstOffset(),
-                    block.getEventCount(),
-                    block.getRunsCount() == 0 ? block.getEvents().toByteArray() : ReleasedEvents.decodeBlock(block));
+            WireMessage block = encoded.getMessage(SegmentRecord.BLOCK_FIELD_NUMBER, EventBlock.RUNS_FIELD_NUMBER);
+            long firstOffset = block.getLong(EventBlock.FIRST_OFFSET_FIELD_NUMBER);
+            int eventCount = (int) block.getLong(EventBlock.EVENT_COUNT_FIELD_NUMBER);
+            return block.hasField(EventBlock.RUNS_FIELD_NUMBER)
+                    ? new EventBatch(
+                            firstOffset,
+                            eventCount,
+                            ReleasedEvents.decodeBlock(decodeContent().getBlock()))
+                    : new EventBatch(
+                            firstOffset,
+                            eventCount,
+                            block.getArray(),
+                            block.getContentOffset(EventBlock.EVENTS_FIELD_NUMBER),
+                            block.getEndOffset(EventBlock.EVENTS_FIELD_NUMBER));
         }
     }
 }

@@ -220,7 +220,7 @@ public final class SegmentLog {
             if (lastOffset + 1 >= getFirstOffset()) {
                 firstOffset = run.findSegment(lastOffset + 1).getFirstOffset();
                 lineage = Lineage.restoreLineage(
-                        directory.readRecord(firstOffset, 0).content().getCheckpoint());
+                        directory.readRecord(firstOffset, 0).decodeContent().getCheckpoint());
                 keptEvents = lastOffset < firstOffset
                         ? keptEvents
                         : List.of(readEvents(firstOffset - 1, lastOffset, Integer.MAX_VALUE));

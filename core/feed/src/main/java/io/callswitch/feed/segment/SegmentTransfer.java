@@ -55,13 +55,13 @@ record SegmentTransfer(SegmentDirectory directory) {
     SealedSegment verifyFiles(long firstOffset) {
         try (var file = new SegmentFile(directory.openTemporaryFile(SEGMENT_NAME), firstOffset)) {
             for (long position = 0; position < file.getSize() - Long.BYTES; ) {
-                position += file.readEncodedRecord(position).length;
+                position += file.verifyRecord(position);
             }
             SegmentSummary summary = file.readTrailer().getSummary();
             // The checksum covers the first offset, so it also proves that the checkpoint follows this segment.
             try (var next =
                     new SegmentFile(directory.openTemporaryFile(CHECKPOINT_NAME), summary.getLastOffset() + 1)) {
-                var _ = next.readEncodedRecord(0);
+                var _ = next.verifyRecord(0);
             }
             return new SealedSegment(directory, firstOffset, file.getSize(), summary);
         } catch (CorruptSegmentException _) {

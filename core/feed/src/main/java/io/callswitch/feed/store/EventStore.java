@@ -34,7 +34,7 @@ public final class EventStore {
     private static final int MAX_QUEUED_TASKS = 1024;
 
     /** Waking the worker costs more than writing a block, so each write takes several. */
-    private static final int BLOCKS_PER_WRITE = 8;
+    private static final int BLOCKS_PER_WRITE = 32;
 
     /** Few written events stay cached: they would outlive young collections, and reading them again is cheap. */
     private static final int CACHE_TO_WRITTEN_RATIO = 32;

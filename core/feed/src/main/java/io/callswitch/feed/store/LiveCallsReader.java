@@ -17,19 +17,25 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes live calls from the stored events, on a worker of its own, for queries and for checkpoints. Until its
+ * Computes live calls from the stored events, on workers of its own, for queries and for checkpoints. Until its
  * first query, a replica that serves snapshots follows the feed only at low rates, and any other replica not at all.
  */
 final class LiveCallsReader {
     private static final long TICK_MICROS = 500_000;
     private static final int MAX_WAITING_QUERIES = 1024;
     private static final int BLOCKS_PER_STEP = 16;
+    private static final int BLOCKS_PER_PARALLEL_STEP = 4096;
+
+    /** A rate over a shorter time would often be low at the peak too, because events are written in bursts. */
+    private static final long UNQUERIED_TICK_MICROS = 2_000_000;
 
     /** Up to 10,000 events/s, following the feed costs a few percent of a core. See journal/event-store.md. */
-    private static final long MAX_UNQUERIED_EVENTS_PER_TICK = 5_000;
+    private static final long MAX_UNQUERIED_EVENTS_PER_TICK = 20_000;
 
     /** A replay that nothing waits for uses at most a third of a core, so that it does not delay delivery. */
     private static final int PAUSE_TO_STEP_RATIO = 2;
@@ -41,9 +47,13 @@ final class LiveCallsReader {
     private final Scheduler scheduler;
     private final Disk disk;
     private final Worker worker;
+
+    /** One for each partition. They run only a replay for which something waits. */
+    private final List<Worker> partitionWorkers;
+
     private final boolean servesSnapshots;
 
-    /** Only tasks on the worker use this. */
+    /** Only tasks on the workers use this. */
     private final Projection projection = new Projection();
 
     private List<Query> waitingQueries = new ArrayList<>();
@@ -53,6 +63,7 @@ final class LiveCallsReader {
 
     private boolean queried;
     private boolean running;
+    private boolean answeringQueries;
     private boolean checkpointRanLast;
     private long checkpointCount;
     private long previousTickOffset;
@@ -63,7 +74,10 @@ final class LiveCallsReader {
         scheduler = environment.scheduler();
         disk = environment.disk();
         worker = scheduler.createWorker("live-calls");
-        scheduler.scheduleRepeating(TICK_MICROS, this::followFeed);
+        partitionWorkers = Stream.generate(() -> scheduler.createWorker("live-calls"))
+                .limit(Projection.PARTITION_COUNT)
+                .toList();
+        scheduler.scheduleRepeating(UNQUERIED_TICK_MICROS, this::followFeedIfRateLow);
         var metrics = environment.metrics();
         metrics.registerCounter("feed_checkpoints", "Checkpoints of the live calls.", () -> checkpointCount);
         metrics.registerGauge(
@@ -76,7 +90,10 @@ final class LiveCallsReader {
                     ErrorCode.OVERLOADED, MAX_WAITING_QUERIES + " reads are waiting for the live calls"));
             return;
         }
-        queried = true;
+        if (!queried) {
+            queried = true;
+            scheduler.scheduleRepeating(TICK_MICROS, this::followFeed);
+        }
         waitingQueries.add(new Query(filter, callback));
         startNextReplay();
     }
@@ -94,15 +111,19 @@ final class LiveCallsReader {
     }
 
     private void followFeed() {
+        if (!running && (position == null ? 0 : position.offset()) < store.getWrittenOffset()) {
+            startQueries();
+        }
+    }
+
+    private void followFeedIfRateLow() {
         boolean rateLow = store.getWrittenOffset() - previousTickOffset <= MAX_UNQUERIED_EVENTS_PER_TICK;
         previousTickOffset = store.getWrittenOffset();
-        if (running) {
+        if (running || queried) {
             return;
         }
-        if (queried || (servesSnapshots && rateLow)) {
-            if ((position == null ? 0 : position.offset()) < store.getWrittenOffset()) {
-                startQueries();
-            }
+        if (servesSnapshots && rateLow) {
+            followFeed();
         } else if (!servesSnapshots && position != null) {
             position = null;
             worker.execute(projection::clearCalls, () -> {});
@@ -134,6 +155,7 @@ final class LiveCallsReader {
         checkpointRanLast = false;
         Replay.Position current = position;
         List<Query> queries = waitingQueries;
+        answeringQueries = !queries.isEmpty();
         waitingQueries = new ArrayList<>();
         store.read(log -> planQueries(log, current, queries), result -> {
             switch (result) {
@@ -162,29 +184,58 @@ final class LiveCallsReader {
     }
 
     private void runReplay(Replay replay, Runnable onSuccess, Runnable onDamage) {
+        runStep(new ReplayJob(replay, onSuccess, onDamage), () -> projection.runReplay(replay, BLOCKS_PER_STEP));
+    }
+
+    private void runParallelStep(ReplayJob job) {
+        List<Projection.StepResult> results = new ArrayList<>();
+        for (int partition = 0; partition < partitionWorkers.size(); partition++) {
+            int partitionMask = 1 << partition;
+            partitionWorkers
+                    .get(partition)
+                    .submit(
+                            () -> projection.applyBlocks(job.replay(), BLOCKS_PER_PARALLEL_STEP, partitionMask),
+                            result -> {
+                                results.add(result);
+                                if (results.size() == partitionWorkers.size()) {
+                                    runStep(job, () -> projection.finishStep(job.replay(), results));
+                                }
+                            });
+        }
+    }
+
+    /** Runs {@code task} on the worker, and then the rest of {@code job}. */
+    private void runStep(ReplayJob job, Supplier<Optional<Projection.Damage>> task) {
         long startMicros = scheduler.getMonotonicMicros();
-        worker.submit(() -> new Step(projection.runReplay(replay, BLOCKS_PER_STEP), projection.isReplaying()), step -> {
+        worker.submit(() -> new Step(task.get(), projection.isReplaying()), step -> {
             if (step.damage().isPresent()) {
                 position = null;
                 store.update(
                         log -> log.getPlanner()
-                                .handleDamage(replay, step.damage().get()),
-                        onDamage);
-            } else if (step.unfinished()) {
-                boolean paced =
-                        (checkpointRanLast || !queried) && waitingQueries.isEmpty() && !store.isDeletionOverdue();
+                                .handleDamage(job.replay(), step.damage().get()),
+                        job.onDamage());
+            } else if (!step.unfinished()) {
+                position = job.replay().getEnd();
+                job.onSuccess().run();
+            } else if (isReplayAwaited()) {
+                runParallelStep(job);
+            } else {
                 long pauseMicros =
                         Math.min(PAUSE_TO_STEP_RATIO * (scheduler.getMonotonicMicros() - startMicros), TICK_MICROS);
-                scheduler.schedule(paced ? pauseMicros : 0, () -> runReplay(replay, onSuccess, onDamage));
-            } else {
-                position = replay.getEnd();
-                onSuccess.run();
+                boolean paced = checkpointRanLast || !queried;
+                scheduler.schedule(
+                        paced ? pauseMicros : 0, () -> runReplay(job.replay(), job.onSuccess(), job.onDamage()));
             }
         });
     }
 
+    private boolean isReplayAwaited() {
+        return answeringQueries || !waitingQueries.isEmpty() || store.isDeletionOverdue();
+    }
+
     private void finishReplay() {
         running = false;
+        answeringQueries = false;
         startNextReplay();
     }
 
@@ -199,6 +250,8 @@ final class LiveCallsReader {
                 .toList();
         return new QueryPlan(log.getPlanner().planReplay(current, log.getLastOffset()), descendants);
     }
+
+    private record ReplayJob(Replay replay, Runnable onSuccess, Runnable onDamage) {}
 
     private record Step(Optional<Projection.Damage> damage, boolean unfinished) {}
 

@@ -31,6 +31,7 @@ class EncodedCallsTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private final EncodedCalls actual = new EncodedCalls();
     private final LiveCalls expected = new LiveCalls();
+    private long lastOffset;
 
     @Test
     void keepsEverySnapshotEqualToEagerlyAppliedEventsWhileLaterOnesArrive() {
@@ -87,7 +88,10 @@ class EncodedCallsTest {
             if (event.getType() == EventType.CALL_ENDED) {
                 actual.removeCall(CallKeys.toCallKey(event.getCallId()));
             } else {
-                actual.applyEvents(new EventBatch(1, List.of(event.toByteString())), Long2LongMaps.EMPTY_MAP);
+                actual.applyEvents(
+                        new EventBatch(++lastOffset, List.of(event.toByteString())),
+                        Long2LongMaps.EMPTY_MAP,
+                        Projection.ALL_PARTITIONS);
             }
         }
     }

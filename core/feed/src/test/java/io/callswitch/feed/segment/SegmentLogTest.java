@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.LiveCall;
+import io.callswitch.calls.LiveCalls;
 import io.callswitch.feed.CallScript;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
@@ -324,6 +325,29 @@ class SegmentLogTest {
             assertThat(findAllCalls(loaded)).isEqualTo(findAllCalls(follower));
             assertLiveCalls(loaded);
         }
+        assertThat(listCheckpointFiles()).isNotEmpty();
+    }
+
+    @Test
+    void listsTheCallsOldestFirstAfterItsPartitionsWereReplayedSeparately() {
+        script.runRandomActions(simulation.getRandom(), 1000);
+        SegmentLog log = appendScript(openLog());
+        expireEvents(log, 0);
+        script.runRandomActions(simulation.getRandom(), 300);
+        Replay replay = appendScript(log).getPlanner().planReplay(null, log.getLastOffset());
+        var projection = new Projection();
+
+        assertThat(projection.runReplay(replay, 1)).isEmpty();
+        do {
+            List<Projection.StepResult> results = IntStream.range(0, Projection.PARTITION_COUNT)
+                    .mapToObj(partition -> projection.applyBlocks(replay, 7, 1 << partition))
+                    .toList();
+            assertThat(projection.finishStep(replay, results)).isEmpty();
+        } while (projection.isReplaying());
+
+        var expected = new LiveCalls();
+        script.getEvents().stream().map(CallScript::parseEvent).forEach(expected::applyEvent);
+        assertThat(findAllCalls(projection)).isEqualTo(expected.copyCalls());
         assertThat(listCheckpointFiles()).isNotEmpty();
     }
 
