@@ -8,7 +8,10 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.replication.message.Append;
+import io.callswitch.replication.message.MessageReader;
 import io.callswitch.replication.proto.PeerBatch;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -131,9 +134,7 @@ class ControllerTest {
                 .addInterceptor(envelope -> !(envelope.receiverId().equals("switch-4")
                         && cluster.controllers.get(1).getNodes().size() == 3
                         && envelope.message() instanceof PeerBatch batch
-                        && batch.getMessagesList().stream()
-                                .anyMatch(
-                                        message -> message.getGroupId() == Groups.CONTROLLER && message.hasAppend())));
+                        && hasControllerAppend(batch)));
 
         assertSuccess(callback -> cluster.getAdmin(4).removeNode("switch-4", callback));
 
@@ -209,5 +210,16 @@ class ControllerTest {
                         .problem()
                         .code())
                 .isEqualTo(expected);
+    }
+
+    private static boolean hasControllerAppend(PeerBatch batch) {
+        ByteBuffer messages = batch.getMessages().asReadOnlyByteBuffer();
+        while (messages.hasRemaining()) {
+            if (new MessageReader().readMessage(messages) instanceof Append append
+                    && append.getGroupId() == Groups.CONTROLLER) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -1,31 +1,19 @@
 package io.callswitch.replication;
 
 import io.callswitch.replication.health.LocalHealth;
-import io.callswitch.replication.pacing.ImmediatePacing;
-import io.callswitch.replication.pacing.RoundPacing;
 import io.callswitch.replication.raft.GroupContext;
-import io.callswitch.replication.raft.Pacing;
 import io.callswitch.replication.raft.Policies;
 import io.callswitch.replication.raft.Relaying;
 import io.callswitch.replication.relay.TreeRelaying;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.storage.Storage;
 
-/** The pacing, relaying and health rules that one node's replicas use. */
+/** The relaying and health rules that one node's replicas use. */
 final class NodePolicies implements Policies {
-    private final Storage storage;
-    private final RoundPacing roundPacing;
     private final LocalHealth health;
 
     NodePolicies(Scheduler scheduler, Storage storage, ReplicationSettings settings) {
-        this.storage = storage;
-        this.roundPacing = new RoundPacing(scheduler, storage);
         this.health = new LocalHealth(scheduler, storage, settings.timing().diskStallMicros());
-    }
-
-    @Override
-    public Pacing createPacing(StateMachine stateMachine) {
-        return stateMachine.needsImmediateCommits() ? new ImmediatePacing(storage) : roundPacing;
     }
 
     @Override

@@ -38,7 +38,8 @@ final class Invariants implements MessageInterceptor {
     @Override
     public boolean shouldDeliver(Envelope envelope) {
         var batch = (PeerBatch) envelope.message();
-        for (GroupMessage message : batch.getMessagesList()) {
+        for (SentMessage sent : SentMessage.readMessages(envelope)) {
+            GroupMessage message = sent.parseBody();
             var reply = message.getVoteReply();
             if (reply.getGranted() && !reply.getPreVote()) {
                 checkUnique(

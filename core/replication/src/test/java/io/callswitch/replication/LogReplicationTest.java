@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.replication.message.Append;
+import io.callswitch.replication.message.AppendReply;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +26,11 @@ class LogReplicationTest {
         // No entry is committed until b has received both, whatever the message delays are.
         VOTERS.forEach(id -> scenario.getMachine(id).getDisk().setStalled(true));
         long committedIndex = scenario.proposeEntry("a");
-        scenario.dropMessages((envelope, message) ->
-                envelope.receiverId().equals("b") && message.getAppend().getCommitIndex() >= committedIndex);
-        scenario.dropMessages((_, message) -> message.getAppendReply().getIndex() > committedIndex);
+        scenario.dropMessages((envelope, message) -> envelope.receiverId().equals("b")
+                && message.view() instanceof Append append
+                && append.getCommitIndex() >= committedIndex);
+        scenario.dropMessages(
+                (_, message) -> message.view() instanceof AppendReply reply && reply.getIndex() > committedIndex);
         scenario.waitUntil(() -> scenario.getStore("b").getLastIndex() == committedIndex);
         scenario.waitUntil(() -> scenario.cluster.getNode("b").storage().getSyncDelayMicros() > 0);
         long uncommittedIndex = scenario.proposeEntry("a");
@@ -77,7 +81,8 @@ class LogReplicationTest {
     @Test
     void servesNoReadBeforeCommittingInItsTerm() {
         long index = scenario.commitEntries(1);
-        var filter = scenario.dropMessages((_, message) -> message.getAppend().getEntriesCount() > 0);
+        var filter =
+                scenario.dropMessages((_, message) -> !message.parseEntries().isEmpty());
         scenario.getMachine("a").crash();
         scenario.simulation.runFor(500_000);
         String leaderId = scenario.getReplication("d").getLeaderId(GROUP);
@@ -100,9 +105,9 @@ class LogReplicationTest {
         long index = scenario.proposeEntry("a");
         IntStream.range(0, 20).forEach(_ -> scenario.proposeEntry("a"));
         scenario.dropMessages((envelope, message) ->
-                message.hasVoteRequest() && !envelope.senderId().equals("a"));
-        scenario.dropMessages((_, message) ->
-                message.getAppend().getEntriesList().stream().anyMatch(entry -> entry.getTerm() > term));
+                message.parseBody().hasVoteRequest() && !envelope.senderId().equals("a"));
+        scenario.dropMessages(
+                (_, message) -> message.parseEntries().stream().anyMatch(entry -> entry.getTerm() > term));
         scenario.simulation.runFor(SECOND);
 
         scenario.network.heal();

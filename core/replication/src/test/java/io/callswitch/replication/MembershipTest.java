@@ -31,7 +31,7 @@ class MembershipTest {
     @Test
     void triesAnotherSuccessorWhenTransferTimesOut() {
         scenario.dropMessages((envelope, message) ->
-                message.hasTimeoutNow() && envelope.receiverId().equals("b"));
+                message.parseBody().hasTimeoutNow() && envelope.receiverId().equals("b"));
         scenario.getLog("a").setDesiredMembers(List.of("b", "c", "d"), List.of());
         scenario.waitUntil(() -> scenario.getLog("a") == null);
 
@@ -75,7 +75,7 @@ class MembershipTest {
     @Test
     void dropsRemovedReplicaWhoseLeaderWasElectedAgain() {
         scenario.simulation.runFor(SECOND);
-        var filter = scenario.dropMessages((_, message) -> message.hasRemoval());
+        var filter = scenario.dropMessages((_, message) -> message.parseBody().hasRemoval());
         scenario.getLog("a").setDesiredMembers(VOTERS, List.of());
         scenario.simulation.runFor(SECOND);
         MessageInterceptor loss = envelope -> !envelope.receiverId().equals("d");
@@ -109,7 +109,7 @@ class MembershipTest {
     @Test
     void ignoresDelayedRemovalAfterRejoining() {
         List<Envelope> removals = new ArrayList<>();
-        scenario.dropMessages((envelope, message) -> message.hasRemoval() && !removals.add(envelope));
+        scenario.dropMessages((envelope, message) -> message.parseBody().hasRemoval() && !removals.add(envelope));
         scenario.getLog("a").setDesiredMembers(List.of("a", "b", "d"), List.of());
         scenario.waitUntil(() -> scenario.getLog("c") == null);
         scenario.getLog("a").setDesiredMembers(VOTERS, List.of("d"));

@@ -4,7 +4,6 @@ import static io.callswitch.replication.Scenario.SECOND;
 import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.replication.proto.PeerBatch;
 import io.callswitch.testkit.Envelope;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +90,6 @@ class MessageCostTest {
     }
 
     private static int getGroupMessageCount(Envelope envelope) {
-        return ((PeerBatch) envelope.message()).getMessagesCount();
+        return SentMessage.readMessages(envelope).size();
     }
 }

@@ -5,7 +5,7 @@ import static io.callswitch.replication.Scenario.SECOND;
 import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.replication.proto.PeerBatch;
+import io.callswitch.replication.message.AppendReply;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -78,9 +78,9 @@ class RelayTest extends RelayFixture {
     @Test
     void relayBecomesIdleAfterItsLearnerIsRemoved() {
         // The relays never learn that their last entries arrived, or that the learners have left.
-        scenario.dropMessages((_, message) -> message.hasRelayCancel());
+        scenario.dropMessages((_, message) -> message.parseBody().hasRelayCancel());
         scenario.dropMessages((envelope, message) ->
-                message.hasAppendReply() && !envelope.receiverId().equals("a"));
+                message.view() instanceof AppendReply && !envelope.receiverId().equals("a"));
         proposeEntries(1);
         scenario.getLog("a").setDesiredMembers(VOTERS, List.of());
         proposeEntries(100);
@@ -108,10 +108,9 @@ class RelayTest extends RelayFixture {
         scenario.network.addInterceptor(envelope -> {
             counts.merge(
                     envelope.senderId(),
-                    ((PeerBatch) envelope.message())
-                            .getMessagesList().stream()
-                                    .mapToInt(message -> message.getAppend().getEntriesCount())
-                                    .sum(),
+                    SentMessage.readMessages(envelope).stream()
+                            .mapToInt(message -> message.parseEntries().size())
+                            .sum(),
                     Integer::sum);
             return true;
         });

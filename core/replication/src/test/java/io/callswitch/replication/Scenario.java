@@ -2,7 +2,6 @@ package io.callswitch.replication;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.replication.ReplicatedLog.MemberStatus;
-import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.PeerBatch;
 import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.StorageSettings;
@@ -146,14 +145,14 @@ final class Scenario {
     }
 
     /** Drops the matching group messages, and delivers the rest of their batches. */
-    MessageInterceptor dropMessages(BiPredicate<Envelope, GroupMessage> filter) {
+    MessageInterceptor dropMessages(BiPredicate<Envelope, SentMessage> filter) {
         MessageInterceptor interceptor = envelope -> {
             var batch = (PeerBatch) envelope.message();
             PeerBatch rest = batch.toBuilder()
-                    .clearMessages()
-                    .addAllMessages(batch.getMessagesList().stream()
+                    .setMessages(ByteString.copyFrom(SentMessage.readMessages(envelope).stream()
                             .filter(message -> !filter.test(envelope, message))
-                            .toList())
+                            .map(SentMessage::bytes)
+                            .toList()))
                     .build();
             if (rest.equals(envelope.message())) {
                 return true;

@@ -13,9 +13,8 @@ public interface Disk {
     /** Opens a file for reading and writing, and creates it if it is missing. */
     DiskFile openFile(String path);
 
-    /** Like {@link #openFile}, but faster for a caller that syncs after every write. */
-    default DiskFile openSynchronousFile(String path) {
-        return openFile(path);
+    default SequentialFile openSequentialFile(String path) {
+        return SequentialFile.wrapFile(openFile(path));
     }
 
     boolean exists(String path);

@@ -27,6 +27,17 @@ record BatchHeader(long batchNumber, long syncedBatchNumber, int entryBytes, int
         return header.entryBytes < 0 || header.metadataBytes < 0 ? null : header;
     }
 
+    /** Returns the header for {@code batch}, which ends with its metadata. The previous batch, if any, is synced. */
+    static BatchHeader describeBatch(ByteBuffer batch, long batchNumber, int metadataBytes) {
+        int bodyBytes = batch.limit() - BYTES;
+        return new BatchHeader(
+                batchNumber,
+                Math.max(0, batchNumber - 1),
+                bodyBytes - metadataBytes,
+                metadataBytes,
+                DiskIo.computeChecksum(batch, BYTES, bodyBytes));
+    }
+
     /** Writes this header at the start of {@code batch}. */
     void encode(ByteBuffer batch, long location, long storageId) {
         batch.slice(0, BYTES)

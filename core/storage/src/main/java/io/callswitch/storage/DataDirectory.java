@@ -48,8 +48,8 @@ final class DataDirectory {
         disk.createDirectory(WAL);
         disk.createDirectory(SNAPSHOTS);
         long location = Locations.createLocation(FIRST_SEGMENT_NUMBER, 0);
-        ByteBuffer batch =
-                new BatchBuffer().encodeBatch(ByteBuffer.allocate(BatchHeader.BYTES), storageId, location, 0, 0);
+        ByteBuffer batch = ByteBuffer.allocate(BatchHeader.BYTES);
+        BatchHeader.describeBatch(batch, 0, 0).encode(batch, location, storageId);
         DiskIo.writeFile(disk, getSegmentPath(FIRST_SEGMENT_NUMBER), List.of(batch));
         disk.syncDirectory(WAL);
         disk.syncDirectory("");

@@ -42,7 +42,7 @@ final class DiskIo {
 
     static int computeChecksum(ByteBuffer buffer, int offset, int length) {
         var checksum = new CRC32C();
-        checksum.update(buffer.slice(offset, length));
+        checksum.update(buffer.array(), buffer.arrayOffset() + offset, length);
         return (int) checksum.getValue();
     }
 }

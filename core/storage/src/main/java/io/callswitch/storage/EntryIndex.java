@@ -1,23 +1,22 @@
 package io.callswitch.storage;
 
-import io.callswitch.storage.proto.LogEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One group's entries after its snapshot, in 16 bytes each: a location, a size and the cached entry, if any. */
+/** One group's entries after its snapshot, in 16 bytes each: a location and a size. */
 final class EntryIndex {
     private static final int MIN_GROWTH_SLOTS = 8;
+    private static final int LONGS_PER_SLOT = 2;
 
     private final int groupId;
     private final SegmentSet segments;
-    private final EntryCache cache;
 
     // Plain arrays and fields, because every list would add a cache miss to each append.
-    private long[] locations = new long[0];
-    private int[] recordSizes = new int[0];
-    private @Nullable LogEntry[] cachedEntries = new LogEntry[0];
+    private long[] slots = new long[0];
     private int entryCount;
     private long lastRunFirstIndex;
     private long lastTerm;
@@ -29,13 +28,11 @@ final class EntryIndex {
     private long baseIndex;
     private long totalBytes;
 
-    /** Only configuration entries are cached through this index. */
-    private long evictedIndex;
+    private final NavigableMap<Long, EntryRecord> pinnedRecords = new TreeMap<>();
 
-    EntryIndex(int groupId, SegmentSet segments, EntryCache cache) {
+    EntryIndex(int groupId, SegmentSet segments) {
         this.groupId = groupId;
         this.segments = segments;
-        this.cache = cache;
     }
 
     int getGroupId() {
@@ -60,44 +57,28 @@ final class EntryIndex {
     }
 
     long getLocation(long index) {
-        return locations[getSlot(index)];
+        return slots[LONGS_PER_SLOT * getSlot(index)];
     }
 
     EntryPointer getPointer(long index) {
-        return new EntryPointer(this, index, getLocation(index), recordSizes[getSlot(index)]);
+        return new EntryPointer(this, index, getLocation(index), getRecordBytes(index));
+    }
+
+    /** Keeps {@code entry} in memory until it is removed. */
+    void pinRecord(EntryRecord entry) {
+        pinnedRecords.put(entry.getIndex(), entry);
     }
 
     @Nullable
-    LogEntry getCachedEntry(long index) {
-        return contains(index) ? cachedEntries[getSlot(index)] : null;
+    EntryRecord findPinnedRecord(long index) {
+        return pinnedRecords.get(index);
     }
 
-    /** Evicts the entries through {@code index}, up to the first unsynced one, and returns whether it passed any. */
-    boolean evictThrough(long index, long syncedLocation) {
-        long previousIndex = evictedIndex;
-        while (evictedIndex < Math.min(index, getLastIndex()) && getLocation(evictedIndex + 1) < syncedLocation) {
-            evictedIndex++;
-            int slot = getSlot(evictedIndex);
-            if (isEvictable(cachedEntries[slot])) {
-                setCachedEntry(slot, null);
-            }
-        }
-        return evictedIndex > previousIndex;
-    }
-
-    boolean evictOlderHalf(long syncedLocation) {
-        return evictThrough(Math.ceilDiv(evictedIndex + getLastIndex(), 2), syncedLocation);
-    }
-
-    void addEntry(long term, long location, int recordBytes, @Nullable LogEntry entry) {
-        if (entryCount == locations.length) {
+    void addEntry(long term, long location, int recordBytes) {
+        if (LONGS_PER_SLOT * entryCount == slots.length) {
             setCapacity(entryCount + entryCount / 2 + MIN_GROWTH_SLOTS);
         }
-        int slot = entryCount++;
-        locations[slot] = location;
-        recordSizes[slot] = recordBytes;
-        setCachedEntry(slot, entry);
-        addLiveBytes(location, recordBytes);
+        setSlot(entryCount++, location, recordBytes);
         if (term != lastTerm) {
             runFirstIndexes.add(getLastIndex());
             runTerms.add(term);
@@ -105,16 +86,9 @@ final class EntryIndex {
         }
     }
 
-    void relocateEntry(long index, long location, LogEntry entry) {
-        int slot = getSlot(index);
-        int recordBytes = EntryRecord.computeRecordBytes(entry);
-        setCachedEntry(slot, null);
-        addLiveBytes(locations[slot], -recordSizes[slot]);
-        locations[slot] = location;
-        recordSizes[slot] = recordBytes;
-        addLiveBytes(location, recordBytes);
-        setCachedEntry(slot, entry);
-        evictedIndex = Math.min(evictedIndex, index - 1);
+    void relocateEntry(long index, long location, int recordBytes) {
+        addLiveBytes(getLocation(index), -getRecordBytes(index));
+        setSlot(getSlot(index), location, recordBytes);
     }
 
     void removeAfter(long index) {
@@ -123,7 +97,7 @@ final class EntryIndex {
         runTerms.size(runCount);
         updateLastRun();
         removeSlots(getSlot(index) + 1, entryCount);
-        evictedIndex = Math.min(evictedIndex, index);
+        pinnedRecords.tailMap(index, false).clear();
     }
 
     void removeThrough(long index) {
@@ -132,14 +106,13 @@ final class EntryIndex {
         runTerms.removeElements(0, run);
         removeSlots(0, getSlot(index) + 1);
         baseIndex = index;
-        evictedIndex = Math.max(evictedIndex, index);
+        pinnedRecords.headMap(index, true).clear();
     }
 
     /** Removes all entries, and continues after the entry with {@code index} and {@code term}. */
     void reset(long index, long term) {
         removeAfter(baseIndex);
         baseIndex = index;
-        evictedIndex = index;
         runFirstIndexes.set(0, index);
         runTerms.set(0, term);
         updateLastRun();
@@ -149,30 +122,28 @@ final class EntryIndex {
     boolean collectPointers(long segmentNumber, Collection<EntryPointer> target) {
         int previousSize = target.size();
         for (int slot = 0; slot < entryCount; slot++) {
-            if (Locations.getSegmentNumber(locations[slot]) == segmentNumber) {
+            if (Locations.getSegmentNumber(slots[LONGS_PER_SLOT * slot]) == segmentNumber) {
                 target.add(getPointer(baseIndex + 1 + slot));
             }
         }
         return target.size() > previousSize;
     }
 
+    /** Keeps the capacity that was in use, which a busy group fills again before its next snapshot. */
     private void removeSlots(int fromSlot, int toSlot) {
-        for (int slot = fromSlot; slot < toSlot; slot++) {
-            setCachedEntry(slot, null);
-            addLiveBytes(locations[slot], -recordSizes[slot]);
+        for (long index = baseIndex + 1 + fromSlot; index <= baseIndex + toSlot; index++) {
+            addLiveBytes(getLocation(index), -getRecordBytes(index));
         }
         int tailCount = entryCount - toSlot;
-        System.arraycopy(locations, toSlot, locations, fromSlot, tailCount);
-        System.arraycopy(recordSizes, toSlot, recordSizes, fromSlot, tailCount);
-        System.arraycopy(cachedEntries, toSlot, cachedEntries, fromSlot, tailCount);
+        System.arraycopy(slots, LONGS_PER_SLOT * toSlot, slots, LONGS_PER_SLOT * fromSlot, LONGS_PER_SLOT * tailCount);
+        if (slots.length / LONGS_PER_SLOT > 2 * entryCount) {
+            setCapacity(entryCount);
+        }
         entryCount = fromSlot + tailCount;
-        setCapacity(entryCount);
     }
 
     private void setCapacity(int slotCount) {
-        locations = Arrays.copyOf(locations, slotCount);
-        recordSizes = Arrays.copyOf(recordSizes, slotCount);
-        cachedEntries = Arrays.copyOf(cachedEntries, slotCount);
+        slots = Arrays.copyOf(slots, LONGS_PER_SLOT * slotCount);
     }
 
     private void updateLastRun() {
@@ -180,18 +151,14 @@ final class EntryIndex {
         lastTerm = runTerms.topLong();
     }
 
-    private void setCachedEntry(int slot, @Nullable LogEntry entry) {
-        if (isEvictable(cachedEntries[slot])) {
-            cache.removeEntry(recordSizes[slot]);
-        }
-        cachedEntries[slot] = entry;
-        if (isEvictable(entry)) {
-            cache.addEntry(recordSizes[slot]);
-        }
+    private void setSlot(int slot, long location, int recordBytes) {
+        slots[LONGS_PER_SLOT * slot] = location;
+        slots[LONGS_PER_SLOT * slot + 1] = recordBytes;
+        addLiveBytes(location, recordBytes);
     }
 
-    private static boolean isEvictable(@Nullable LogEntry entry) {
-        return entry != null && !entry.hasConfiguration();
+    private int getRecordBytes(long index) {
+        return (int) slots[LONGS_PER_SLOT * getSlot(index) + 1];
     }
 
     private void addLiveBytes(long location, int deltaBytes) {

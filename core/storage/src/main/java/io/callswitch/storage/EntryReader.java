@@ -1,6 +1,7 @@
 package io.callswitch.storage;
 
 import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Worker;
 import io.callswitch.storage.proto.LogEntry;
 import java.nio.ByteBuffer;
@@ -33,7 +34,7 @@ final class EntryReader {
 
     private List<LogEntry> readRecords(List<EntryPointer> pointers) {
         List<LogEntry> entries = new ArrayList<>(pointers.size());
-        try (var segmentFile = new SegmentFile(disk)) {
+        try (var segmentFile = new SegmentFile<>(disk, disk::openFile, DiskFile::close)) {
             while (entries.size() < pointers.size()) {
                 List<EntryPointer> span = selectSpan(pointers.subList(entries.size(), pointers.size()));
                 long start = span.getFirst().location();
@@ -62,7 +63,7 @@ final class EntryReader {
     private static LogEntry parseEntry(EntryPointer pointer, ByteBuffer bytes) {
         EntryRecord entryRecord = EntryRecord.decode(bytes);
         int groupId = pointer.owner().getGroupId();
-        if (entryRecord.groupId() != groupId || entryRecord.index() != pointer.index()) {
+        if (entryRecord.getGroupId() != groupId || entryRecord.getIndex() != pointer.index()) {
             throw new CorruptionException("the record at %s is not entry %d of group %d"
                     .formatted(Locations.formatLocation(pointer.location()), pointer.index(), groupId));
         }

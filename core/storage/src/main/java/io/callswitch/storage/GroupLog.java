@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupLog implements GroupStore {
     private final Services services;
     private final WalWriter writer;
+    private final WalTail tail;
     private final EntryIndex entries;
     private ByteString hardState = ByteString.EMPTY;
     private SnapshotMetadata snapshot = SnapshotMetadata.getDefaultInstance();
@@ -27,6 +28,7 @@ final class GroupLog implements GroupStore {
         this.services = services;
         this.entries = entries;
         writer = services.writer();
+        tail = writer.getTail();
     }
 
     @Override
@@ -62,10 +64,29 @@ final class GroupLog implements GroupStore {
 
     @Override
     public void appendEntry(LogEntry entry) {
+        appendRecord(EntryRecord.encode(getGroupId(), getLastIndex() + 1, entry));
+    }
+
+    @Override
+    public int appendPayload(long term, ByteString payload) {
         writer.requestRoundBatch();
-        long index = getLastIndex() + 1;
-        long location = writer.addEntry(getGroupId(), index, entry);
-        entries.addEntry(entry.getTerm(), location, EntryRecord.computeRecordBytes(entry), entry);
+        long location = tail.getEndLocation();
+        int recordBytes = EntryRecord.computeRecordBytes(term, payload);
+        EntryRecord.encodePayload(tail.reserveBytes(recordBytes), getGroupId(), getLastIndex() + 1, term, payload);
+        entries.addEntry(term, location, recordBytes);
+        return recordBytes;
+    }
+
+    @Override
+    public void appendRecord(EntryRecord entry) {
+        if (entry.getGroupId() != getGroupId() || entry.getIndex() != getLastIndex() + 1) {
+            throw new IllegalArgumentException(
+                    "%s cannot follow index %d of group %d".formatted(entry, getLastIndex(), getGroupId()));
+        }
+        entries.addEntry(entry.getTerm(), writer.addRecord(entry), entry.getRecordBytes());
+        if (!entry.hasPayload() && entry.parseEntry().hasConfiguration()) {
+            entries.pinRecord(entry.copy());
+        }
     }
 
     @Override
@@ -77,13 +98,12 @@ final class GroupLog implements GroupStore {
     }
 
     @Override
-    public @Nullable LogEntry getCachedEntry(long index) {
-        return entries.getCachedEntry(index);
-    }
-
-    @Override
-    public void releaseEntriesThrough(long index) {
-        entries.evictThrough(index, writer.getSyncedLocation());
+    public @Nullable EntryRecord findCachedRecord(long index) {
+        if (!entries.contains(index)) {
+            return null;
+        }
+        EntryRecord entry = tail.findRecord(entries.getLocation(index), services.recordView());
+        return entry != null ? entry : entries.findPinnedRecord(index);
     }
 
     @Override
@@ -216,7 +236,11 @@ final class GroupLog implements GroupStore {
 
     /** What all groups of a node share. */
     record Services(
-            Scheduler scheduler, WalWriter writer, EntryCache cache, EntryReader reader, SnapshotFiles snapshotFiles) {}
+            Scheduler scheduler,
+            WalWriter writer,
+            EntryRecord recordView,
+            EntryReader reader,
+            SnapshotFiles snapshotFiles) {}
 
     private record RequestedEntry(
             EntryPointer pointer, @Nullable LogEntry cachedEntry) {}

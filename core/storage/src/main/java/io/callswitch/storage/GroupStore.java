@@ -29,15 +29,27 @@ public interface GroupStore {
     /** Appends an entry at {@code getLastIndex() + 1}. */
     void appendEntry(LogEntry entry);
 
+    /** Appends an entry with a copy of {@code payload}, and returns the size of its record. */
+    int appendPayload(long term, ByteString payload);
+
+    /** Appends a copy of another replica's record, which has this group's id and its next index. */
+    void appendRecord(EntryRecord entry);
+
     /** Removes the entries after {@code index}. */
     void truncateAfter(long index);
 
-    /** Returns an entry if it is in memory. Unsynced entries and configuration entries always are. */
+    /**
+     * Returns an entry if it is in memory. Unsynced entries and configuration entries always are. The result is valid
+     * until the next call of any method of the storage.
+     */
     @Nullable
-    LogEntry getCachedEntry(long index);
+    EntryRecord findCachedRecord(long index);
 
-    /** Drops from memory the synced entries through {@code index}, before the collector has to copy them. */
-    void releaseEntriesThrough(long index);
+    /** Returns a copy of {@link #findCachedRecord}. */
+    default @Nullable LogEntry getCachedEntry(long index) {
+        EntryRecord entry = findCachedRecord(index);
+        return entry == null ? null : entry.parseEntry();
+    }
 
     /**
      * Reads consecutive entries from {@code firstIndex}: at least one, and about {@code maxBytes} at most. The result

@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** Rebuilds one group: first its metadata and index range, then the last record of each index in that range. */
 final class RecoveredGroup {
-    private final Map<Long, LogEntry> configurationsByLocation = new HashMap<>();
+    private final Map<Long, EntryRecord> configurationsByLocation = new HashMap<>();
     private GroupMetadata metadata;
     private long lastIndex;
     private long[] locations = new long[0];
@@ -44,14 +44,14 @@ final class RecoveredGroup {
     }
 
     void addRecord(EntryRecord entryRecord, long location) {
-        if (entryRecord.index() > getSnapshotIndex() && entryRecord.index() <= lastIndex) {
-            int slot = (int) (entryRecord.index() - getSnapshotIndex() - 1);
+        if (entryRecord.getIndex() > getSnapshotIndex() && entryRecord.getIndex() <= lastIndex) {
+            int slot = (int) (entryRecord.getIndex() - getSnapshotIndex() - 1);
             LogEntry entry = entryRecord.parseEntry();
             locations[slot] = location;
             terms[slot] = entry.getTerm();
             recordSizes[slot] = entryRecord.getRecordBytes();
             if (entry.hasConfiguration()) {
-                configurationsByLocation.put(location, entry);
+                configurationsByLocation.put(location, entryRecord.copy());
             }
         }
     }
@@ -69,7 +69,11 @@ final class RecoveredGroup {
         entries.reset(getSnapshotIndex(), metadata.getSnapshot().getTerm());
         for (int slot = 0; slot < locations.length; slot++) {
             long location = locations[slot];
-            entries.addEntry(terms[slot], location, recordSizes[slot], configurationsByLocation.get(location));
+            entries.addEntry(terms[slot], location, recordSizes[slot]);
+            EntryRecord configuration = configurationsByLocation.get(location);
+            if (configuration != null) {
+                entries.pinRecord(configuration);
+            }
         }
     }
 

@@ -77,7 +77,8 @@ final class Recovery {
     }
 
     private void replayBatch(Batch batch) {
-        batch.visitEntries((entryRecord, _) -> getGroup(entryRecord.groupId()).extendRange(entryRecord.index()));
+        batch.visitEntries(
+                (entryRecord, _) -> getGroup(entryRecord.getGroupId()).extendRange(entryRecord.getIndex()));
         BatchMetadata metadata = batch.parseMetadata();
         metadata.getGroupsList().forEach(group -> getGroup(group.getGroupId()).applyMetadata(group));
         valueChanges.addAll(metadata.getValuesList());
@@ -110,7 +111,7 @@ final class Recovery {
                 }
                 expectedBatchNumber = batchNumber + 1;
                 batch.visitEntries((entryRecord, location) ->
-                        getGroup(entryRecord.groupId()).addRecord(entryRecord, location));
+                        getGroup(entryRecord.getGroupId()).addRecord(entryRecord, location));
             }
             if (scanner.getScannedBytes() == 0) {
                 throw new CorruptionException(

@@ -1,27 +1,32 @@
 package io.callswitch.storage;
 
 import io.callswitch.runtime.Disk;
-import io.callswitch.runtime.DiskFile;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the most recently used segment open. It is confined to one worker. */
-final class SegmentFile implements AutoCloseable {
+final class SegmentFile<F> implements AutoCloseable {
     private final Disk disk;
-    private @Nullable DiskFile file;
+    private final Function<String, F> opener;
+    private final Consumer<F> closer;
+    private @Nullable F file;
     private long segmentNumber;
 
-    SegmentFile(Disk disk) {
+    SegmentFile(Disk disk, Function<String, F> opener, Consumer<F> closer) {
         this.disk = disk;
+        this.opener = opener;
+        this.closer = closer;
     }
 
     /** Returns the file that contains {@code location}, which stays open until the next call. */
-    DiskFile openSegment(long location) {
+    F openSegment(long location) {
         if (file == null || segmentNumber != Locations.getSegmentNumber(location)) {
             close();
             segmentNumber = Locations.getSegmentNumber(location);
             String path = DataDirectory.getSegmentPath(segmentNumber);
             DataDirectory.checkExists(disk, path);
-            file = disk.openSynchronousFile(path);
+            file = opener.apply(path);
         }
         return file;
     }
@@ -29,7 +34,7 @@ final class SegmentFile implements AutoCloseable {
     @Override
     public void close() {
         if (file != null) {
-            file.close();
+            closer.accept(file);
             file = null;
         }
     }

@@ -98,9 +98,8 @@ final class SegmentReclaimer {
             EntryPointer pointer = pointers.get(slot);
             if (pointer.isCurrent()) {
                 EntryIndex owner = pointer.owner();
-                LogEntry entry = entries.get(slot);
-                long location = services.writer().addEntry(owner.getGroupId(), pointer.index(), entry);
-                owner.relocateEntry(pointer.index(), location, entry);
+                EntryRecord entry = EntryRecord.encode(owner.getGroupId(), pointer.index(), entries.get(slot));
+                owner.relocateEntry(pointer.index(), services.writer().addRecord(entry), entry.getRecordBytes());
                 copiedEntryCount++;
             }
         }

@@ -37,7 +37,7 @@ public final class WalStorage implements Storage {
         services = new GroupLog.Services(
                 scheduler,
                 writer,
-                new EntryCache(settings.cacheBytes()),
+                new EntryRecord(),
                 new EntryReader(disk, segmentWorker),
                 new SnapshotFiles(disk, scheduler.createWorker("snapshots")));
         reclaimer = new SegmentReclaimer(services, settings, segments, metadata);
@@ -104,7 +104,7 @@ public final class WalStorage implements Storage {
                 metadata.getGroups().stream().map(GroupLog::getSnapshotFileName).collect(Collectors.toSet());
         services.snapshotFiles().deleteAllExcept(snapshotFileNames);
         segments.prepareFirstSpare(() -> {
-            writer.activate(this::handleSync);
+            writer.activate(reclaimer::reclaimSegments);
             writer.runAfterSync(callback);
         });
     }
@@ -169,13 +169,7 @@ public final class WalStorage implements Storage {
     }
 
     private GroupLog openGroupLog(int groupId) {
-        return metadata.openGroup(
-                groupId, id -> new GroupLog(services, new EntryIndex(id, segments, services.cache())));
-    }
-
-    private void handleSync() {
-        services.cache().evictEntries(metadata.getGroups(), writer.getSyncedLocation());
-        reclaimer.reclaimSegments();
+        return metadata.openGroup(groupId, id -> new GroupLog(services, new EntryIndex(id, segments)));
     }
 
     private void leaveRecoveredState(State newState) {
@@ -219,7 +213,8 @@ public final class WalStorage implements Storage {
         writer.registerMetrics(metrics);
         metrics.registerGauge("wal_bytes", "Size of the segments in use.", segments::getTotalBytes);
         metrics.registerGauge("wal_live_bytes", "Size of the entries after the snapshots.", segments::getLiveBytes);
-        metrics.registerGauge("wal_cache_bytes", "Heap size of the cached entries.", services.cache()::getCachedBytes);
+        metrics.registerGauge(
+                "wal_cache_bytes", "Heap size of the cached batches.", writer.getTail()::getAllocatedBytes);
         metrics.registerCounter("wal_recycled_segments", "Segment files reused.", segments::getRecycledCount);
         metrics.registerCounter("wal_copied_entries", "Entries copied forward.", reclaimer::getCopiedEntryCount);
         metrics.registerCounter("wal_read_entries", "Entries read from disk.", services.reader()::getReadEntryCount);

@@ -2,20 +2,19 @@ package io.callswitch.storage;
 
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Disk;
-import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.SequentialFile;
 import io.callswitch.runtime.Worker;
 import io.callswitch.storage.Storage.Position;
 import io.callswitch.storage.proto.BatchMetadata;
-import io.callswitch.storage.proto.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 
 /** Group commit: one batch fills while the worker writes and syncs the previous one. */
 final class WalWriter {
     private static final long NO_LOCATION = -1;
-    private static final int MAX_RETAINED_BYTES = 2 * 1024 * 1024;
     /** A segment ends once less than this fraction is free. A larger last batch extends the file. */
     private static final int RESERVE_DIVISOR = 16;
     /** Bounds the share of checkpoints in the log, so that copying forward always reduces garbage. */
@@ -26,16 +25,13 @@ final class WalWriter {
     private final SegmentSet segments;
     private final MetadataTracker metadata;
     private final Worker worker;
-    private final SegmentFile segmentFile;
+    private final WalTail tail;
+    private final SegmentFile<SequentialFile> segmentFile;
     private final CycleEndTask flushTask;
     private final Runnable roundSyncTask = this::syncRound;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
-    /** Confined to the worker. */
-    private ByteBuffer encodingBuffer = ByteBuffer.allocate(0);
-
     private Runnable syncListener = () -> {};
-    private BatchBuffer openBatch = new BatchBuffer();
     private int syncingBytes;
     private Position syncedPosition = new Position(0, 0);
     private long syncedLocation;
@@ -62,7 +58,8 @@ final class WalWriter {
         this.segments = segments;
         this.metadata = metadata;
         worker = scheduler.createInlineWorker("wal-sync");
-        segmentFile = new SegmentFile(disk);
+        tail = new WalTail(settings.cacheBytes());
+        segmentFile = new SegmentFile<>(disk, disk::openSequentialFile, SequentialFile::close);
         flushTask = new CycleEndTask(scheduler, this::flush);
     }
 
@@ -108,7 +105,8 @@ final class WalWriter {
     }
 
     boolean isBacklogged() {
-        return openBatch.getSize() + syncingBytes >= settings.maxUnsyncedBytes();
+        long openBytes = openLocation == NO_LOCATION ? 0 : tail.getEndLocation() - openLocation;
+        return openBytes + syncingBytes >= settings.maxUnsyncedBytes();
     }
 
     void checkActive() {
@@ -117,12 +115,15 @@ final class WalWriter {
         }
     }
 
-    /** Adds an entry record to the open batch and returns its location. It does not request a sync. */
-    long addEntry(int groupId, long index, LogEntry entry) {
-        startBatch();
-        long location = Locations.createLocation(
-                Locations.getSegmentNumber(openLocation), Locations.getOffset(openLocation) + openBatch.getSize());
-        openBatch.addEntry(groupId, index, entry);
+    WalTail getTail() {
+        return tail;
+    }
+
+    /** Adds a record to the open batch and returns its location. */
+    long addRecord(EntryRecord entry) {
+        requestRoundBatch();
+        long location = tail.getEndLocation();
+        entry.copyTo(tail.reserveBytes(entry.getRecordBytes()));
         return location;
     }
 
@@ -170,7 +171,9 @@ final class WalWriter {
         boolean needsOpenBatch = openLocation != NO_LOCATION || metadata.hasChangedValues();
         long batchNumber = syncedPosition.batchNumber() + (syncing ? 1 : 0) + (needsOpenBatch ? 1 : 0);
         waiters.add(new Waiter(batchNumber, callback));
-        flushTask.requestRun();
+        if (batchNumber == syncedPosition.batchNumber()) {
+            flushTask.requestRun();
+        }
     }
 
     private void requestBatch() {
@@ -192,6 +195,7 @@ final class WalWriter {
             segment = segments.getCurrent();
         }
         openLocation = Locations.createLocation(segment.number, segment.writtenBytes);
+        tail.startBatch(openLocation);
     }
 
     void closeFile() {
@@ -207,17 +211,21 @@ final class WalWriter {
 
     private void submitBatch() {
         long location = openLocation;
-        long syncedBatchNumber = syncedPosition.batchNumber();
-        BatchBuffer batch = openBatch;
-        batch.addMetadata(takeMetadata());
-        segments.addWrittenBytes(batch.getSize());
-        openBatch = new BatchBuffer();
+        BatchMetadata changes = takeMetadata();
+        int metadataBytes = changes.getSerializedSize();
+        Messages.putMessage(tail.reserveBytes(metadataBytes), changes);
+        ByteBuffer batch = tail.sliceBatch();
+        BatchHeader.describeBatch(batch, syncedPosition.batchNumber() + 1, metadataBytes)
+                .encode(batch, location, storageId);
+        long endLocation = tail.getEndLocation();
+        segments.addWrittenBytes(batch.limit());
         openLocation = NO_LOCATION;
-        syncingBytes = batch.getSize();
+        syncingBytes = batch.limit();
         syncRequested = false;
         syncing = true;
         syncStartMicros = scheduler.getMonotonicMicros();
-        worker.submit(() -> writeBatch(batch, location, syncedBatchNumber), this::handleSyncCompletion);
+        worker.execute(
+                () -> segmentFile.openSegment(location).writeAndSync(batch), () -> handleSyncCompletion(endLocation));
     }
 
     private BatchMetadata takeMetadata() {
@@ -229,19 +237,6 @@ final class WalWriter {
         return checkpoint;
     }
 
-    /** Runs on the worker, and returns the location after the batch. */
-    private long writeBatch(BatchBuffer batch, long location, long syncedBatchNumber) {
-        if (encodingBuffer.capacity() < batch.getSize() || encodingBuffer.capacity() > MAX_RETAINED_BYTES) {
-            encodingBuffer = ByteBuffer.allocate(batch.getSize() + batch.getSize() / 2);
-        }
-        DiskFile file = segmentFile.openSegment(location);
-        file.write(
-                Locations.getOffset(location),
-                batch.encodeBatch(encodingBuffer, storageId, location, syncedBatchNumber + 1, syncedBatchNumber));
-        file.sync();
-        return location + batch.getSize();
-    }
-
     private void handleSyncCompletion(long endLocation) {
         syncCount++;
         syncMicros += getSyncDelayMicros();
@@ -251,6 +246,7 @@ final class WalWriter {
         syncedLocation = endLocation;
         syncedPosition = new Position(bootCount, syncedPosition.batchNumber() + 1);
         runSyncedWaiters();
+        tail.evictChunks(endLocation);
         syncListener.run();
         if (syncRequested) {
             flushTask.requestRun();

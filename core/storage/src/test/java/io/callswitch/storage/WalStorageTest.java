@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.storage.GroupStore.SnapshotHeader;
+import io.callswitch.storage.proto.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
@@ -92,21 +96,23 @@ class WalStorageTest {
     }
 
     @Test
-    void releasesOnlySyncedEntriesFromMemory() {
+    void keepsOnlyTheNewestEntriesInMemory() {
         GroupStore group = fixture.restart().openGroup(0);
-        group.appendEntry(createEntry(1, "first"));
-        group.appendEntry(createEntry(1, "second"));
-        group.releaseEntriesThrough(2);
-        assertThat(group.getCachedEntry(1)).isNotNull();
+        List<LogEntry> expected = new ArrayList<>();
+        while (group.getLogBytes() < 3 * SETTINGS.cacheBytes()) {
+            // Terms and lengths of one and of several bytes.
+            LogEntry entry = createEntry(1L << (expected.size() / 16), "x".repeat(expected.size()));
+            expected.add(entry);
+            group.appendPayload(entry.getTerm(), entry.getPayload());
+            fixture.simulation.runFor(5_000);
+            EntryRecord cached = Objects.requireNonNull(group.findCachedRecord(expected.size()));
+            assertThat(cached.getTerm()).isEqualTo(entry.getTerm());
+            assertThat(cached.copyPayload()).isEqualTo(entry.getPayload());
+        }
 
-        fixture.awaitIdle();
-        group.releaseEntriesThrough(1);
-        assertThat(group.getCachedEntry(1)).isNull();
-        assertThat(group.getCachedEntry(2)).isNotNull();
-
-        group.releaseEntriesThrough(2);
-        assertThat(fixture.getMetric("wal_cache_bytes")).isZero();
-        assertThat(fixture.readLog(group)).containsExactly(createEntry(1, "first"), createEntry(1, "second"));
+        assertThat(group.findCachedRecord(1)).isNull();
+        assertThat(fixture.getMetric("wal_cache_bytes")).isLessThanOrEqualTo((double) SETTINGS.cacheBytes());
+        assertThat(fixture.readLog(group)).isEqualTo(expected);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.callswitch.testkit;
 
 import com.google.protobuf.MessageLite;
 import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Network;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Release;
@@ -47,7 +48,10 @@ final class Endpoint implements Network {
     @Override
     public <M extends MessageLite> void send(String peerId, Channel<M> channel, M message) {
         if (isConnected(peerId)) {
-            outbox.add(new Envelope(id, peerId, channel.id(), message));
+            M retained = channel.id().isTransient()
+                    ? Messages.parseMessage(channel.parser(), message.toByteString())
+                    : message;
+            outbox.add(new Envelope(id, peerId, channel.id(), retained));
             scheduler.requestCycle();
         }
     }

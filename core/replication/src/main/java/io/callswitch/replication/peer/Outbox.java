@@ -1,5 +1,6 @@
 package io.callswitch.replication.peer;
 
+import io.callswitch.replication.message.MessageWriter;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.PeerBatch;
 import io.callswitch.runtime.CycleEndTask;
@@ -27,14 +28,21 @@ public final class Outbox {
         environment.metrics().registerCounter("replication_batches", "Batches sent to peers.", () -> batchCount);
     }
 
-    /** Queues a message for the peer's current storage id. */
+    /** Returns the writer of this cycle's messages for the peer's current storage id. */
+    public MessageWriter getWriter(Peer peer) {
+        openBatch(peer);
+        return peer.messages;
+    }
+
     public void sendMessage(Peer peer, GroupMessage message) {
-        peer.queuedMessages.add(message);
-        peer.queuedBytes += message.getSerializedSize();
-        if (peer.queuedBytes >= MAX_BATCH_BYTES) {
+        getWriter(peer).addMessage(message);
+        sendBatchIfFull(peer);
+    }
+
+    /** Called after a message that may be large. */
+    public void sendBatchIfFull(Peer peer) {
+        if (peer.messages.getSize() >= MAX_BATCH_BYTES) {
             sendBatch(peer);
-        } else {
-            openBatch(peer);
         }
     }
 
@@ -48,8 +56,7 @@ public final class Outbox {
     }
 
     void discardMessages(Peer peer) {
-        peer.queuedMessages.clear();
-        peer.queuedBytes = 0;
+        peer.messages.takeMessages();
     }
 
     private void openBatch(Peer peer) {
@@ -64,7 +71,7 @@ public final class Outbox {
         for (int i = 0; i < openPeers.size(); i++) {
             Peer peer = openPeers.get(i);
             peer.batchOpen = false;
-            if (peer.heartbeatQueued || !peer.queuedMessages.isEmpty()) {
+            if (peer.heartbeatQueued || peer.messages.getSize() > 0) {
                 sendBatch(peer);
             }
         }
@@ -72,12 +79,8 @@ public final class Outbox {
     }
 
     private void sendBatch(Peer peer) {
-        PeerBatch.Builder batch = headerFactory.apply(peer);
-        if (!peer.queuedMessages.isEmpty()) {
-            batch.addAllMessages(peer.queuedMessages);
-        }
+        PeerBatch.Builder batch = headerFactory.apply(peer).setMessages(peer.messages.takeMessages());
         peer.heartbeatQueued = false;
-        discardMessages(peer);
         batchCount++;
         network.send(peer.getNodeId(), PeerExchange.CHANNEL, batch.build());
     }

@@ -1,14 +1,12 @@
 package io.callswitch.replication.peer;
 
-import io.callswitch.replication.proto.GroupMessage;
+import io.callswitch.replication.message.MessageWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.List;
 
 /** What this node knows of another one, and the messages queued for it. There is one instance per node id. */
 public final class Peer {
@@ -44,8 +42,7 @@ public final class Peer {
     int sessionNumber;
 
     // The open batch.
-    final List<GroupMessage> queuedMessages = new ArrayList<>();
-    int queuedBytes;
+    final MessageWriter messages = new MessageWriter();
     boolean heartbeatQueued;
     boolean batchOpen;
 

@@ -1,13 +1,15 @@
 package io.callswitch.replication.peer;
 
 import io.callswitch.replication.ReplicationSettings.Timing;
+import io.callswitch.replication.message.MessageReader;
+import io.callswitch.replication.message.MessageView;
 import io.callswitch.replication.proto.DiskPosition;
-import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.GroupVoters;
 import io.callswitch.replication.proto.PeerBatch;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
 import io.callswitch.storage.Storage;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The node's end of the replication channel: writes each batch's header, and dispatches each received batch. */
@@ -18,6 +20,7 @@ public final class PeerExchange {
     private final Storage storage;
     private final Listener listener;
     private final PeerTable peers = new PeerTable();
+    private final MessageReader reader = new MessageReader();
     private final Outbox outbox;
     private final LeaderDirectory directory;
     private final Liveness liveness;
@@ -29,7 +32,7 @@ public final class PeerExchange {
     /** Receives what concerns the groups. */
     public interface Listener {
         /** Handles a message from the current storage id of {@code sender} to the local one. */
-        void onGroupMessage(Peer sender, GroupMessage message);
+        void onGroupMessage(Peer sender, MessageView message);
 
         /** Called after a peer's reachability, storage id or announcement has changed. */
         void onPeersChanged();
@@ -142,8 +145,9 @@ public final class PeerExchange {
         }
         liveness.onBatchReceived(peer);
         if (addressed && isStarted()) {
-            for (int i = 0; i < batch.getMessagesCount(); i++) {
-                listener.onGroupMessage(peer, batch.getMessages(i));
+            ByteBuffer messages = batch.getMessages().asReadOnlyByteBuffer();
+            while (messages.hasRemaining()) {
+                listener.onGroupMessage(peer, reader.readMessage(messages));
             }
         }
     }

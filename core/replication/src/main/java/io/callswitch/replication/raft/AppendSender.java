@@ -1,9 +1,10 @@
 package io.callswitch.replication.raft;
 
+import io.callswitch.replication.message.Append;
+import io.callswitch.replication.message.AppendReply;
+import io.callswitch.replication.message.MessageWriter;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.Append;
-import io.callswitch.replication.proto.AppendReply;
-import io.callswitch.storage.proto.LogEntry;
+import io.callswitch.storage.EntryRecord;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ public final class AppendSender {
     private final long storageId;
     private final Source source;
     private final FollowerProgress progress;
-    private final LongFunction<@Nullable LogEntry> cache;
+    private final LongFunction<@Nullable EntryRecord> cache;
 
     private int sessionNumber;
     private boolean probeRequested = true;
@@ -35,7 +36,7 @@ public final class AppendSender {
         /** Returns the last index that the member may receive. */
         long getSendLimit();
 
-        void sendAppend(Append.Builder append);
+        default void onAppendAdded(Append append) {}
     }
 
     /** Starts with a probe at {@code firstProbeIndex}. */
@@ -47,7 +48,7 @@ public final class AppendSender {
         this.storageId = storageId;
         this.source = source;
         this.progress = new FollowerProgress(firstProbeIndex);
-        this.cache = log.getStore()::getCachedEntry;
+        this.cache = log.getStore()::findCachedRecord;
         this.sessionNumber = peer.getSessionNumber();
     }
 
@@ -100,14 +101,16 @@ public final class AppendSender {
     public void flush() {
         sendPendingEntries();
         flushProbe();
-        if (group.getPacing().sendsCommitIndexAtOnce() && progress.hasUnsentCommitIndex(log.getCommitIndex())) {
-            sendAppend(Append.newBuilder().setCommitOnly(true), 0);
+        if (group.needsImmediateCommits() && progress.hasUnsentCommitIndex(log.getCommitIndex())) {
+            addAppend(node.outbox.getWriter(peer)).markCommitOnly();
+            progress.onSent(0, 0, log.getCommitIndex());
         }
     }
 
     void flushProbe() {
         if (probeRequested) {
-            sendAppend(Append.newBuilder(), 0);
+            addAppend(node.outbox.getWriter(peer));
+            onAppendSent(0, 0);
         }
     }
 
@@ -166,7 +169,9 @@ public final class AppendSender {
         log.getStore().readEntries(firstIndex, node.settings.flow().maxAppendBytes(), entries -> {
             if (isReachable() && firstIndex == progress.getSentIndex() + 1 && !entries.isEmpty()) {
                 sendEntries(
-                        index -> index - firstIndex < entries.size() ? entries.get((int) (index - firstIndex)) : null,
+                        index -> index - firstIndex < entries.size()
+                                ? EntryRecord.encode(group.getGroupId(), index, entries.get((int) (index - firstIndex)))
+                                : null,
                         !node.outbox.isWritable(peer));
             }
             finish.run();
@@ -174,34 +179,45 @@ public final class AppendSender {
     }
 
     /** Sends one append with the next entries that {@code entryByIndex} has, and returns whether it had any. */
-    private boolean sendEntries(LongFunction<@Nullable LogEntry> entryByIndex, boolean congested) {
-        var append = Append.newBuilder();
-        long limit = source.getSendLimit();
+    private boolean sendEntries(LongFunction<@Nullable EntryRecord> entryByIndex, boolean congested) {
+        long firstIndex = progress.getSentIndex() + 1;
+        long availableCount = source.getSendLimit() - progress.getSentIndex();
+        EntryRecord entry = availableCount > 0 ? entryByIndex.apply(firstIndex) : null;
+        if (entry == null) {
+            return false;
+        }
+        MessageWriter writer = node.outbox.getWriter(peer);
+        addAppend(writer);
         int maxBytes = congested ? CONGESTED_APPEND_BYTES : node.settings.flow().maxAppendBytes();
+        int entryCount = 0;
         int byteCount = 0;
-        for (long index = progress.getSentIndex() + 1; index <= limit && byteCount < maxBytes; index++) {
-            LogEntry entry = entryByIndex.apply(index);
-            if (entry == null) {
-                break;
-            }
-            append.addEntries(entry);
-            byteCount += entry.getSerializedSize();
+        while (entry != null) {
+            writer.addEntry(entry);
+            entryCount++;
+            byteCount += entry.getRecordBytes();
+            entry = entryCount < availableCount && byteCount < maxBytes
+                    ? entryByIndex.apply(firstIndex + entryCount)
+                    : null;
         }
-        if (byteCount > 0) {
-            sendAppend(append, byteCount);
-        }
-        return byteCount > 0;
+        onAppendSent(entryCount, byteCount);
+        node.outbox.sendBatchIfFull(peer);
+        return true;
     }
 
-    private void sendAppend(Append.Builder append, int entryBytes) {
-        append.setPreviousIndex(progress.getSentIndex())
+    private Append addAppend(MessageWriter writer) {
+        Append append = writer.addAppend(group.getGroupId(), log.getTerm())
+                .setPreviousIndex(progress.getSentIndex())
                 .setPreviousTerm(log.getStore().getTerm(progress.getSentIndex()))
                 .setCommitIndex(log.getCommitIndex())
                 .setRewindCount(progress.getRewindCount())
                 .setReadSequence(progress.getReadSequence());
-        progress.onSent(append.getEntriesCount(), entryBytes, log.getCommitIndex());
+        source.onAppendAdded(append);
+        return append;
+    }
+
+    private void onAppendSent(int entryCount, int entryBytes) {
+        progress.onSent(entryCount, entryBytes, log.getCommitIndex());
         probeRequested = false;
-        sentSinceTick |= !append.getCommitOnly();
-        source.sendAppend(append);
+        sentSinceTick = true;
     }
 }

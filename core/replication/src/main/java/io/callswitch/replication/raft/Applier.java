@@ -1,6 +1,7 @@
 package io.callswitch.replication.raft;
 
 import io.callswitch.runtime.Messages;
+import io.callswitch.storage.EntryRecord;
 import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.List;
@@ -12,17 +13,12 @@ final class Applier {
     private final RaftLog log;
     private final GroupStore store;
     private final int maxBytesPerCycle;
-    private final EntryListener listener;
+    private final Replica replica;
 
     private boolean waiting;
 
-    /** Gets each entry after the state machine, and also the entries that have no payload. */
-    interface EntryListener {
-        void onEntryApplied(long index, LogEntry entry);
-    }
-
-    Applier(GroupContext group, EntryListener listener) {
-        this.listener = listener;
+    Applier(GroupContext group, Replica replica) {
+        this.replica = replica;
         this.group = group;
         this.log = group.getLog();
         this.store = log.getStore();
@@ -40,12 +36,12 @@ final class Applier {
                 group.getNode().scheduler.schedule(0, this::resume);
                 return;
             }
-            LogEntry entry = store.getCachedEntry(log.getAppliedIndex() + 1);
+            EntryRecord entry = store.findCachedRecord(log.getAppliedIndex() + 1);
             if (entry == null) {
                 applyFromDisk(log.getAppliedIndex() + 1);
                 return;
             }
-            appliedBytes += entry.getSerializedSize();
+            appliedBytes += entry.getRecordBytes();
             applyEntry(entry);
         }
     }
@@ -67,7 +63,7 @@ final class Applier {
         store.readEntries(firstIndex, maxBytesPerCycle, entries -> {
             if (firstIndex == log.getAppliedIndex() + 1 && !group.isClosed()) {
                 for (int i = 0; i < entries.size() && log.getAppliedIndex() < log.getCommitIndex(); i++) {
-                    applyEntry(entries.get(i));
+                    applyEntry(EntryRecord.encode(group.getGroupId(), firstIndex + i, entries.get(i)));
                 }
             }
             resume();
@@ -79,14 +75,16 @@ final class Applier {
         group.requestFlush();
     }
 
-    private void applyEntry(LogEntry entry) {
+    private void applyEntry(EntryRecord entry) {
         long index = log.getAppliedIndex() + 1;
+        int recordBytes = entry.getRecordBytes();
+        boolean hasPayload = entry.hasPayload();
         log.markApplied(index);
-        if (entry.hasPayload()) {
-            group.getStateMachine().applyEntry(index, entry.getTerm(), entry.getPayload());
+        if (hasPayload) {
+            group.getStateMachine().applyEntry(index, entry.getTerm(), entry.copyPayload());
         } else {
-            Messages.requireKnownFields(entry);
+            Messages.requireKnownFields(entry.parseEntry());
         }
-        listener.onEntryApplied(index, entry);
+        replica.onEntryApplied(index, recordBytes, hasPayload);
     }
 }

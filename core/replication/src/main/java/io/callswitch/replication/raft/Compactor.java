@@ -2,7 +2,6 @@ package io.callswitch.replication.raft;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.storage.GroupStore.SnapshotHeader;
-import io.callswitch.storage.proto.LogEntry;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,8 +63,8 @@ final class Compactor {
         group.requestTicks();
     }
 
-    void onEntryApplied(LogEntry entry) {
-        appliedBytes += entry.getSerializedSize();
+    void onEntryApplied(int recordBytes) {
+        appliedBytes += recordBytes;
     }
 
     void onSnapshotRestored(int size) {

@@ -1,15 +1,14 @@
 package io.callswitch.replication.raft;
 
 import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.message.Append;
+import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.Append;
-import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.SnapshotChunk;
 import io.callswitch.replication.proto.VoteRequest;
 import io.callswitch.replication.raft.CompletedSync.AppendSynced;
-import io.callswitch.runtime.Messages;
-import io.callswitch.storage.proto.LogEntry;
+import io.callswitch.storage.EntryRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * {@code syncedIndex}, so what the leader counts survives a power loss.
  */
 final class Follower implements Role {
+    /** Entries that nobody waits for are applied together, to share cache misses. A tick applies the rest. */
+    private static final int APPLY_BATCH_SIZE = 64;
+
     private final Replica replica;
     private final GroupContext group;
     private final NodeContext node;
@@ -77,10 +79,14 @@ final class Follower implements Role {
     @Override
     public void handleMessage(Peer sender, GroupMessage message) {
         switch (message.getBodyCase()) {
-            case APPEND -> handleAppend(sender, message.getAppend());
             case SNAPSHOT_CHUNK -> handleSnapshotChunk(message.getSnapshotChunk());
             default -> relaying.handleMessage(sender, message);
         }
+    }
+
+    @Override
+    public void handleAppendReply(Peer sender, AppendReply reply) {
+        relaying.handleAppendReply(sender, reply);
     }
 
     @Override
@@ -156,8 +162,8 @@ final class Follower implements Role {
         return log.getAppliedIndex() >= catchUpIndex;
     }
 
-    private void handleAppend(Peer source, Append append) {
-        if (!append.getRelayed()) {
+    void handleAppend(Peer source, Append append) {
+        if (!append.isRelayed()) {
             readSequence = Math.max(readSequence, append.getReadSequence());
             if (catchUpIndex == Long.MAX_VALUE) {
                 catchUpIndex = append.getCommitIndex();
@@ -166,7 +172,7 @@ final class Follower implements Role {
         if (installer.isInstalling()) {
             return;
         }
-        if (append.getEntriesCount() > 0
+        if (append.getEntryBytes() > 0
                 && (node.storage.isBacklogged() || !group.getStateMachine().canAcceptEntries())) {
             node.incrementCounter(Counter.APPENDS_DROPPED);
         } else if (log.containsEntry(append.getPreviousIndex(), append.getPreviousTerm())) {
@@ -183,26 +189,22 @@ final class Follower implements Role {
             group.requestFlush();
         }
         group.requestTicks();
-        if (!append.getCommitOnly()) {
+        if (!append.isCommitOnly()) {
             acknowledgeIndex(source, lastIndex);
         }
     }
 
     private void rejectAppend(Peer source, Append append) {
         long retryIndex = append.getPreviousIndex() > log.getLastIndex() ? log.getLastIndex() : log.getCommitIndex();
-        sendReply(
-                source,
-                AppendReply.newBuilder()
-                        .setIndex(retryIndex)
-                        .setRejected(true)
-                        .setRewindCount(append.getRewindCount()));
+        addReply(source).setIndex(retryIndex).markRejected().setRewindCount(append.getRewindCount());
     }
 
     /** Returns the index of the message's last entry. */
     private long appendEntries(Append append) {
         long index = append.getPreviousIndex();
-        for (int i = 0; i < append.getEntriesCount(); i++) {
-            LogEntry entry = append.getEntries(i);
+        for (int position = 0; position < append.getEntryBytes(); ) {
+            EntryRecord entry = append.getEntryAt(position);
+            position += entry.getRecordBytes();
             index++;
             // Only a conflict truncates. A late duplicate must not remove the acknowledged entries after it.
             if (log.containsEntry(index, entry.getTerm())) {
@@ -212,22 +214,18 @@ final class Follower implements Role {
                 node.incrementCounter(Counter.LOG_TRUNCATIONS);
                 log.truncateAfter(index - 1);
             }
-            log.appendEntry(entry.hasConfiguration() ? copyConfiguration(entry) : entry);
+            log.appendRecord(entry);
         }
         return index;
     }
 
-    /** A configuration stays in memory, and must not keep the received frame alive. */
-    private static LogEntry copyConfiguration(LogEntry entry) {
-        return entry.toBuilder()
-                .setConfiguration(Messages.copyField(entry.getConfiguration()))
-                .build();
-    }
-
     /** Defers only while {@code lastIndex} is uncommitted, because another append then follows. */
     private int getApplyThreshold(long lastIndex) {
-        boolean deferrable = log.getCommitIndex() < lastIndex && !relaying.hasLearners() && hasAppliedBacklog();
-        return deferrable ? group.getPacing().getApplyBatchSize() : 1;
+        boolean deferrable = log.getCommitIndex() < lastIndex
+                && !group.needsImmediateCommits()
+                && !(group.hasHadLearners() && relaying.hasLearners())
+                && hasAppliedBacklog();
+        return deferrable ? APPLY_BATCH_SIZE : 1;
     }
 
     private void handleSnapshotChunk(SnapshotChunk chunk) {
@@ -252,20 +250,22 @@ final class Follower implements Role {
             sendAcknowledgment(source);
         } else {
             matchIndex = index;
-            group.getPacing().runAfterSync(() -> replica.handleSync(new AppendSynced(this, source, index)));
+            group.runAfterSync(() -> replica.handleSync(new AppendSynced(this, source, index)));
         }
     }
 
     private void sendAcknowledgment(Peer source) {
-        sendReply(source, AppendReply.newBuilder().setIndex(syncedIndex));
+        addReply(source).setIndex(syncedIndex);
     }
 
-    private void sendReply(Peer source, AppendReply.Builder reply) {
+    private AppendReply addReply(Peer source) {
         StateMachine stateMachine = group.getStateMachine();
         boolean ready = hasAppliedBacklog()
                 && stateMachine.canAcceptEntries()
                 && (group.isVoter() || stateMachine.isReadyForPromotion());
-        reply.setCommitIndex(log.getCommitIndex()).setReadSequence(readSequence).setLagging(!ready);
-        group.sendMessage(source, GroupMessage.newBuilder().setAppendReply(reply));
+        AppendReply reply = group.addAppendReply(source)
+                .setCommitIndex(log.getCommitIndex())
+                .setReadSequence(readSequence);
+        return ready ? reply : reply.markLagging();
     }
 }

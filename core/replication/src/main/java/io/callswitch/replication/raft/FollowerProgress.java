@@ -1,6 +1,6 @@
 package io.callswitch.replication.raft;
 
-import io.callswitch.replication.proto.AppendReply;
+import io.callswitch.replication.message.AppendReply;
 
 /** What the sender of a log knows about one receiver: how far it has sent, and what the receiver has confirmed. It does no I/O. */
 public final class FollowerProgress {
@@ -95,7 +95,7 @@ public final class FollowerProgress {
     /** Takes a reply, which may be late or repeated. Returns whether it caused a rewind. */
     boolean handleReply(AppendReply reply) {
         confirmedReadSequence = Math.max(confirmedReadSequence, reply.getReadSequence());
-        if (!reply.getRejected()) {
+        if (!reply.isRejected()) {
             handleAcknowledgment(reply);
         } else if (reply.getRewindCount() == rewindCount) {
             matchIndex = Math.min(matchIndex, reply.getIndex());
@@ -108,7 +108,7 @@ public final class FollowerProgress {
     private void handleAcknowledgment(AppendReply reply) {
         long index = reply.getIndex();
         replied = true;
-        lagging = reply.getLagging();
+        lagging = reply.isLagging();
         confirmedCommitIndex = reply.getCommitIndex();
         matchIndex = Math.max(matchIndex, index);
         sentIndex = Math.max(sentIndex, index);

@@ -1,6 +1,7 @@
 package io.callswitch.replication.raft;
 
 import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
@@ -12,19 +13,25 @@ public final class GroupContext {
     private final NodeContext node;
     private final RaftLog log;
     private final int groupId;
-    private final ReplicaScheduler.Registration work;
+    private final Replica replica;
 
     private @Nullable StateMachine stateMachine;
-    private @Nullable Pacing pacing;
+    private boolean immediateCommits;
+    private boolean hasHadLearners;
     private boolean voter;
     private boolean desiredMember;
     private boolean closed;
 
-    GroupContext(NodeContext node, int groupId, RaftLog log, ReplicaScheduler.Registration work) {
+    // Whether the replica is in each queue of the ReplicaScheduler.
+    boolean flushRequested;
+    boolean retryRequested;
+    boolean ticksRequested;
+
+    GroupContext(NodeContext node, int groupId, RaftLog log, Replica replica) {
         this.node = node;
         this.groupId = groupId;
         this.log = log;
-        this.work = work;
+        this.replica = replica;
         updateMembership();
     }
 
@@ -42,15 +49,34 @@ public final class GroupContext {
 
     void setStateMachine(StateMachine stateMachine) {
         this.stateMachine = stateMachine;
-        this.pacing = node.policies.createPacing(stateMachine);
+        this.immediateCommits = stateMachine.needsImmediateCommits();
     }
 
     StateMachine getStateMachine() {
         return Objects.requireNonNull(stateMachine);
     }
 
-    Pacing getPacing() {
-        return Objects.requireNonNull(pacing);
+    Replica getReplica() {
+        return replica;
+    }
+
+    /** Returns whether the group's entries and commits are sent and synced at once, and not with the node's round. */
+    boolean needsImmediateCommits() {
+        return immediateCommits;
+    }
+
+    /** Runs {@code callback} once the appended entries are durable. */
+    void runAfterSync(Runnable callback) {
+        if (immediateCommits) {
+            node.storage.runAfterSync(callback);
+        } else {
+            node.storage.runAfterRoundSync(callback);
+        }
+    }
+
+    /** Returns whether any configuration of this process has had a learner, for which this replica may be a relay. */
+    boolean hasHadLearners() {
+        return hasHadLearners;
     }
 
     /** Reads this replica's membership from the latest configuration. */
@@ -58,6 +84,7 @@ public final class GroupContext {
         Members members = log.getMembers();
         GroupMember member = members.findMember(node.nodeId, node.storage.getStorageId());
         voter = member != null && member.getVoter();
+        hasHadLearners |= members.getAll().size() > members.getVoters().size();
         desiredMember = member != null && (voter || members.isDesiredLearner(node.nodeId));
     }
 
@@ -92,18 +119,23 @@ public final class GroupContext {
                 peer, message.setGroupId(groupId).setTerm(log.getTerm()).build());
     }
 
+    /** Starts a reply under the current term. */
+    AppendReply addAppendReply(Peer peer) {
+        return node.outbox.getWriter(peer).addAppendReply(groupId, log.getTerm());
+    }
+
     /** Flushes the replica at the end of this cycle, and ticks it until it is idle. */
     public void requestFlush() {
-        work.requestFlush();
+        node.replicaScheduler.requestFlush(this);
     }
 
     /** Flushes the replica shortly, when a peer's buffer or the storage may have room again. */
     void requestRetry() {
-        work.requestRetry();
+        node.replicaScheduler.requestRetry(this);
     }
 
     /** Ticks the replica until it is idle. */
     void requestTicks() {
-        work.requestTicks();
+        node.replicaScheduler.requestTicks(this);
     }
 }

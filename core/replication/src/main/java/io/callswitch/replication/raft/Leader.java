@@ -1,8 +1,8 @@
 package io.callswitch.replication.raft;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.raft.CompletedSync.ProposalsSynced;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * is never committed by counting its copies: a candidate whose last entry has a term in between could still win and overwrite it.
  * Once an entry of this term is on a majority, that majority refuses such a candidate, and all earlier entries are committed with it.
  */
-final class Leader implements Role, Pacing.Proposals {
+final class Leader implements Role {
     private final Replica replica;
     private final GroupContext group;
     private final NodeContext node;
@@ -27,14 +27,13 @@ final class Leader implements Role, Pacing.Proposals {
     private final PendingReads reads = new PendingReads();
     private final LeadershipTransfer transfer;
     private final MembershipChanger membership;
-    private final Pacing pacing;
     private final Relaying.Router router;
     private final NodeHealth.CommitObserver commitObserver;
 
     /** The index of this term's first entry, which is empty. */
     private final long firstIndex;
 
-    /** The last index that {@link #pacing} has released to the followers and to the disk. */
+    /** The last index that has been released to the followers and to the disk. */
     private long releasedIndex;
 
     private long syncedIndex;
@@ -58,7 +57,6 @@ final class Leader implements Role, Pacing.Proposals {
         this.log = group.getLog();
         this.firstIndex = log.getLastIndex() + 1;
         this.releasedIndex = log.getLastIndex();
-        this.pacing = group.getPacing();
         this.router = relaying.createRouter(replicators::getReplicatedIndex);
         this.commitObserver = node.health.createCommitObserver(group.getStateMachine());
         this.transfer = new LeadershipTransfer(group, replicators, this::pauseProposals);
@@ -69,7 +67,7 @@ final class Leader implements Role, Pacing.Proposals {
         node.directory.announceLeadership(group.getGroupId(), log.getTerm());
         updateReplicators();
         log.appendEntry(LogEntry.newBuilder().setTerm(log.getTerm()).build());
-        releaseAndSync();
+        releaseEntries();
     }
 
     /** Returns whether an entry of this term is applied. */
@@ -86,19 +84,22 @@ final class Leader implements Role, Pacing.Proposals {
     }
 
     long propose(ByteString payload) {
-        log.appendProposal(payload);
+        unappliedBytes += log.appendProposal(payload);
         long index = log.getLastIndex();
-        unappliedBytes += payload.size();
         router.addProposedBytes(payload.size());
         commitObserver.onProposed(index);
-        pacing.onProposed(this);
+        if (group.needsImmediateCommits()) {
+            group.requestFlush();
+        } else if (index == releasedIndex + 1) {
+            node.replicaScheduler.releaseAtRoundEnd(this);
+        }
         return index;
     }
 
     void proposeMembers(Members members) {
         log.appendEntry(members.toEntry(log.getTerm()));
         updateReplicators();
-        releaseAndSync();
+        releaseEntries();
     }
 
     void confirmLeadership(Consumer<Boolean> callback) {
@@ -133,16 +134,16 @@ final class Leader implements Role, Pacing.Proposals {
         return replicators.getReplicatedIndex();
     }
 
-    void onEntryApplied(long index, LogEntry entry) {
+    void onEntryApplied(long index, int recordBytes, boolean hasPayload) {
         if (index > firstIndex) {
-            unappliedBytes -= entry.getPayload().size();
+            unappliedBytes -= hasPayload ? recordBytes : 0;
             commitObserver.onApplied(index);
         } else if (index == firstIndex) {
             established = true;
             node.directory.announceEstablishment(group.getGroupId());
             group.getStateMachine().onLeadershipAcquired(log.getTerm());
         }
-        if (!entry.hasPayload()) {
+        if (!hasPayload) {
             membership.requestCheck();
         }
     }
@@ -155,7 +156,6 @@ final class Leader implements Role, Pacing.Proposals {
             return;
         }
         switch (message.getBodyCase()) {
-            case APPEND_REPLY -> handleAppendReply(replicator, message.getAppendReply());
             case SNAPSHOT_REPLY -> replicator.handleSnapshotReply(message.getSnapshotReply());
             case RELAY_SILENT -> router.onRelaySilent(replicator);
             case LEADER_QUERY -> replicator.requestProbe();
@@ -192,8 +192,8 @@ final class Leader implements Role, Pacing.Proposals {
             resumeProposals();
         }
         membership.flush();
-        if (getUnreleasedCount() > 0) {
-            pacing.onFlush(this);
+        if (group.needsImmediateCommits()) {
+            releaseEntries();
         }
         replicators.flush(reads.closeBatch());
         transfer.flush();
@@ -249,32 +249,22 @@ final class Leader implements Role, Pacing.Proposals {
         reads.failAll();
     }
 
-    @Override
-    public long getUnreleasedCount() {
-        return log.getLastIndex() - releasedIndex;
-    }
-
-    @Override
-    public void requestFlush() {
-        group.requestFlush();
-    }
-
-    @Override
-    public void releaseAndSync() {
-        node.storage.runAfterSync(releaseEntries());
-    }
-
-    @Override
-    public Runnable releaseEntries() {
-        if (!closed) {
-            releasedIndex = log.getLastIndex();
+    /** Sends and syncs the entries that have been appended since the previous call. */
+    void releaseEntries() {
+        long index = log.getLastIndex();
+        if (!closed && index > releasedIndex) {
+            releasedIndex = index;
             group.requestFlush();
+            group.runAfterSync(() -> replica.handleSync(new ProposalsSynced(this, index)));
         }
-        long index = releasedIndex;
-        return () -> replica.handleSync(new ProposalsSynced(this, index));
     }
 
-    private void handleAppendReply(Replicator replicator, AppendReply reply) {
+    @Override
+    public void handleAppendReply(Peer sender, AppendReply reply) {
+        Replicator replicator = replicators.findReplicator(sender.getStorageId());
+        if (replicator == null) {
+            return;
+        }
         // An elected leader holds every entry that a follower knows to be committed. A follower that has only a
         // snapshot of them may need their applied effects before it can acknowledge an entry of this term.
         boolean committed = log.commitThrough(Math.min(reply.getCommitIndex(), firstIndex - 1));
@@ -292,6 +282,7 @@ final class Leader implements Role, Pacing.Proposals {
         long index = replicators.getQuorumValue(syncedIndex, Replicator::getMatchIndex);
         if (index >= firstIndex && log.commitThrough(index)) {
             group.requestFlush();
+            node.replicaScheduler.onCommitted();
         }
     }
 

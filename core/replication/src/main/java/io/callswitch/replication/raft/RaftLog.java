@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.replication.proto.GroupVoters;
 import io.callswitch.replication.proto.HardState;
 import io.callswitch.runtime.Messages;
+import io.callswitch.storage.EntryRecord;
 import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.GroupStore.SnapshotHeader;
 import io.callswitch.storage.proto.LogEntry;
@@ -178,17 +179,21 @@ public final class RaftLog {
     }
 
     public void appendEntry(LogEntry entry) {
-        store.appendEntry(entry);
-        if (entry.hasConfiguration()) {
-            configurations.put(getLastIndex(), Members.parseFrom(entry.getConfiguration()));
+        appendRecord(EntryRecord.encode(groupId, getLastIndex() + 1, entry));
+    }
+
+    void appendRecord(EntryRecord entry) {
+        store.appendRecord(entry);
+        if (!entry.hasPayload() && entry.parseEntry().hasConfiguration()) {
+            configurations.put(
+                    getLastIndex(), Members.parseFrom(entry.parseEntry().getConfiguration()));
             updateMembers();
         }
     }
 
-    /** Appends a payload in the current term. */
-    void appendProposal(ByteString payload) {
-        store.appendEntry(
-                LogEntry.newBuilder().setTerm(currentTerm).setPayload(payload).build());
+    /** Appends a payload in the current term, and returns the size of its record. */
+    int appendProposal(ByteString payload) {
+        return store.appendPayload(currentTerm, payload);
     }
 
     public void truncateAfter(long index) {

@@ -1,5 +1,6 @@
 package io.callswitch.replication.raft;
 
+import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.proto.GroupMessage;
 import java.util.List;
@@ -26,6 +27,9 @@ public interface Relaying {
 
     /** Handles a follower's message of the current term that is not part of Raft. */
     void handleMessage(Peer sender, GroupMessage message);
+
+    /** Handles a learner's reply to this follower. */
+    void handleAppendReply(Peer sender, AppendReply reply);
 
     /** Returns whether any learner takes its entries from this follower. */
     boolean hasLearners();

@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicatedLog.MemberStatus;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.message.Append;
+import io.callswitch.replication.message.AppendReply;
+import io.callswitch.replication.message.EncodedMessage;
+import io.callswitch.replication.message.MessageView;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.VoteRequest;
 import io.callswitch.replication.raft.CompletedSync.VoteSynced;
@@ -32,9 +35,9 @@ final class Replica implements ReplicatedLog {
     Replica(NodeContext node, int groupId, RaftLog log, Runnable membersListener) {
         this.node = node;
         this.log = log;
-        this.group = new GroupContext(node, groupId, log, node.replicaScheduler.registerReplica(this));
+        this.group = new GroupContext(node, groupId, log, this);
         this.voter = new Voter(group, this::handleSync);
-        this.applier = new Applier(group, this::onEntryApplied);
+        this.applier = new Applier(group, this);
         this.compactor = new Compactor(group, this::getReplicatedIndex);
         this.installer = new SnapshotInstaller(group, compactor, this::onSnapshotInstalled);
         this.relaying = node.policies.createRelaying(group);
@@ -52,23 +55,51 @@ final class Replica implements ReplicatedLog {
         group.requestFlush();
     }
 
-    void handleMessage(Peer sender, GroupMessage message) {
+    void handleMessage(Peer sender, MessageView message) {
+        if (message instanceof Append append) {
+            handleAppend(sender, append);
+        } else if (message instanceof AppendReply reply) {
+            handleAppendReply(sender, reply);
+        } else {
+            handleGroupMessage(sender, ((EncodedMessage) message).parseMessage());
+        }
+        checkInvariants();
+    }
+
+    private void handleAppend(Peer sender, Append append) {
+        enterTermIfLater(append.getTerm());
+        if (!isCurrentTerm(append.getTerm())) {
+            deposeLeader(sender);
+        } else if (!append.isRelayed()) {
+            followLeader(sender).handleAppend(sender, append);
+        } else if (relaying.admitAppend(sender) && role instanceof Follower follower) {
+            follower.handleAppend(sender, append);
+        }
+    }
+
+    private void handleAppendReply(Peer sender, AppendReply reply) {
+        enterTermIfLater(reply.getTerm());
+        if (isCurrentTerm(reply.getTerm())) {
+            role.handleAppendReply(sender, reply);
+        }
+    }
+
+    private void handleGroupMessage(Peer sender, GroupMessage message) {
         long term = message.getTerm();
         boolean preVote = message.getVoteRequest().getPreVote();
-        if (term > log.getTerm() && !preVote) {
-            enterTerm(term);
+        if (!preVote) {
+            enterTermIfLater(term);
         }
         if (preVote) {
             handlePreVote(sender, term, message.getVoteRequest());
         } else if (message.hasVoteRequest()) {
             handleVoteRequest(sender, term, message.getVoteRequest());
-        } else if (term == log.getTerm() || message.hasVoteReply() || message.hasLeaderQuery()) {
+        } else if (isCurrentTerm(term) || message.hasVoteReply() || message.hasLeaderQuery()) {
             // A replica of an earlier term may grant a pre-vote, and may ask whether it is still a member.
             handleCurrentMessage(sender, message);
-        } else if (message.hasAppend() || message.hasSnapshotChunk() || message.hasRemoval()) {
+        } else if (message.hasSnapshotChunk() || message.hasRemoval()) {
             deposeLeader(sender);
         }
-        checkInvariants();
     }
 
     void handleSync(CompletedSync sync) {
@@ -86,10 +117,11 @@ final class Replica implements ReplicatedLog {
 
     /** Does the work that the inputs of this cycle have caused. */
     void flush() {
-        relaying.flush();
+        if (group.hasHadLearners()) {
+            relaying.flush();
+        }
         applier.applyCommittedEntries();
         role.flush();
-        releaseCachedEntries();
         checkInvariants();
     }
 
@@ -104,7 +136,6 @@ final class Replica implements ReplicatedLog {
         if (log.getAppliedIndex() < log.getCommitIndex()) {
             group.requestFlush();
         }
-        releaseCachedEntries();
         boolean busy = compactor.onTick();
         busy |= relaying.onTick();
         busy |= role.onTick();
@@ -138,12 +169,8 @@ final class Replica implements ReplicatedLog {
             if (canCampaign()) {
                 becomeLeaderless().startVote(/* byTransfer= */ true);
             }
-        } else if (message.getAppend().getRelayed()) {
-            if (relaying.admitAppend(sender)) {
-                role.handleMessage(sender, message);
-            }
         } else {
-            if (message.hasAppend() || message.hasSnapshotChunk() || message.hasRelayPlan()) {
+            if (message.hasSnapshotChunk() || message.hasRelayPlan()) {
                 followLeader(sender);
             }
             role.handleMessage(sender, message);
@@ -152,8 +179,7 @@ final class Replica implements ReplicatedLog {
 
     /** Tells the leader of an earlier term the current one. */
     private void deposeLeader(Peer sender) {
-        var reply = AppendReply.newBuilder().setRejected(true).setLagging(true);
-        group.sendMessage(sender, GroupMessage.newBuilder().setAppendReply(reply));
+        group.addAppendReply(sender).markRejected().markLagging();
     }
 
     private void handleRemoval(LogPosition position) {
@@ -168,10 +194,11 @@ final class Replica implements ReplicatedLog {
         }
     }
 
-    private void onEntryApplied(long index, LogEntry entry) {
-        compactor.onEntryApplied(entry);
+    /** Called for each entry after the state machine, and also for the entries that have no payload. */
+    void onEntryApplied(long index, int recordBytes, boolean hasPayload) {
+        compactor.onEntryApplied(recordBytes);
         if (role instanceof Leader leader) {
-            leader.onEntryApplied(index, entry);
+            leader.onEntryApplied(index, recordBytes, hasPayload);
         }
     }
 
@@ -184,10 +211,6 @@ final class Replica implements ReplicatedLog {
 
     private long getReplicatedIndex() {
         return role instanceof Leader leader ? leader.getReplicatedIndex() : relaying.getReplicatedIndex();
-    }
-
-    private void releaseCachedEntries() {
-        log.getStore().releaseEntriesThrough(Math.min(log.getAppliedIndex(), getReplicatedIndex()));
     }
 
     private void checkInvariants() {
@@ -223,20 +246,28 @@ final class Replica implements ReplicatedLog {
         log.saveCommitIndex();
     }
 
-    private void enterTerm(long term) {
-        Leaderless leaderless = becomeLeaderless();
-        log.setTermAndVote(term, 0);
-        leaderless.onTermChanged();
+    private boolean isCurrentTerm(long term) {
+        return term == log.getTerm();
     }
 
-    private void followLeader(Peer sender) {
+    private void enterTermIfLater(long term) {
+        if (term > log.getTerm()) {
+            Leaderless leaderless = becomeLeaderless();
+            log.setTermAndVote(term, 0);
+            leaderless.onTermChanged();
+        }
+    }
+
+    private Follower followLeader(Peer sender) {
         if (role instanceof Leaderless) {
             changeRole(new Follower(this, group, sender, installer, relaying)).start();
-        } else if (!(role instanceof Follower follower && follower.getLeader().equals(sender))) {
-            String leaderId = role instanceof Follower other ? other.getLeader().getNodeId() : node.nodeId;
-            throw new IllegalStateException("Both %s and %s lead group %d in term %d"
-                    .formatted(leaderId, sender.getNodeId(), getGroupId(), log.getTerm()));
         }
+        if (role instanceof Follower follower && follower.getLeader().equals(sender)) {
+            return follower;
+        }
+        String leaderId = role instanceof Follower other ? other.getLeader().getNodeId() : node.nodeId;
+        throw new IllegalStateException("Both %s and %s lead group %d in term %d"
+                .formatted(leaderId, sender.getNodeId(), getGroupId(), log.getTerm()));
     }
 
     private <T extends Role> T changeRole(T nextRole) {

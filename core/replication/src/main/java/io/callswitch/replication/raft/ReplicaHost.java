@@ -3,6 +3,10 @@ package io.callswitch.replication.raft;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.message.Append;
+import io.callswitch.replication.message.AppendReply;
+import io.callswitch.replication.message.EncodedMessage;
+import io.callswitch.replication.message.MessageView;
 import io.callswitch.replication.peer.Liveness;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
@@ -88,7 +92,7 @@ public final class ReplicaHost implements PeerExchange.Listener {
     }
 
     @Override
-    public void onGroupMessage(Peer sender, GroupMessage message) {
+    public void onGroupMessage(Peer sender, MessageView message) {
         int groupId = message.getGroupId();
         Replica replica = replicasById.get(groupId);
         if (!gate.canOpenReplicas()
@@ -101,7 +105,8 @@ public final class ReplicaHost implements PeerExchange.Listener {
             if (replica.isClosed()) {
                 dropReplica(replica);
             }
-        } else if (message.hasRemoval()) {
+        } else if (message instanceof EncodedMessage encoded
+                && encoded.parseMessage().hasRemoval()) {
             node.outbox.sendMessage(
                     sender,
                     GroupMessage.newBuilder()
@@ -109,13 +114,20 @@ public final class ReplicaHost implements PeerExchange.Listener {
                             .setTerm(message.getTerm())
                             .setRemovalReply(RemovalReply.getDefaultInstance())
                             .build());
-        } else if (message.hasSnapshotChunk()
-                || (message.hasAppend() && !message.getAppend().getRelayed())) {
+        } else if (opensReplica(message)) {
             Replica opened = openForLeader(groupId, message.getTerm());
             if (opened != null) {
                 opened.handleMessage(sender, message);
             }
         }
+    }
+
+    private static boolean opensReplica(MessageView message) {
+        return switch (message) {
+            case Append append -> !append.isRelayed();
+            case AppendReply _ -> false;
+            case EncodedMessage encoded -> encoded.parseMessage().hasSnapshotChunk();
+        };
     }
 
     /** Opens a replica for a leader of {@code term}, unless this node was removed in a later term. */

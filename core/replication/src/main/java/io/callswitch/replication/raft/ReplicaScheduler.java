@@ -8,112 +8,137 @@ import java.util.Queue;
 /** Runs the deferred work of the replicas that have any, so that an idle replica costs nothing. */
 final class ReplicaScheduler {
     private static final long RETRY_MICROS = 2_000;
-    private static final int SLICES_PER_TICK = 32;
     private static final int MIN_REPLICAS_PER_SLICE = 6;
 
+    /** A tick is spread over all but the last of these parts of its interval. */
+    private static final int PARTS_PER_TICK = 5;
+
     private final Scheduler scheduler;
-    private final long sliceIntervalMicros;
+    private final long partMicros;
     private final CycleEndTask flushTask;
-    private final Queue<Registration> flushQueue = new ArrayDeque<>();
-    private final Queue<Registration> retryQueue = new ArrayDeque<>();
-    private final Queue<Registration> tickQueue = new ArrayDeque<>();
+    private final Runnable releaseTask = this::releaseEntries;
+    private final Runnable sliceTask = this::tickSlice;
+    private final Queue<Leader> releaseQueue = new ArrayDeque<>();
+    private final Queue<GroupContext> flushQueue = new ArrayDeque<>();
+    private final Queue<GroupContext> retryQueue = new ArrayDeque<>();
+    private final Queue<GroupContext> tickQueue = new ArrayDeque<>();
+    private long tickStartMicros;
+    private int totalTickCount;
     private int dueTickCount;
-
-    /** One replica's membership in the queues. */
-    final class Registration {
-        private final Replica replica;
-        private boolean flushRequested;
-        private boolean retryRequested;
-        private boolean ticksRequested;
-
-        private Registration(Replica replica) {
-            this.replica = replica;
-        }
-
-        void requestFlush() {
-            if (!flushRequested) {
-                flushRequested = true;
-                flushQueue.add(this);
-                flushTask.requestRun();
-            }
-            requestTicks();
-        }
-
-        void requestRetry() {
-            if (!retryRequested) {
-                retryRequested = true;
-                if (retryQueue.isEmpty()) {
-                    scheduler.schedule(RETRY_MICROS, ReplicaScheduler.this::retryReplicas);
-                }
-                retryQueue.add(this);
-            }
-        }
-
-        void requestTicks() {
-            if (!ticksRequested) {
-                ticksRequested = true;
-                tickQueue.add(this);
-            }
-        }
-    }
+    private boolean sliceRequested;
+    private boolean sliceTimerScheduled;
 
     ReplicaScheduler(Scheduler scheduler, long tickMicros) {
-        // The rest of the tick is slack for late timers.
-        this.sliceIntervalMicros = tickMicros * 3 / 4 / SLICES_PER_TICK;
+        this.partMicros = tickMicros / PARTS_PER_TICK;
         this.scheduler = scheduler;
         this.flushTask = new CycleEndTask(scheduler, this::flushReplicas);
-    }
-
-    Registration registerReplica(Replica replica) {
-        return new Registration(replica);
     }
 
     int getActiveCount() {
         return tickQueue.size();
     }
 
-    void onTick() {
-        boolean sliceScheduled = dueTickCount > 0;
-        tickReplicas(dueTickCount);
-        dueTickCount = tickQueue.size();
-        if (!sliceScheduled) {
-            tickSlice();
+    void releaseAtRoundEnd(Leader leader) {
+        if (releaseQueue.isEmpty()) {
+            scheduler.runAtRoundEnd(releaseTask);
+        }
+        releaseQueue.add(leader);
+    }
+
+    void requestFlush(GroupContext group) {
+        if (!group.flushRequested) {
+            group.flushRequested = true;
+            flushQueue.add(group);
+            flushTask.requestRun();
+        }
+        requestTicks(group);
+    }
+
+    void requestRetry(GroupContext group) {
+        if (!group.retryRequested) {
+            group.retryRequested = true;
+            if (retryQueue.isEmpty()) {
+                scheduler.schedule(RETRY_MICROS, this::retryReplicas);
+            }
+            retryQueue.add(group);
         }
     }
 
-    /** Spreads a tick over its interval, so that it delays no entry much. */
-    private void tickSlice() {
-        int sliceSize = Math.max(MIN_REPLICAS_PER_SLICE, Math.ceilDiv(tickQueue.size(), SLICES_PER_TICK));
-        if (dueTickCount > sliceSize) {
-            scheduler.schedule(sliceIntervalMicros, this::tickSlice);
+    void requestTicks(GroupContext group) {
+        if (!group.ticksRequested) {
+            group.ticksRequested = true;
+            tickQueue.add(group);
         }
-        tickReplicas(Math.min(dueTickCount, sliceSize));
+    }
+
+    /** A commit ends the node's part in a round, so the ticks that run after its output delay no entry. */
+    void onCommitted() {
+        if (dueTickCount > 0 && !sliceRequested) {
+            sliceRequested = true;
+            scheduler.runAtCycleEnd(() -> scheduler.execute(sliceTask));
+        }
+    }
+
+    void onTick() {
+        tickReplicas(dueTickCount);
+        tickStartMicros = scheduler.getMonotonicMicros();
+        totalTickCount = tickQueue.size();
+        dueTickCount = totalTickCount;
+        if (dueTickCount <= MIN_REPLICAS_PER_SLICE) {
+            tickReplicas(dueTickCount);
+        }
+        scheduleSlice();
+    }
+
+    private void scheduleSlice() {
+        if (dueTickCount > 0 && !sliceTimerScheduled) {
+            sliceTimerScheduled = true;
+            scheduler.schedule(partMicros, () -> {
+                sliceTimerScheduled = false;
+                tickSlice();
+                scheduleSlice();
+            });
+        }
+    }
+
+    /** Ticks the replicas whose share of the interval has passed. */
+    private void tickSlice() {
+        sliceRequested = false;
+        long durationMicros = (PARTS_PER_TICK - 1) * partMicros;
+        long remainingMicros = Math.max(0, tickStartMicros + durationMicros - scheduler.getMonotonicMicros());
+        tickReplicas(Math.max(0, dueTickCount - (int) (totalTickCount * remainingMicros / durationMicros)));
     }
 
     private void tickReplicas(int replicaCount) {
         dueTickCount -= replicaCount;
         for (int i = 0; i < replicaCount; i++) {
-            Registration registration = tickQueue.remove();
-            registration.ticksRequested = false;
-            if (registration.replica.onTick()) {
-                registration.requestTicks();
+            GroupContext group = tickQueue.remove();
+            group.ticksRequested = false;
+            if (group.getReplica().onTick()) {
+                requestTicks(group);
             }
+        }
+    }
+
+    private void releaseEntries() {
+        while (!releaseQueue.isEmpty()) {
+            releaseQueue.remove().releaseEntries();
         }
     }
 
     private void flushReplicas() {
         while (!flushQueue.isEmpty()) {
-            Registration registration = flushQueue.remove();
-            registration.flushRequested = false;
-            registration.replica.flush();
+            GroupContext group = flushQueue.remove();
+            group.flushRequested = false;
+            group.getReplica().flush();
         }
     }
 
     private void retryReplicas() {
         while (!retryQueue.isEmpty()) {
-            Registration registration = retryQueue.remove();
-            registration.retryRequested = false;
-            registration.requestFlush();
+            GroupContext group = retryQueue.remove();
+            group.retryRequested = false;
+            requestFlush(group);
         }
     }
 }

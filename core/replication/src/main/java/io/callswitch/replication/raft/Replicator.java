@@ -1,10 +1,8 @@
 package io.callswitch.replication.raft;
 
+import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.Append;
-import io.callswitch.replication.proto.AppendReply;
 import io.callswitch.replication.proto.GroupMember;
-import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.SnapshotReply;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +128,7 @@ public final class Replicator implements AppendSender.Source {
             throw new IllegalStateException("%s has acknowledged index %d, after the end of its leader's log: %s"
                     .formatted(getPeer().getNodeId(), getMatchIndex(), group.getLog()));
         }
-        if (!reply.getRejected() && snapshotSender != null && snapshotSender.isCoveredBy(reply.getIndex())) {
+        if (!reply.isRejected() && snapshotSender != null && snapshotSender.isCoveredBy(reply.getIndex())) {
             stopSnapshot();
             appends.requestProbe();
         }
@@ -162,11 +160,6 @@ public final class Replicator implements AppendSender.Source {
     @Override
     public long getSendLimit() {
         return voter ? leader.getReleasedIndex() : group.getLog().getCommitIndex();
-    }
-
-    @Override
-    public void sendAppend(Append.Builder append) {
-        group.sendMessage(getPeer(), GroupMessage.newBuilder().setAppend(append));
     }
 
     private void stopSnapshot() {

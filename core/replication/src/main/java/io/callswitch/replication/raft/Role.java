@@ -1,5 +1,6 @@
 package io.callswitch.replication.raft;
 
+import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.VoteRequest;
@@ -18,6 +19,9 @@ import io.callswitch.replication.proto.VoteRequest;
 sealed interface Role permits Leaderless, Follower, Leader, Role.Closed {
     /** Handles a message of the current term, other than a vote request. */
     default void handleMessage(Peer sender, GroupMessage message) {}
+
+    /** Handles a reply of the current term. */
+    default void handleAppendReply(Peer sender, AppendReply reply) {}
 
     /** Called after the replica has refused a pre-vote because it leads or has a leader. */
     default void onPreVoteRefused(Peer sender, long term, VoteRequest request) {}

@@ -1,9 +1,8 @@
 package io.callswitch.replication.relay;
 
+import io.callswitch.replication.message.Append;
+import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
-import io.callswitch.replication.proto.Append;
-import io.callswitch.replication.proto.AppendReply;
-import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.raft.AppendSender;
 import io.callswitch.replication.raft.Counter;
 import io.callswitch.replication.raft.GroupContext;
@@ -92,9 +91,9 @@ final class AppendRelay {
         }
 
         @Override
-        public void sendAppend(Append.Builder append) {
+        public void onAppendAdded(Append append) {
             group.getNode().incrementCounter(Counter.APPENDS_RELAYED);
-            group.sendMessage(appends.getPeer(), GroupMessage.newBuilder().setAppend(append.setRelayed(true)));
+            append.markRelayed();
         }
 
         void flush() {

@@ -1,5 +1,6 @@
 package io.callswitch.replication.relay;
 
+import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.RelayPlan;
@@ -57,11 +58,15 @@ public final class TreeRelaying implements Relaying {
     @Override
     public void handleMessage(Peer sender, GroupMessage message) {
         switch (message.getBodyCase()) {
-            case APPEND_REPLY -> learners.handleReply(sender, message.getAppendReply());
             case RELAY_CANCEL -> learners.removeLearner(sender);
             case RELAY_PLAN -> handlePlan(sender, message.getRelayPlan());
             default -> {} // The other messages are for a leader or a candidate.
         }
+    }
+
+    @Override
+    public void handleAppendReply(Peer sender, AppendReply reply) {
+        learners.handleReply(sender, reply);
     }
 
     @Override

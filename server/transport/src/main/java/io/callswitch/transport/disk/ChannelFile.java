@@ -3,7 +3,6 @@ package io.callswitch.transport.disk;
 import static io.callswitch.transport.disk.FileOperations.callUnchecked;
 import static io.callswitch.transport.disk.FileOperations.runUnchecked;
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,13 +11,11 @@ import io.callswitch.transport.IoCounters;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Set;
 
-/** A {@link DiskFile} on a {@link FileChannel}. A {@code synchronous} one has {@code O_DSYNC}. */
-record ChannelFile(Path path, FileChannel channel, boolean synchronous) implements DiskFile {
-    static ChannelFile open(Path path, boolean synchronous) {
-        var options = synchronous ? Set.of(CREATE, READ, WRITE, DSYNC) : Set.of(CREATE, READ, WRITE);
-        return new ChannelFile(path, callUnchecked("open", path, () -> FileChannel.open(path, options)), synchronous);
+/** A {@link DiskFile} on a {@link FileChannel}. */
+record ChannelFile(Path path, FileChannel channel) implements DiskFile {
+    static ChannelFile open(Path path) {
+        return new ChannelFile(path, callUnchecked("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
     }
 
     @Override
@@ -49,9 +46,6 @@ record ChannelFile(Path path, FileChannel channel, boolean synchronous) implemen
                 nextPosition += channel.write(source, nextPosition);
             }
         });
-        if (synchronous) {
-            IoCounters.FILE_SYNCS.increment();
-        }
     }
 
     @Override
@@ -59,13 +53,11 @@ record ChannelFile(Path path, FileChannel channel, boolean synchronous) implemen
         runUnchecked("truncate", path, () -> channel.truncate(size));
     }
 
-    /** Calls {@code fdatasync}, which also saves the size. With {@code O_DSYNC}, each write has done the same. */
+    /** Calls {@code fdatasync}, which also saves the size. */
     @Override
     public void sync() {
-        if (!synchronous) {
-            runUnchecked("sync", path, () -> channel.force(false));
-            IoCounters.FILE_SYNCS.increment();
-        }
+        runUnchecked("sync", path, () -> channel.force(false));
+        IoCounters.FILE_SYNCS.increment();
     }
 
     @Override

@@ -5,6 +5,7 @@ import static io.callswitch.transport.disk.FileOperations.runUnchecked;
 
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.SequentialFile;
 import io.callswitch.transport.IoCounters;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,9 +18,12 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A {@link Disk} on one directory, which it locks against other processes. */
 public final class FileDisk implements Disk, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
     private static final String LOCK_FILE = ".lock";
 
     /** Names that are not the node's data. {@code lost+found} exists when the directory is a mount point. */
@@ -75,12 +79,20 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public DiskFile openFile(String path) {
-        return ChannelFile.open(root.resolve(path), /* synchronous= */ false);
+        return ChannelFile.open(root.resolve(path));
     }
 
+    /** Some file systems refuse {@code O_DIRECT}, or need large blocks for it. Any other failure repeats without it. */
     @Override
-    public DiskFile openSynchronousFile(String path) {
-        return ChannelFile.open(root.resolve(path), /* synchronous= */ true);
+    public SequentialFile openSequentialFile(String path) {
+        try {
+            if (fileStore.getBlockSize() <= DirectFile.BLOCK_BYTES) {
+                return new DirectFile(root.resolve(path));
+            }
+        } catch (IOException | UnsupportedOperationException exception) {
+            LOGGER.debug("Writing {} through the page cache: {}", path, exception.toString());
+        }
+        return Disk.super.openSequentialFile(path);
     }
 
     @Override

@@ -3,17 +3,18 @@ package io.callswitch.transport.peer;
 import com.google.protobuf.MessageLite;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.FlushTask;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.nio.ByteBuffer;
 
 /** Collects a cycle's frames for one socket, and flushes them with one system call. */
 final class FrameWriter {
-    private static final int BATCH_BYTES = 32 * 1024;
+    private static final int BATCH_BYTES = ReusableBuffer.CAPACITY_BYTES;
 
     private final Channel socket;
     private final FlushTask flushTask;
     private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
-    private long unsentBytes;
 
     FrameWriter(Channel socket, EventLoopScheduler scheduler) {
         this.socket = socket;
@@ -22,7 +23,7 @@ final class FrameWriter {
 
     /** Returns the bytes that the kernel has not accepted yet. */
     long getUnsentBytes() {
-        return unsentBytes;
+        return batch.position() + getQueuedBytes();
     }
 
     void writeFrame(int channelNumber, MessageLite message) {
@@ -30,7 +31,6 @@ final class FrameWriter {
         if (batch.remaining() < frameBytes) {
             submitFrames(batch);
         }
-        unsentBytes += frameBytes;
         flushTask.requestFlush();
         if (frameBytes <= BATCH_BYTES) {
             Frames.writeFrame(batch, channelNumber, message);
@@ -46,12 +46,20 @@ final class FrameWriter {
         socket.flush();
     }
 
+    private long getQueuedBytes() {
+        ChannelOutboundBuffer queue = socket.unsafe().outboundBuffer();
+        return queue == null ? 0 : queue.totalPendingWriteBytes();
+    }
+
     private void submitFrames(ByteBuffer frames) {
         int byteCount = frames.position();
-        if (byteCount > 0) {
-            socket.write(socket.alloc().directBuffer(byteCount).writeBytes(frames.flip()))
-                    .addListener(_ -> unsentBytes -= byteCount);
-            frames.clear();
+        if (byteCount > 0 && socket.isActive()) {
+            // Behind a queue, each small write would hold a whole reusable buffer.
+            ByteBuf output = byteCount <= BATCH_BYTES && getQueuedBytes() == 0
+                    ? ReusableBuffer.acquireBuffer()
+                    : socket.alloc().directBuffer(byteCount);
+            socket.write(output.writeBytes(frames.array(), 0, byteCount), socket.voidPromise());
         }
+        frames.clear();
     }
 }

@@ -2,11 +2,10 @@ package io.callswitch.transport.peer;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Messages;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.nio.ByteBuffer;
 
 /**
@@ -27,18 +26,16 @@ final class Frames {
         Messages.putMessage(target, message);
     }
 
-    /** Parses {@code payload}, through {@code reusedArray} if it fits. The result refers to neither. */
-    static <M> M parsePayload(ByteBuf payload, Parser<M> parser, byte[] reusedArray)
+    /** Parses {@code payload}, through {@code reusedArray} unless that is too small or the result may keep its memory. */
+    static <M extends MessageLite> M parsePayload(ByteBuf payload, Channel<M> channel, byte[] reusedArray)
             throws InvalidProtocolBufferException {
         int length = payload.readableBytes();
-        byte[] bytes = length <= reusedArray.length ? reusedArray : new byte[length];
+        boolean aliased = channel.id().isAliased();
+        byte[] bytes = length <= reusedArray.length && !aliased ? reusedArray : new byte[length];
         payload.readBytes(bytes, 0, length);
-        return parser.parseFrom(bytes, 0, length);
-    }
-
-    /** Parses one copy of {@code payload}, which the {@code bytes} fields of the result share. */
-    static <M> M parseAliasedPayload(ByteBuf payload, Parser<M> parser) throws InvalidProtocolBufferException {
-        return parser.parseFrom(
-                Messages.createAliasingInput(UnsafeByteOperations.unsafeWrap(ByteBufUtil.getBytes(payload))));
+        return aliased || channel.id().isTransient()
+                ? channel.parser()
+                        .parseFrom(Messages.createAliasingInput(UnsafeByteOperations.unsafeWrap(bytes, 0, length)))
+                : channel.parser().parseFrom(bytes, 0, length);
     }
 }

@@ -175,6 +175,7 @@ public final class PeerNetwork implements Network {
     }
 
     private void addConnectionHandler(io.netty.channel.Channel socket, @Nullable String dialedId) {
+        socket.config().setRecvByteBufAllocator(ReusableBuffer.createReadAllocator());
         var handshake = new Handshake(credentials, formats, processId, dialedId);
         socket.pipeline().addLast(new PeerConnection(socket, scheduler, settings, handshake, new ConnectionEvents()));
     }
@@ -190,10 +191,7 @@ public final class PeerNetwork implements Network {
 
     private <M extends MessageLite> void deliverPayload(Registration<M> registration, String senderId, ByteBuf payload)
             throws IOException {
-        Channel<M> channel = registration.channel();
-        M message = channel.id().isAliased()
-                ? Frames.parseAliasedPayload(payload, channel.parser())
-                : Frames.parsePayload(payload, channel.parser(), parseBuffer);
+        M message = Frames.parsePayload(payload, registration.channel(), parseBuffer);
         scheduler.runGuarded(() -> registration.receiver().onMessage(senderId, message));
     }
 

@@ -4,14 +4,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.SequentialFile;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
     @TempDir
     Path directory;
+
+    @Test
+    void writesASequentialFileInPiecesOfAnySize() throws IOException {
+        var random = new SplittableRandom(1);
+        try (var disk = FileDisk.open(directory)) {
+            for (String name : List.of("first", "second")) {
+                disk.openFile(name).close();
+                var expected = new ByteArrayOutputStream();
+                try (SequentialFile file = disk.openSequentialFile(name)) {
+                    for (int size : new int[] {1, 4095, 4096, 100, 5000, 1_200_000, 7}) {
+                        byte[] piece = new byte[size];
+                        random.nextBytes(piece);
+                        file.writeAndSync(ByteBuffer.wrap(piece));
+                        expected.writeBytes(piece);
+                        assertThat(Arrays.copyOf(Files.readAllBytes(directory.resolve(name)), expected.size()))
+                                .isEqualTo(expected.toByteArray());
+                    }
+                }
+            }
+        }
+    }
 
     @Test
     void readsARenamedFileAfterReopening() {

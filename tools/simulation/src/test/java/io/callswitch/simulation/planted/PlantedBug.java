@@ -25,7 +25,7 @@ public enum PlantedBug {
     MISSING_EPOCH_CHECK(
             "leads? group|conflicts with the local log",
             List.of(PAUSE, ISOLATION),
-            Site.afterCall("replication.raft.Replica", "hasLeaderQuery", "acceptOldEpoch")),
+            Site.afterCall("replication.raft.Replica", "isCurrentTerm", "acceptOldEpoch")),
     MISSING_CONSUMER_EPOCH_CHECK(
             "acknowledged under consumer_epoch",
             List.of(CRASH),
