@@ -7,7 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.json.CommandJson;
 import io.callswitch.calls.json.EventJson;
-import io.callswitch.calls.json.RequestJson;
+import io.callswitch.calls.json.RequestObject;
 import io.callswitch.calls.json.SignalJson;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
@@ -65,8 +65,8 @@ final class InMemorySwitch implements CallContext {
         return CallIds.formatCallId(0, ++callCount);
     }
 
-    static JsonNode parseJson(String text) {
-        return RequestJson.parseObject(text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    static RequestObject parseJson(String text) {
+        return RequestObject.parseBody(text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the new call's id. */

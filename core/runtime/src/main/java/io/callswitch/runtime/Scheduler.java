@@ -20,6 +20,11 @@ public interface Scheduler {
     /** Runs {@code task} on this thread, after the tasks that the calling thread submitted earlier. */
     void execute(Runnable task);
 
+    /** Like {@link #execute}, but may run {@code task} inside this call if the caller is on this thread. */
+    default void executeInline(Runnable task) {
+        execute(task);
+    }
+
     /** Runs {@code task} once, no sooner than {@code delayMicros} from now. */
     Timer schedule(long delayMicros, Runnable task);
 

@@ -130,6 +130,15 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         }
     }
 
+    @Override
+    public void executeInline(Runnable task) {
+        if (eventLoop.inEventLoop()) {
+            runGuarded(task);
+        } else {
+            execute(task);
+        }
+    }
+
     /** Runs {@code task} on this scheduler, blocks the calling thread, and returns its result or rethrows its failure. */
     public <T> T callAndWait(Supplier<T> task) {
         try {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
 import io.callswitch.calls.json.CommandJson;
-import io.callswitch.calls.json.RequestJson;
+import io.callswitch.calls.json.RequestObject;
 import io.callswitch.calls.json.SignalJson;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.Signal;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
 /** The Java SDK shares no code with the server, so this test gives each of its requests to the server's parsers. */
 class SdkRequestsTest {
@@ -102,7 +101,7 @@ class SdkRequestsTest {
                         "RINGING", "ANSWER", "HOLD", "UNHOLD", "DTMF", "SPEECH", "PLAYBACK_FINISHED", "HANGUP");
     }
 
-    private static JsonNode toJson(Object request) {
-        return RequestJson.parseObject(request.toString().getBytes(StandardCharsets.UTF_8));
+    private static RequestObject toJson(Object request) {
+        return RequestObject.parseBody(request.toString().getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -15,7 +15,6 @@ import io.callswitch.protocol.proto.ConferenceRole;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ public final class CommandJson {
      *
      * @param idempotencyKey the {@code Idempotency-Key} header, which may replace {@code request_id}
      */
-    public static Command parseCreation(JsonNode body, @Nullable String idempotencyKey) {
+    public static Command parseCreation(RequestObject body, @Nullable String idempotencyKey) {
         Command command = parseAnyCommand(body, idempotencyKey);
         if (!Commands.isCreation(command)) {
             throw createInvalidRequest(
@@ -40,7 +39,7 @@ public final class CommandJson {
     }
 
     /** Parses the body of {@code POST /v1/calls/{call_id}/commands}. */
-    public static Command parseCommand(JsonNode body, @Nullable String idempotencyKey) {
+    public static Command parseCommand(RequestObject body, @Nullable String idempotencyKey) {
         Command command = parseAnyCommand(body, idempotencyKey);
         if (Commands.isCreation(command)) {
             throw createInvalidRequest("The types originate and incoming create a call. Send them to /v1/calls.");
@@ -65,7 +64,7 @@ public final class CommandJson {
         });
     }
 
-    private static Command parseAnyCommand(JsonNode body, @Nullable String idempotencyKey) {
+    private static Command parseAnyCommand(RequestObject body, @Nullable String idempotencyKey) {
         var fields = new FieldReader(body);
         Command.Builder command = Command.newBuilder()
                 .setType(fields.requireEnum("type", EnumNames.COMMAND_TYPES))
@@ -73,7 +72,7 @@ public final class CommandJson {
                 .setUserData(fields.readText("user_data"));
         readArguments(fields, command);
         fields.rejectUnknownFields();
-        return normalizeNumbers(command.build(), body.hasNonNull("to"));
+        return normalizeNumbers(command.build(), body.hasValue("to"));
     }
 
     /** A retry is compared as it was sent, so its outcome does not depend on the normalization of the release that stored it. */
@@ -103,7 +102,7 @@ public final class CommandJson {
             case SEND_DTMF ->
                 command.setLegId(fields.requireName("leg_id"))
                         .setDigits(requireKeys("digits", fields.requireName("digits"), CallLimits.MAX_DIGIT_COUNT));
-            case SET_ATTRIBUTES -> command.addAllAttributes(convertAttributes(fields.requireNode("attributes")));
+            case SET_ATTRIBUTES -> command.addAllAttributes(convertAttributes(fields.requireObject("attributes")));
             case ENQUEUE -> command.setQueue(fields.requireLabel("queue"));
             case DEQUEUE -> command.setQueue(fields.readName("queue"));
             case BRIDGE -> readBridge(fields, command);
@@ -141,7 +140,7 @@ public final class CommandJson {
         command.setQueue(fields.readLabel("queue"))
                 .setInteractionId(fields.readLabel("interaction_id"))
                 .setMaxDurationMs(fields.readTimeoutMillis("max_duration_ms"));
-        JsonNode attributes = fields.readNode("attributes");
+        RequestObject attributes = fields.readObject("attributes");
         if (attributes != null) {
             command.addAllAttributes(convertAttributes(attributes));
         }
@@ -220,17 +219,12 @@ public final class CommandJson {
         return keys;
     }
 
-    private static List<Attribute> convertAttributes(JsonNode object) {
-        if (!object.isObject()) {
-            throw createInvalidRequest("attributes must be a JSON object.");
-        }
-        var attributes = new ArrayList<Attribute>(object.size());
-        for (Map.Entry<String, JsonNode> property : object.properties()) {
+    private static List<Attribute> convertAttributes(RequestObject object) {
+        var attributes = new ArrayList<Attribute>(object.getMemberCount());
+        for (int index = 0; index < object.getMemberCount(); index++) {
             String key =
-                    FieldReader.requireLength("A key of attributes", property.getKey(), CallLimits.MAX_NAME_LENGTH);
-            String valueJson = property.getValue().isNull()
-                    ? ""
-                    : RequestJson.formatCanonical("A value of attributes", property.getValue());
+                    FieldReader.requireLength("A key of attributes", object.getName(index), CallLimits.MAX_NAME_LENGTH);
+            String valueJson = object.isNull(index) ? "" : object.formatCanonical("A value of attributes", index);
             attributes.add(Attribute.newBuilder()
                     .setKey(FieldReader.requireWellFormed("A key of attributes", key))
                     .setValueJson(valueJson)

@@ -5,6 +5,7 @@ import static io.callswitch.calls.json.RequestJson.createInvalidRequest;
 import io.callswitch.calls.CallLimits;
 import io.callswitch.calls.HangupCause;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -16,26 +17,56 @@ import tools.jackson.databind.JsonNode;
 final class FieldReader {
     private static final int MAX_QUOTED_LENGTH = 64;
 
-    private final JsonNode object;
-    private final List<String> knownFields = new ArrayList<>(16);
+    private final RequestObject object;
+    private final List<String> knownFields = new ArrayList<>();
 
-    FieldReader(JsonNode object) {
-        this.object = RequestJson.requireObject(object);
+    /** The indexes of the members that were read. */
+    private final BitSet knownMembers = new BitSet();
+
+    FieldReader(RequestObject object) {
+        this.object = object;
+    }
+
+    /** Returns the index of the member {@code field}, or -1 if it is absent or null. */
+    private int findMember(String field) {
+        knownFields.add(field);
+        int index = object.findMember(field);
+        if (index < 0) {
+            return -1;
+        }
+        knownMembers.set(index);
+        return object.isNull(index) ? -1 : index;
     }
 
     @Nullable
     JsonNode readNode(String field) {
-        knownFields.add(field);
-        JsonNode node = object.get(field);
-        return node == null || node.isNull() ? null : node;
+        int index = findMember(field);
+        return index < 0 ? null : object.getValue(index);
+    }
+
+    @Nullable
+    RequestObject readObject(String field) {
+        int index = findMember(field);
+        RequestObject value = index < 0 ? null : object.getObject(index);
+        if (index >= 0 && value == null) {
+            throw createInvalidRequest(field + " must be a JSON object.");
+        }
+        return value;
+    }
+
+    RequestObject requireObject(String field) {
+        return requirePresent(field, readObject(field));
     }
 
     JsonNode requireNode(String field) {
-        JsonNode node = readNode(field);
-        if (node == null) {
+        return requirePresent(field, readNode(field));
+    }
+
+    private static <T> T requirePresent(String field, @Nullable T value) {
+        if (value == null) {
             throw createInvalidRequest(field + " is required.");
         }
-        return node;
+        return value;
     }
 
     /** Reads a string of any length, which may be empty. */
@@ -106,11 +137,10 @@ final class FieldReader {
 
     /** Rejects a field that was not read, since it is probably a misspelled one. */
     void rejectUnknownFields() {
-        for (String field : object.propertyNames()) {
-            if (!knownFields.contains(field)) {
-                throw createInvalidRequest("Unknown field " + quoteValue(field) + ". This type accepts: "
-                        + String.join(", ", knownFields) + ".");
-            }
+        int index = knownMembers.nextClearBit(0);
+        if (index < object.getMemberCount()) {
+            throw createInvalidRequest("Unknown field " + quoteValue(object.getName(index)) + ". This type accepts: "
+                    + String.join(", ", knownFields) + ".");
         }
     }
 

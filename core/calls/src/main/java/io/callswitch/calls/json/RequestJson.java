@@ -10,7 +10,6 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -22,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Reads request bodies strictly: one object with no duplicate key, of bounded size and depth, with exact numbers. */
 public final class RequestJson {
-    private static final int MAX_NESTING_DEPTH = 32;
+    static final int MAX_NESTING_DEPTH = 32;
     private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNestingDepth(MAX_NESTING_DEPTH)
@@ -35,30 +34,37 @@ public final class RequestJson {
 
     /** Returns the JSON object in {@code body}, or throws {@link ProblemException}. */
     public static JsonNode parseObject(byte[] body) {
+        requireWithinSizeLimit(body);
+        JsonNode node = parseValue(body, 0, body.length);
+        if (!node.isObject()) {
+            throw createNotAnObject();
+        }
+        return node;
+    }
+
+    static void requireWithinSizeLimit(byte[] body) {
         if (body.length > CallLimits.MAX_REQUEST_BYTES) {
             throw new ProblemException(
                     ErrorCode.REQUEST_TOO_LARGE,
                     "The request has " + body.length + " bytes, and the limit is " + CallLimits.MAX_REQUEST_BYTES
                             + ".");
         }
-        try (JsonParser parser = MAPPER.tokenStreamFactory().createParser(ObjectReadContext.empty(), body)) {
+    }
+
+    /** Returns the one value from {@code start} to {@code end}, or a missing node if there is only white space. */
+    static JsonNode parseValue(byte[] bytes, int start, int end) {
+        try (JsonParser parser =
+                MAPPER.tokenStreamFactory().createParser(ObjectReadContext.empty(), bytes, start, end - start)) {
             JsonNode node = parser.nextToken() == null ? MissingNode.getInstance() : readValue(parser);
             if (parser.nextToken() != null) {
-                throw new StreamReadException(parser, "Content follows the first value.");
+                throw createInvalidJson("Content follows the first value.");
             }
-            return requireObject(node);
+            return node;
         } catch (JacksonException exception) {
-            throw createInvalidRequest("The body is not valid JSON: " + exception.getOriginalMessage());
+            throw createInvalidJson(exception.getOriginalMessage());
         } catch (NumberFormatException exception) {
             throw createInvalidRequest("The body has a number that is out of range: " + exception.getMessage());
         }
-    }
-
-    static JsonNode requireObject(JsonNode node) {
-        if (!node.isObject()) {
-            throw createInvalidRequest("The body must be a JSON object.");
-        }
-        return node;
     }
 
     /** Returns compact JSON with sorted keys, so that equal values have equal text. */
@@ -102,7 +108,7 @@ public final class RequestJson {
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             if (object.replace(name, readValue(parser)) != null) {
-                throw new StreamReadException(parser, "Duplicate key " + FieldReader.quoteValue(name) + ".");
+                throw createDuplicateKey(name);
             }
         }
         return object;
@@ -110,5 +116,17 @@ public final class RequestJson {
 
     static ProblemException createInvalidRequest(String detail) {
         return new ProblemException(ErrorCode.INVALID_REQUEST, detail);
+    }
+
+    static ProblemException createInvalidJson(String detail) {
+        return createInvalidRequest("The body is not valid JSON: " + detail);
+    }
+
+    static ProblemException createDuplicateKey(String name) {
+        return createInvalidJson("Duplicate key " + FieldReader.quoteValue(name) + ".");
+    }
+
+    static ProblemException createNotAnObject() {
+        return createInvalidRequest("The body must be a JSON object in UTF-8.");
     }
 }

@@ -10,14 +10,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.concurrent.TimeUnit;
-import tools.jackson.databind.JsonNode;
 
 /** Parses posted signals and renders their responses. An invalid signal throws {@link ProblemException}. Thread-safe. */
 public final class SignalJson {
     private SignalJson() {}
 
     /** Parses the body of {@code POST /v1/calls/{call_id}/signals}. */
-    public static Signal parseSignal(String callId, JsonNode body) {
+    public static Signal parseSignal(String callId, RequestObject body) {
         var fields = new FieldReader(body);
         Signal.Builder signal = Signal.newBuilder()
                 .setCallId(callId)

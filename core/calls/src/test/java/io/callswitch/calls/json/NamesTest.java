@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.JsonNode;
 
 class NamesTest {
     @ParameterizedTest
@@ -75,7 +74,7 @@ class NamesTest {
     }
 
     private static Command parseCommand(String typeAndFields) {
-        JsonNode body = RequestJson.parseObject(
+        RequestObject body = RequestObject.parseBody(
                 ("{'type':" + typeAndFields + "}").replace('\'', '"').getBytes(UTF_8));
         return typeAndFields.startsWith("'originate'")
                 ? CommandJson.parseCreation(body, "r")

@@ -14,7 +14,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tools.jackson.databind.JsonNode;
 
 class RequestParsingTest {
     @ParameterizedTest
@@ -62,7 +61,7 @@ class RequestParsingTest {
 
     @Test
     void enforcesRequestLimits() {
-        JsonNode hangup = parseJson("{'type':'hangup'}");
+        RequestObject hangup = parseJson("{'type':'hangup'}");
         String largeAttributes =
                 "{'type':'set_attributes','attributes':{'a':'" + "x".repeat(CallLimits.MAX_ATTRIBUTE_BYTES) + "'}}";
 
@@ -111,7 +110,7 @@ class RequestParsingTest {
                 body[random.nextInt(body.length)] = (byte) random.nextInt(256);
             }
             try {
-                CommandJson.parseCreation(RequestJson.parseObject(body), "r1");
+                CommandJson.parseCreation(RequestObject.parseBody(body), "r1");
                 acceptedCount++;
             } catch (ProblemException exception) {
                 assertThat(exception.getProblem().code()).isEqualTo(ErrorCode.INVALID_REQUEST);
@@ -124,8 +123,8 @@ class RequestParsingTest {
         return CommandJson.parseCommand(parseJson(body), "r1");
     }
 
-    private static JsonNode parseJson(String text) {
-        return RequestJson.parseObject(text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    private static RequestObject parseJson(String text) {
+        return RequestObject.parseBody(text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
     }
 
     private static void assertProblem(ThrowingCallable action, ErrorCode expectedCode, String expectedDetail) {

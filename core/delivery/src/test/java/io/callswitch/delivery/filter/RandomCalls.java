@@ -11,7 +11,7 @@ import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.json.CommandJson;
-import io.callswitch.calls.json.RequestJson;
+import io.callswitch.calls.json.RequestObject;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
@@ -20,7 +20,6 @@ import io.callswitch.protocol.proto.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import tools.jackson.databind.JsonNode;
 
 /** Runs random actions through the call engine. */
 final class RandomCalls implements CallContext {
@@ -128,9 +127,9 @@ final class RandomCalls implements CallContext {
         }
     }
 
-    private JsonNode parseBody(String typeAndFields) {
+    private RequestObject parseBody(String typeAndFields) {
         String body = "{'type':" + typeAndFields.replace("$n", String.valueOf(random.nextInt(3))) + "}";
-        return RequestJson.parseObject(body.replace('\'', '"').getBytes(UTF_8));
+        return RequestObject.parseBody(body.replace('\'', '"').getBytes(UTF_8));
     }
 
     private <T> T pickOne(List<T> values) {

@@ -2,6 +2,7 @@ package io.callswitch.server.commands;
 
 import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.json.CommandJson;
+import io.callswitch.calls.json.RequestObject;
 import io.callswitch.calls.json.SignalJson;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Command;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The call operations in JSON, for both transports. Each method parses and authorizes on the calling thread, where it
@@ -25,36 +25,36 @@ import tools.jackson.databind.JsonNode;
  */
 record CallApi(Scheduler core, CallRequests requests, LatencyHistogram commandLatency, CallReadLimiter readLimiter) {
     void createCall(
-            Principal principal, JsonNode body, @Nullable String idempotencyKey, Consumer<Result<byte[]>> reply) {
-        boolean incoming = "incoming".equals(body.path("type").stringValue(""));
+            Principal principal, RequestObject body, @Nullable String idempotencyKey, Consumer<Result<byte[]>> reply) {
+        boolean incoming = "incoming".equals(body.getValue("type").stringValue(""));
         principal.requireScope(incoming ? Scope.TRUNK : Scope.COMMANDS);
         Command command = CommandJson.parseCreation(body, idempotencyKey);
         Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, reply);
-        core.execute(() -> requests.createCall(principal.application(), command, renderer));
+        core.executeInline(() -> requests.createCall(principal.application(), command, renderer));
     }
 
     void sendCommand(
             Principal principal,
             String callId,
-            JsonNode body,
+            RequestObject body,
             @Nullable String idempotencyKey,
             Consumer<Result<byte[]>> reply) {
         principal.requireScope(Scope.COMMANDS);
         Command command = CommandJson.parseCommand(body, idempotencyKey);
         Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, reply);
-        core.execute(() -> requests.sendCommand(principal.application(), callId, command, renderer));
+        core.executeInline(() -> requests.sendCommand(principal.application(), callId, command, renderer));
     }
 
-    void sendSignal(Principal principal, String callId, JsonNode body, Consumer<Result<byte[]>> reply) {
+    void sendSignal(Principal principal, String callId, RequestObject body, Consumer<Result<byte[]>> reply) {
         principal.requireScope(Scope.TRUNK);
         Signal signal = SignalJson.parseSignal(callId, body);
-        core.execute(() -> requests.sendSignal(
+        core.executeInline(() -> requests.sendSignal(
                 signal, result -> reply.accept(result.map(_ -> SignalJson.renderConfirmation(signal)))));
     }
 
     void readCall(Principal principal, String callId, Consumer<Result<byte[]>> reply) {
         principal.requireAnyScope(List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN));
-        core.execute(() -> readLimiter.<CallView>submitRead(
+        core.executeInline(() -> readLimiter.<CallView>submitRead(
                 principal.application(),
                 onRead -> requests.readCall(callId, onRead),
                 result -> reply.accept(result.map(CallApi::renderCall))));

@@ -1,5 +1,6 @@
 package io.callswitch.server.commands;
 
+import io.callswitch.calls.json.RequestObject;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Scope;
@@ -36,7 +37,7 @@ public final class CommandRoutes {
     private void createCall(Exchange exchange) {
         api.createCall(
                 exchange.getPrincipal(),
-                exchange.readJsonObject(),
+                RequestObject.parseBody(exchange.getJsonBody()),
                 IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
                 exchange::respond);
     }
@@ -45,7 +46,7 @@ public final class CommandRoutes {
         api.sendCommand(
                 exchange.getPrincipal(),
                 exchange.getPathParameter(CALL_ID),
-                exchange.readJsonObject(),
+                RequestObject.parseBody(exchange.getJsonBody()),
                 IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
                 exchange::respond);
     }
@@ -54,7 +55,7 @@ public final class CommandRoutes {
         api.sendSignal(
                 exchange.getPrincipal(),
                 exchange.getPathParameter(CALL_ID),
-                exchange.readJsonObject(),
+                RequestObject.parseBody(exchange.getJsonBody()),
                 exchange::respond);
     }
 

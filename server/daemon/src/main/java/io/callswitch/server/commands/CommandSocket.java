@@ -1,6 +1,6 @@
 package io.callswitch.server.commands;
 
-import io.callswitch.calls.json.RequestJson;
+import io.callswitch.calls.json.RequestObject;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
@@ -62,9 +62,9 @@ final class CommandSocket implements StreamListener {
         pendingBytes += messageBytes;
         try {
             quotas.acquireRequest(principal);
-            JsonNode message = RequestJson.parseObject(json);
-            String idJson = formatId(message.path("id"));
-            dispatchMessage(message, result -> scheduler.execute(() -> addReply(idJson, result, messageBytes)));
+            RequestObject message = RequestObject.parseBody(json);
+            String idJson = formatId(message.getValue("id"));
+            dispatchMessage(message, result -> scheduler.executeInline(() -> addReply(idJson, result, messageBytes)));
         } catch (ProblemException exception) {
             addReply(findIdInRefusedMessage(json), new Result.Failure<>(exception.getProblem()), messageBytes);
         }
@@ -75,19 +75,19 @@ final class CommandSocket implements StreamListener {
         updateReading();
     }
 
-    private void dispatchMessage(JsonNode message, Consumer<Result<byte[]>> reply) {
-        JsonNode callId = message.path("call_id");
-        boolean isSignal = message.hasNonNull("signal");
-        if (isSignal == message.hasNonNull("command")) {
+    private void dispatchMessage(RequestObject message, Consumer<Result<byte[]>> reply) {
+        JsonNode callId = message.getValue("call_id");
+        boolean isSignal = message.hasValue("signal");
+        if (isSignal == message.hasValue("command")) {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "A message needs exactly one of command and signal.");
-        } else if (!isSignal && !message.hasNonNull("call_id")) {
-            api.createCall(principal, message.path("command"), null, reply);
+        } else if (!isSignal && !message.hasValue("call_id")) {
+            api.createCall(principal, message.requireBody("command"), null, reply);
         } else if (!callId.isString()) {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "call_id must be a string.");
         } else if (isSignal) {
-            api.sendSignal(principal, callId.stringValue(), message.path("signal"), reply);
+            api.sendSignal(principal, callId.stringValue(), message.requireBody("signal"), reply);
         } else {
-            api.sendCommand(principal, callId.stringValue(), message.path("command"), null, reply);
+            api.sendCommand(principal, callId.stringValue(), message.requireBody("command"), null, reply);
         }
         updateReading();
     }

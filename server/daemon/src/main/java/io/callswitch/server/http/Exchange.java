@@ -60,7 +60,12 @@ public final class Exchange {
 
     /** Parses the body as a JSON object, whatever its {@code Content-Type}. An empty body is an empty object. */
     public JsonNode readJsonObject() {
-        return RequestJson.parseObject(request.body().length == 0 ? new byte[] {'{', '}'} : request.body());
+        return RequestJson.parseObject(getJsonBody());
+    }
+
+    /** Returns the bytes that {@link #readJsonObject} parses. */
+    public byte[] getJsonBody() {
+        return request.body().length == 0 ? new byte[] {'{', '}'} : request.body();
     }
 
     /** Returns whether the client is still connected. */

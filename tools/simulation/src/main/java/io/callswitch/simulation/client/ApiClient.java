@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.json.CommandJson;
 import io.callswitch.calls.json.EnumNames;
-import io.callswitch.calls.json.RequestJson;
+import io.callswitch.calls.json.RequestObject;
 import io.callswitch.checker.Checker;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** An application that sends commands, signals and reads for calls that exist, and records every attempt and response. */
@@ -60,9 +59,9 @@ public final class ApiClient {
 
     /** Parses a command under a new request id. In {@code json}, an apostrophe stands for a quote. */
     public Command parseCommand(String json) {
-        JsonNode body = RequestJson.parseObject(json.replace('\'', '"').getBytes(UTF_8));
+        RequestObject body = RequestObject.parseBody(json.replace('\'', '"').getBytes(UTF_8));
         boolean creation =
-                List.of("originate", "incoming").contains(body.path("type").asString());
+                List.of("originate", "incoming").contains(body.getValue("type").asString());
         long timeMillis =
                 (SimulatedMachine.WALL_ORIGIN_MICROS + cluster.getSimulation().getNowMicros()) / 1000;
         String requestId =
