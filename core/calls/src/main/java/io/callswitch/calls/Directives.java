@@ -22,6 +22,14 @@ public final class Directives {
         }
     }
 
+    /** The same as {@link #collectAll} for one leg, if {@code call} has it. */
+    public static void collectOne(WireCall call, String legId, List<LegDirective> directives) {
+        WireLeg leg = call.findLeg(legId);
+        if (leg != null) {
+            collectLeg(call, leg, legId, directives);
+        }
+    }
+
     public static long getVersion(CallState call) {
         return call.getDirectiveVersionBase() + call.getSequence();
     }
@@ -59,7 +67,7 @@ public final class Directives {
         switch (event.getType()) {
             case GATHER_STARTED, GATHER_FINISHED -> {
                 if (event.getGather().getSensitive()) {
-                    collectEventLeg(call, event, directives);
+                    collectOne(call, event.getLegId(), directives);
                 }
             }
             case LEG_CREATED,
@@ -72,16 +80,9 @@ public final class Directives {
                     DTMF_SENT,
                     PLAYBACK_STARTED,
                     PLAYBACK_FINISHED,
-                    MASKING_STOPPED -> collectEventLeg(call, event, directives);
+                    MASKING_STOPPED -> collectOne(call, event.getLegId(), directives);
             case LEG_HANGUP -> collectRelease(call, event, directives);
             default -> {}
-        }
-    }
-
-    private static void collectEventLeg(WireCall call, WireEvent event, List<LegDirective> directives) {
-        WireLeg leg = call.findLeg(event.getLegId());
-        if (leg != null) {
-            collectLeg(call, leg, event.getLegId(), directives);
         }
     }
 

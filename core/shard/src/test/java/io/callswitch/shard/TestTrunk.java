@@ -59,7 +59,16 @@ final class TestTrunk {
         directives.addAll(received);
         message.getOwnership().getShardsList().forEach(shard -> ownersByShard.put(shard, nodeId));
         message.getSwitchNodesList().forEach(node -> switchNodeIds.add(node.getId()));
-        for (Directive directive : acknowledging ? received : List.<Directive>of()) {
+        if (acknowledging && knowsLegs && message.getDirectiveBatch() != 0) {
+            network.send(
+                    nodeId,
+                    TrunkEndpoint.CHANNEL,
+                    TrunkMessage.newBuilder()
+                            .addDirectiveBatchAcks(message.getDirectiveBatch())
+                            .build());
+        }
+        for (Directive directive :
+                acknowledging && !message.getDirectiveAcksOptional() ? received : List.<Directive>of()) {
             var ack = DirectiveAck.newBuilder()
                     .setCallId(directive.getCallId())
                     .setLegId(directive.getLegId())

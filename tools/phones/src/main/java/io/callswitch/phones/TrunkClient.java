@@ -118,14 +118,7 @@ public final class TrunkClient {
         links.onMessageReceived(nodeId);
         message.getSwitchNodesList().forEach(node -> links.addNode(node.getId(), node.getPeerAddress()));
         message.getSignalAcksList().forEach(this::handleSignalAck);
-        for (ByteString encoded : message.getDirectivesList()) {
-            Directive directive = Messages.parseMessage(Directive.parser(), encoded);
-            DirectiveAck ack = createAck(directive, message.getDirectiveContext());
-            links.sendDirectiveAck(nodeId, ack);
-            if (!ack.getLegUnknown()) {
-                handleDirective(directive);
-            }
-        }
+        handleDirectives(nodeId, message);
         message.getProgressRequestsList().forEach(request -> reportProgress(nodeId, request));
         if (message.hasOwnership()) {
             BitSet movedShards = links.updateOwnership(nodeId, message.getOwnership());
@@ -134,6 +127,25 @@ public final class TrunkClient {
                     sendUnconfirmedSignals(leg, nodeId);
                 }
             }
+        }
+    }
+
+    private void handleDirectives(String nodeId, TrunkMessage message) {
+        boolean allLegsKnown = true;
+        for (ByteString encoded : message.getDirectivesList()) {
+            Directive directive = Messages.parseMessage(Directive.parser(), encoded);
+            boolean legUnknown = isLegUnknown(directive, message.getDirectiveContext());
+            if (!message.getDirectiveAcksOptional()) {
+                links.getDelayedAcks(nodeId).addDirectiveAcks(createAck(directive, legUnknown));
+            }
+            if (legUnknown) {
+                allLegsKnown = false;
+            } else {
+                handleDirective(directive);
+            }
+        }
+        if (allLegsKnown && message.getDirectiveBatch() != 0) {
+            links.getDelayedAcks(nodeId).addDirectiveBatchAcks(message.getDirectiveBatch());
         }
     }
 
@@ -146,12 +158,12 @@ public final class TrunkClient {
         links.getBatch(nodeId).addProgressReports(instance.createReport(request, requestedLegs));
     }
 
-    private DirectiveAck createAck(Directive directive, DirectiveContext context) {
+    private DirectiveAck createAck(Directive directive, boolean legUnknown) {
         var ack = DirectiveAck.newBuilder()
                 .setCallId(directive.getCallId())
                 .setLegId(directive.getLegId())
                 .setVersion(directive.getVersion())
-                .setLegUnknown(isLegUnknown(directive, context))
+                .setLegUnknown(legUnknown)
                 .setLegFinished(finishedLegIds.contains(directive.getLegId()));
         TrunkLeg leg = legs.get(directive.getLegId());
         if (leg != null) {

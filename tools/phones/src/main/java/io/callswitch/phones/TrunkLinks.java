@@ -1,6 +1,5 @@
 package io.callswitch.phones;
 
-import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.ShardOwnership;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.protocol.proto.TrunkMessage;
@@ -62,16 +61,16 @@ final class TrunkLinks {
     }
 
     /** Nothing waits for an acknowledgment, so many share one message and one wake-up of the node. */
-    void sendDirectiveAck(String nodeId, DirectiveAck ack) {
+    TrunkMessage.Builder getDelayedAcks(String nodeId) {
         if (delayedAcks.isEmpty()) {
             scheduler.schedule(ackDelayMicros, () -> flushBatches(delayedAcks));
         }
         TrunkMessage.Builder batch = delayedAcks.computeIfAbsent(nodeId, _ -> TrunkMessage.newBuilder());
-        if (batch.getDirectiveAcksCount() >= MAX_ACKS_PER_MESSAGE) {
+        if (batch.getDirectiveAcksCount() + batch.getDirectiveBatchAcksCount() >= MAX_ACKS_PER_MESSAGE) {
             network.send(nodeId, CHANNEL, batch.build());
             batch.clear();
         }
-        batch.addDirectiveAcks(ack);
+        return batch;
     }
 
     void sendHeartbeats() {

@@ -210,7 +210,7 @@ public final class ShardOwner {
             proposer.onRecovered();
             trunkLegs.reconcileLegs(_ -> true);
         }
-        trunkLegs.sendDirectives(proposal.directives);
+        trunkLegs.sendNewDirectives(proposal.directives);
         proposal.runCallbacks(true);
     }
 

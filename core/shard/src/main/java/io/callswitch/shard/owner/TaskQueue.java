@@ -67,6 +67,10 @@ final class TaskQueue {
         requestRun();
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     private void runTasks() {
         while (!tasks.isEmpty()) {
             if (prepareProposal()) {

@@ -10,6 +10,7 @@ import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.trunk.DirectiveBatches;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** Keeps the trunks in step with a shard's applied legs: sends directives until acknowledged, and ends lost legs. */
-public final class TrunkLegs {
+public final class TrunkLegs implements DirectiveBatches.Sender {
     /** The number of ticks over which a new owner repeats the older directives. */
     private static final int TAKEOVER_TICK_COUNT = 20;
 
@@ -30,7 +31,7 @@ public final class TrunkLegs {
     private final ShardState state;
     private final LegLiveness liveness;
 
-    /** The newest unacknowledged directive of each leg, least recently sent first. */
+    /** The newest directive of each leg that waits for an acknowledgment of its own, least recently sent first. */
     private final LinkedHashMap<String, SentDirective> directivesByLeg = new LinkedHashMap<>();
 
     /** The calls whose older directives this owner has not repeated yet. */
@@ -82,7 +83,7 @@ public final class TrunkLegs {
             return;
         }
         if (sent.directive().release()) {
-            proposer.addReleasedLeg(ack.getLegId());
+            onReleaseAcknowledged(sent.directive());
         } else if (isTrunkAhead(sent.directive(), ack)) {
             proposeEnd(
                     sent.directive().callNumber(),
@@ -126,7 +127,52 @@ public final class TrunkLegs {
         sendAllDirectives(call);
     }
 
-    void sendDirectives(List<LegDirective> directives) {
+    /** Sends the directives of an applied entry. After a loss, only a leg's own acknowledgment shows what its trunk has seen. */
+    void sendNewDirectives(List<LegDirective> directives) {
+        for (int index = 0; index < directives.size(); index++) {
+            LegDirective directive = directives.get(index);
+            boolean needsOwnAck = mayLackEntries()
+                    || proposer.isRecovering()
+                    || (!directivesByLeg.isEmpty() && directivesByLeg.containsKey(directive.legId()));
+            if (needsOwnAck || !node.trunks().trySendInBatch(directive, this)) {
+                sendDirective(directive);
+            }
+        }
+    }
+
+    @Override
+    public void onReleaseAcknowledged(LegDirective release) {
+        proposer.addReleasedLeg(release.legId());
+    }
+
+    /** A later batch may have had a newer directive of the leg, so this sends the current one. */
+    @Override
+    public void onBatchTimeout(LegDirective directive) {
+        if (tasks.isClosed() || directivesByLeg.containsKey(directive.legId()) || !isNeeded(directive)) {
+            return;
+        }
+        node.incrementCounter(Name.DIRECTIVE_RESENDS);
+        if (directive.release()) {
+            sendDirective(directive);
+        } else {
+            var current = new ArrayList<LegDirective>(1);
+            Directives.collectOne(
+                    state.getCalls().getCall(directive.callNumber()).wrapState(), directive.legId(), current);
+            sendDirectives(current);
+        }
+    }
+
+    private boolean isNeeded(LegDirective directive) {
+        return directive.release()
+                ? state.getReleases().containsLeg(directive.legId())
+                : state.getCalls().isActive(directive.callNumber());
+    }
+
+    private boolean mayLackEntries() {
+        return joinsLost || state.getGenerations().wasRecovered();
+    }
+
+    private void sendDirectives(List<LegDirective> directives) {
         for (int index = 0; index < directives.size(); index++) {
             sendDirective(directives.get(index));
         }
@@ -144,10 +190,7 @@ public final class TrunkLegs {
                 && directivesByLeg.sequencedValues().getFirst().resendAtMicros() <= nowMicros) {
             SentDirective sent = directivesByLeg.sequencedValues().removeFirst();
             LegDirective directive = sent.directive();
-            boolean current = directive.release()
-                    ? state.getReleases().containsLeg(directive.legId())
-                    : state.getCalls().isActive(directive.callNumber());
-            if (current) {
+            if (isNeeded(directive)) {
                 node.incrementCounter(Name.DIRECTIVE_RESENDS);
                 sendDirective(directive);
             }
@@ -156,8 +199,7 @@ public final class TrunkLegs {
 
     /** Returns whether the trunk has seen entries of a leg's call that a recovery has lost. */
     private boolean isTrunkAhead(LegDirective newest, DirectiveAck ack) {
-        WireCall call =
-                !state.getGenerations().wasRecovered() && !joinsLost ? null : proposer.findCall(newest.callNumber());
+        WireCall call = mayLackEntries() ? proposer.findCall(newest.callNumber()) : null;
         WireLeg leg = call == null ? null : call.findLeg(ack.getLegId());
         return leg != null
                 && (ack.getAppliedVersion() > newest.version()

@@ -2,6 +2,8 @@ package io.callswitch.shard.trunk;
 
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.DirectiveContext;
+import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.shard.proto.TrunkProgress;
 import java.util.List;
@@ -82,5 +84,26 @@ final class Trunk {
         initialSilentMicros = Math.min(0, initialSilentMicros);
         silentMicros = 0;
         timeoutCount = 0;
+    }
+
+    /** {@code timeMicros} is the cluster's time at the monotonic time {@code nowMicros}. */
+    DirectiveContext createDirectiveContext(long timeMicros, long nowMicros) {
+        return DirectiveContext.newBuilder()
+                .setTimeMicros(timeMicros)
+                .setInstanceId(instanceId)
+                .setPreviousContactEndMicros(timeMicros - (nowMicros - previousContactEndMicros))
+                .build();
+    }
+
+    /** Sets and returns {@link #progress}. */
+    TrunkProgress recordProgress(ProgressReport report) {
+        long requestedAtMicros = report.getRequest().getTimeMicros();
+        progress = TrunkProgress.newBuilder()
+                .setTrunk(name)
+                .setInstanceId(report.getInstanceId())
+                .setStartedAtMicros(requestedAtMicros - report.getUptimeMicros())
+                .setConfirmedThroughMicros(requestedAtMicros - report.getSignalAgeMicros())
+                .build();
+        return progress;
     }
 }

@@ -1,13 +1,13 @@
 package io.callswitch.shard.trunk;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.LegDirective;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.DirectiveAck;
-import io.callswitch.protocol.proto.DirectiveContext;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Role;
@@ -56,6 +56,7 @@ public final class TrunkEndpoint {
     private final Replication replication;
     private final ClusterView cluster;
     private final TrunkSignals signals;
+    private final DirectiveBatches batches;
     private final ShardSettings settings;
     private final Owners owners;
     private final Outbox<TrunkMessage.Builder> outbox;
@@ -87,6 +88,7 @@ public final class TrunkEndpoint {
 
         this.settings = settings;
         this.owners = owners;
+        this.batches = new DirectiveBatches(scheduler, settings.resendMicros());
         this.outbox = new Outbox<>(
                 environment.scheduler(),
                 TrunkMessage::newBuilder,
@@ -121,6 +123,18 @@ public final class TrunkEndpoint {
                         "trunk_relayed_directives",
                         "Directives sent through another node.",
                         () -> relayedDirectiveCount);
+    }
+
+    /** Sends {@code directive} in a batch, and returns true, if the link to its trunk is healthy. */
+    public boolean trySendInBatch(LegDirective directive, DirectiveBatches.Sender sender) {
+        Trunk trunk = trunks.get(directive.trunk());
+        if (trunk == null || !trunk.isLinked() || !network.isWritable(trunk.peerId)) {
+            return false;
+        }
+        TrunkMessage.Builder message = prepareMessage(trunk, directive.encoded());
+        batches.addDirective(message, directive, sender);
+        message.addDirectives(directive.encoded());
+        return true;
     }
 
     /** Sends an encoded directive, which may be lost. Returns false if the trunk is unreachable, and so is reconciled on its return. */
@@ -181,19 +195,19 @@ public final class TrunkEndpoint {
                 .toList();
     }
 
-    private void sendOverLink(Trunk trunk, ByteString directive) {
-        if (!network.isWritable(trunk.peerId)) {
-            return;
-        }
-        TrunkMessage.Builder message =
-                outbox.getBuilder(trunk.peerId, directive.size()).addDirectives(directive);
+    /** Returns the message to which the caller adds {@code directive}. */
+    private TrunkMessage.Builder prepareMessage(Trunk trunk, ByteString directive) {
+        TrunkMessage.Builder message = outbox.getBuilder(trunk.peerId, directive.size());
         if (!message.hasDirectiveContext()) {
-            long timeMicros = replication.getClusterTimeMicros();
-            message.setDirectiveContext(DirectiveContext.newBuilder()
-                    .setTimeMicros(timeMicros)
-                    .setInstanceId(trunk.instanceId)
-                    .setPreviousContactEndMicros(
-                            timeMicros - (scheduler.getMonotonicMicros() - trunk.previousContactEndMicros)));
+            message.setDirectiveContext(
+                    trunk.createDirectiveContext(replication.getClusterTimeMicros(), scheduler.getMonotonicMicros()));
+        }
+        return message;
+    }
+
+    private void sendOverLink(Trunk trunk, ByteString directive) {
+        if (network.isWritable(trunk.peerId)) {
+            prepareMessage(trunk, directive).addDirectives(directive).setDirectiveAcksOptional(false);
         }
     }
 
@@ -210,6 +224,7 @@ public final class TrunkEndpoint {
 
     /** Runs once a tick. Silence is counted in ticks while online, so that this node's own pause or isolation ends no leg. */
     public void checkTimeouts() {
+        batches.checkTimeouts();
         otherTrunksSilentMicros = cluster.isOnline() ? otherTrunksSilentMicros + settings.tickMicros() : 0;
         progressRequestAgeMicros = (progressRequestAgeMicros + settings.tickMicros()) % PROGRESS_INTERVAL_MICROS;
         for (Trunk trunk : List.copyOf(trunks.values())) {
@@ -290,6 +305,9 @@ public final class TrunkEndpoint {
         for (Signal signal : message.getSignalsList()) {
             signals.handleSignal(trunk.name, trunk.peerId, signal);
         }
+        for (int index = 0; index < message.getDirectiveBatchAcksCount(); index++) {
+            batches.handleAck(trunk.name, message.getDirectiveBatchAcks(index));
+        }
         for (DirectiveAck ack : message.getDirectiveAcksList()) {
             String ownerId = CallIds.isCallId(ack.getCallId())
                     ? replication.getLeaderId(CallIds.parseShard(ack.getCallId()))
@@ -311,13 +329,7 @@ public final class TrunkEndpoint {
             relayMessage(request.getNodeId(), trunk, TrunkMessage.newBuilder().addProgressReports(report));
             return;
         }
-        trunk.progress = TrunkProgress.newBuilder()
-                .setTrunk(trunk.name)
-                .setInstanceId(report.getInstanceId())
-                .setStartedAtMicros(request.getTimeMicros() - report.getUptimeMicros())
-                .setConfirmedThroughMicros(request.getTimeMicros() - report.getSignalAgeMicros())
-                .build();
-        owners.handleProgress(trunk.progress, report);
+        owners.handleProgress(trunk.recordProgress(report), report);
     }
 
     private void reconcileIfRestarted(Trunk trunk, TrunkHeartbeat heartbeat) {
