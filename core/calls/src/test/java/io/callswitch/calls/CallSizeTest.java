@@ -52,7 +52,7 @@ class CallSizeTest {
         assertThatThrownBy(() -> runCommand("'gather','max_digits':1,'leg_id':'c0-1-1'"))
                 .hasMessageContaining("events that end the call");
         WireCall other = node.getCall(node.createCall("{'type':'incoming','to':'800'}"));
-        var join = CommandJson.parseCommand(InMemorySwitch.parseJson("{'type':'bridge','other_call_id':'c0-1'}"), "r");
+        var join = CommandJson.parseCommand(InMemorySwitch.parseBody("{'type':'bridge','other_call_id':'c0-1'}"), "r");
         assertThatThrownBy(() -> CallEngine.joinCalls(other, call, 0, join, node))
                 .hasMessageContaining("events that end the call");
         assertThat(runCommand("'blind_transfer','to':'1','leg_id':'c0-1-1'").eventCount())
@@ -99,7 +99,7 @@ class CallSizeTest {
 
     private Transition runCommand(String typeAndFields) {
         Transition transition = CallEngine.executeCommand(
-                call, CommandJson.parseCommand(InMemorySwitch.parseJson("{'type':" + typeAndFields + "}"), "r"), node);
+                call, CommandJson.parseCommand(InMemorySwitch.parseBody("{'type':" + typeAndFields + "}"), "r"), node);
         assertThat(transition.eventBlock().size()).isLessThanOrEqualTo(CallLimits.MAX_ACTION_EVENT_BYTES);
         assertThat(countBytes(transition.directives())).isLessThan(MAX_DIRECTIVE_BYTES);
         call = transition.changes().getFirst().call();

@@ -65,13 +65,17 @@ final class InMemorySwitch implements CallContext {
         return CallIds.formatCallId(0, ++callCount);
     }
 
-    static RequestObject parseJson(String text) {
+    static RequestObject parseBody(String text) {
         return RequestObject.parseBody(text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }
+
+    static JsonNode parseJson(String text) {
+        return JsonMapper.shared().readTree(text.replace('\'', '"'));
     }
 
     /** Returns the new call's id. */
     String createCall(String body) {
-        Command command = CommandJson.parseCreation(parseJson(body), "r" + ++requestCount);
+        Command command = CommandJson.parseCreation(parseBody(body), "r" + ++requestCount);
         Transition transition = CallEngine.createCall(command, this);
         commitTransition(transition);
         return transition.result().getCallId();
@@ -79,7 +83,7 @@ final class InMemorySwitch implements CallContext {
 
     /** Returns the response. */
     JsonNode sendCommand(String callId, String body) {
-        Command command = CommandJson.parseCommand(parseJson(body), "r" + ++requestCount);
+        Command command = CommandJson.parseCommand(parseBody(body), "r" + ++requestCount);
         Transition transition = Commands.isJoin(command)
                 ? CallEngine.joinCalls(getCall(callId), getCall(command.getOtherCallId()), 0, command, this)
                 : CallEngine.executeCommand(getCall(callId), command, this);
@@ -88,7 +92,7 @@ final class InMemorySwitch implements CallContext {
     }
 
     SignalResult sendSignal(String callId, String body) {
-        Signal signal = SignalJson.parseSignal(callId, parseJson(body));
+        Signal signal = SignalJson.parseSignal(callId, parseBody(body));
         SignalResult result = CallEngine.applySignal(getCall(callId), signal, this);
         if (result instanceof SignalResult.Forward(String successorId)) {
             return sendSignal(successorId, body);

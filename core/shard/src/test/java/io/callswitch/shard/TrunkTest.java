@@ -14,6 +14,7 @@ import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.testkit.SimulatedMachine;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +86,21 @@ class TrunkTest {
         cluster.runFor(5 * SECOND);
 
         assertThat(trunk.directives).extracting(Directive::getState).containsExactly(Directive.State.CONNECT);
+    }
+
+    @Test
+    void resendsOnlyTheCurrentDirectiveAfterAnUnacknowledgedBatch() {
+        trunk.acknowledging = false;
+        for (Command.Type type : List.of(Command.Type.ANSWER, Command.Type.HOLD)) {
+            cluster.sendCommand(call.getCallId(), cluster.createCommand(type).setLegId(call.getLegId()))
+                    .awaitValue();
+            cluster.runFor(SECOND / 20);
+            trunk.acknowledging = true;
+        }
+        trunk.directives.clear();
+        cluster.runFor(3 * SECOND);
+
+        assertThat(trunk.directives).extracting(Directive::getState).containsExactly(Directive.State.HOLD);
     }
 
     @Test
