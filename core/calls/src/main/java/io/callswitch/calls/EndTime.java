@@ -1,6 +1,5 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.Leg;
 import java.util.List;
 
 /**
@@ -15,9 +14,7 @@ public record EndTime(long micros, boolean estimated) {
     /** Returns the legs whose bills would be estimates if a command released them now. */
     public static List<WireLeg> listUnconfirmedLegs(WireCall call, CallContext context) {
         var now = new EndTime(context.getNowMicros(), false);
-        return call.getLegs().stream()
-                .filter(leg -> !now.isConfirmed(leg, context))
-                .toList();
+        return Calls.filterLegs(call.getLegs(), leg -> !now.isConfirmed(leg, context));
     }
 
     static EndTime estimateEnd(WireLeg leg, CallContext context) {
@@ -41,11 +38,7 @@ public record EndTime(long micros, boolean estimated) {
 
     /** A delayed cause can precede the creation of {@code leg}, or the time at which its phone rang or answered. */
     EndTime clampToSetUp(WireLeg leg) {
-        long setUpMicros = Math.max(
-                leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER),
-                Math.max(
-                        leg.getLong(Leg.RINGING_AT_MICROS_FIELD_NUMBER),
-                        leg.getLong(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER)));
-        return new EndTime(Math.max(micros, Math.min(setUpMicros, leg.getLastActivityMicros())), estimated);
+        return new EndTime(
+                Math.max(micros, Math.min(leg.getLastSetUpMicros(), leg.getLastActivityMicros())), estimated);
     }
 }

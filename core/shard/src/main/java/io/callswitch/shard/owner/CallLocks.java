@@ -98,8 +98,10 @@ final class CallLocks {
     }
 
     private void resumeWaiters(LockedCall locked) {
-        tasks.resumeTasksFirst(locked.waiters().stream().map(Waiter::task).toList());
-        locked.waiters().clear();
+        if (!locked.waiters().isEmpty()) {
+            tasks.resumeTasksFirst(locked.waiters().stream().map(Waiter::task).toList());
+            locked.waiters().clear();
+        }
     }
 
     private @Nullable LockedCall findLockedCall(WireCall call) {
