@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private static final int BURST_CYCLE_COUNT = 16;
+    private static final String PACING_HANDLER_NAME = "pacing";
 
     private final String name;
     private final CycleLoop eventLoop;
@@ -193,11 +194,14 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         return pacer.getIntervalMicros();
     }
 
-    /** From now on, a busy thread reads {@code channel} only in its rounds. Call it once, on this thread. */
+    /** From now on, a busy thread reads {@code channel} only in its rounds. Call it on this thread. Idempotent. */
     public void paceReads(Channel channel) {
+        if (channel.pipeline().get(PACING_HANDLER_NAME) != null) {
+            return;
+        }
         Sockets.limitReadsPerRound(channel);
         channel.closeFuture().addListener(_ -> eventLoop.getPoller().onClosed(channel));
-        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+        channel.pipeline().addFirst(PACING_HANDLER_NAME, new ChannelInboundHandlerAdapter() {
             @Override
             public void channelReadComplete(ChannelHandlerContext context) {
                 context.fireChannelReadComplete();

@@ -4,10 +4,13 @@ import io.callswitch.controller.TokenRegistry;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.TokenRecord;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Turns tokens into principals, and tells open streams when their token is revoked. Thread-safe. */
@@ -16,6 +19,7 @@ public final class TokenAuthenticator {
 
     private final TokenRegistry registry;
     private final Map<Runnable, String> tokenIdsByRevocationListener = new ConcurrentHashMap<>();
+    private final AtomicLong revocationCount = new AtomicLong();
 
     public TokenAuthenticator(TokenRegistry registry) {
         this.registry = registry;
@@ -58,6 +62,7 @@ public final class TokenAuthenticator {
     }
 
     private void runRevocationListeners(String tokenId) {
+        revocationCount.incrementAndGet();
         for (Runnable listener : List.copyOf(tokenIdsByRevocationListener.keySet())) {
             if (tokenIdsByRevocationListener.remove(listener, tokenId)) {
                 listener.run();
@@ -87,5 +92,28 @@ public final class TokenAuthenticator {
                 token.getTokenId(),
                 Set.copyOf(token.getScopesList()),
                 /* ticketLifetime= */ null);
+    }
+
+    /** Remembers one connection's last valid header, until any token is revoked. Not thread-safe. */
+    public final class HeaderCache {
+        private byte[] header = {};
+        private @Nullable Principal principal;
+        private long checkedRevocationCount;
+
+        /** The same as {@link TokenAuthenticator#authenticateHeader}. */
+        public @Nullable Principal authenticateHeader(@Nullable String authorization) {
+            if (authorization == null) {
+                return null;
+            }
+            byte[] newHeader = authorization.getBytes(StandardCharsets.UTF_8);
+            long newRevocationCount = revocationCount.get();
+            // Clients behind a proxy share connections, so the comparison must take constant time.
+            if (newRevocationCount != checkedRevocationCount || !MessageDigest.isEqual(newHeader, header)) {
+                principal = TokenAuthenticator.this.authenticateHeader(authorization);
+                header = newHeader;
+                checkedRevocationCount = newRevocationCount;
+            }
+            return principal;
+        }
     }
 }

@@ -37,7 +37,7 @@ public final class CommandRoutes {
     private void createCall(Exchange exchange) {
         api.createCall(
                 exchange.getPrincipal(),
-                RequestObject.parseBody(exchange.getJsonBody()),
+                readAction(exchange),
                 IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
                 exchange::respond);
     }
@@ -46,17 +46,14 @@ public final class CommandRoutes {
         api.sendCommand(
                 exchange.getPrincipal(),
                 exchange.getPathParameter(CALL_ID),
-                RequestObject.parseBody(exchange.getJsonBody()),
+                readAction(exchange),
                 IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
                 exchange::respond);
     }
 
     private void sendSignal(Exchange exchange) {
         api.sendSignal(
-                exchange.getPrincipal(),
-                exchange.getPathParameter(CALL_ID),
-                RequestObject.parseBody(exchange.getJsonBody()),
-                exchange::respond);
+                exchange.getPrincipal(), exchange.getPathParameter(CALL_ID), readAction(exchange), exchange::respond);
     }
 
     private void readCall(Exchange exchange) {
@@ -69,5 +66,11 @@ public final class CommandRoutes {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "/v1/commands accepts only WebSocket connections.");
         }
         new CommandSocket(api, quotas, exchange);
+    }
+
+    private static RequestObject readAction(Exchange exchange) {
+        // An action waits for the next round anyway, so reading the next one earlier would only add a wake-up.
+        exchange.paceReads();
+        return RequestObject.parseBody(exchange.getJsonBody());
     }
 }

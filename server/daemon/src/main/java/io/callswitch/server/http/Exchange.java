@@ -73,6 +73,11 @@ public final class Exchange {
         return connection.isOpen();
     }
 
+    /** From now on, a busy thread reads the connection only in its rounds. Call it on the scheduler. */
+    public void paceReads() {
+        connection.paceReads();
+    }
+
     public boolean isWebSocketUpgrade() {
         return WebSocketUpgrade.isRequested(request);
     }

@@ -8,6 +8,7 @@ import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.DirectOutput;
 import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.FlushTask;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -43,6 +44,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final EventLoopScheduler scheduler;
     private final RequestDispatcher dispatcher;
     private final RequestTimeouts timeouts;
+    private final FlushTask flushTask;
+    private final TokenAuthenticator.HeaderCache tokens;
 
     /** The running request, then pipelined ones. Reading stops while any waits, which bounds the queue. */
     private final Queue<Request> requests = new ArrayDeque<>(2);
@@ -59,6 +62,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.timeouts = timeouts;
+        this.flushTask = new FlushTask(scheduler, channel::flush);
+        this.tokens = dispatcher.access().tokens().new HeaderCache();
         channel.closeFuture().addListener(_ -> releaseQuota.run());
     }
 
@@ -72,6 +77,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     boolean isOpen() {
         return channel.isActive();
+    }
+
+    TokenAuthenticator.HeaderCache getTokens() {
+        return tokens;
+    }
+
+    void paceReads() {
+        scheduler.paceReads(channel);
     }
 
     @Override
@@ -148,13 +161,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         response.headers()
                 .set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
         // The next request starts only once this response is written, so a client that does not read buffers one.
-        channel.writeAndFlush(response).addListener(written -> {
+        channel.write(response).addListener(written -> {
             if (written.isSuccess() && keepAlive) {
                 finishRequest();
             } else {
                 channel.close();
             }
         });
+        // A round's events leave before its responses, each of which is a system call.
+        scheduler.executeInline(flushTask::requestFlush);
     }
 
     /** Starts a response of {@code contentType} with no length, or a WebSocket if it is null. */

@@ -14,7 +14,7 @@ record RequestDispatcher(Router router, AccessControl access) {
     void dispatchRequest(HttpConnection connection, Request request) {
         try {
             Router.Route route = router.findRoute(request.method(), request.segments());
-            Principal principal = route.needsAuthentication() ? authenticateRequest(request) : null;
+            Principal principal = route.needsAuthentication() ? authenticateRequest(connection, request) : null;
             if (principal != null) {
                 connection.assignToApplication(principal);
                 access.quotas().acquireRequest(principal);
@@ -28,8 +28,9 @@ record RequestDispatcher(Router router, AccessControl access) {
         }
     }
 
-    private Principal authenticateRequest(Request request) {
-        Principal bearer = access.tokens().authenticateHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+    private Principal authenticateRequest(HttpConnection connection, Request request) {
+        Principal bearer =
+                connection.getTokens().authenticateHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION));
         if (bearer != null) {
             return bearer;
         }
