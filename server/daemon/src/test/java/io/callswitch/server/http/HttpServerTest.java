@@ -34,6 +34,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -263,6 +264,23 @@ class HttpServerTest {
         assertThat(server.getConnectionCount()).isLessThan(MAX_CONNECTIONS * 3 / 2);
         assertThat(openStreamCount).hasValue(1);
         closeSockets(sockets);
+    }
+
+    @Test
+    void checksAChangedOrRevokedTokenOnAKeptConnection() throws IOException {
+        try (Socket socket = openSocket("")) {
+            var responses = new Scanner(socket.getInputStream(), UTF_8);
+            var statuses = new ArrayList<String>();
+            for (String header : List.of(READER, READER, "Authorization: Bearer readex\r\n", "", READER, READER)) {
+                if (statuses.size() == 5) {
+                    registry.setTokens(List.of());
+                }
+                socket.getOutputStream()
+                        .write(formatRequest("GET /v1/names/a", header, "").getBytes(UTF_8));
+                statuses.add(responses.findWithinHorizon("(?<=HTTP/1.1 )\\d{3}", 0));
+            }
+            assertThat(statuses).containsExactly("200", "200", "401", "401", "200", "401");
+        }
     }
 
     @Test
