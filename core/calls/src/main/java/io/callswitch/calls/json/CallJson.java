@@ -1,7 +1,5 @@
 package io.callswitch.calls.json;
 
-import static io.callswitch.calls.json.EventJson.MAX_FIELD_NUMBER;
-
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.WireCall;
@@ -66,14 +64,12 @@ public final class CallJson {
         if (call.hasField(CallState.QUEUE_STAY_FIELD_NUMBER)) {
             output.writeObject(
                     "queue_stay",
-                    call.getMessage(CallState.QUEUE_STAY_FIELD_NUMBER, MAX_FIELD_NUMBER),
+                    output.readMessage(call, CallState.QUEUE_STAY_FIELD_NUMBER),
                     CallJson::writeQueueStay);
         }
         if (call.hasField(CallState.RECORDING_FIELD_NUMBER)) {
             output.writeObject(
-                    "recording",
-                    call.getMessage(CallState.RECORDING_FIELD_NUMBER, MAX_FIELD_NUMBER),
-                    CallJson::writeRecording);
+                    "recording", output.readMessage(call, CallState.RECORDING_FIELD_NUMBER), CallJson::writeRecording);
         }
         if (call.hasField(CallState.PLAYBACKS_FIELD_NUMBER)) {
             output.writeObjects("playbacks", call, CallState.PLAYBACKS_FIELD_NUMBER, CallJson::writePlayback);
@@ -142,12 +138,10 @@ public final class CallJson {
                 "role", EnumNames.ROLES.getName(ConferenceRole.forNumber((int) leg.getLong(Leg.ROLE_FIELD_NUMBER))));
         output.writeNumber("last_signal_sequence", leg.getLong(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER));
         if (leg.hasField(Leg.GATHER_FIELD_NUMBER)) {
-            output.writeObject(
-                    "gather", leg.getMessage(Leg.GATHER_FIELD_NUMBER, MAX_FIELD_NUMBER), CallJson::writeGather);
+            output.writeObject("gather", output.readMessage(leg, Leg.GATHER_FIELD_NUMBER), CallJson::writeGather);
         }
         if (leg.hasField(Leg.MASKING_FIELD_NUMBER)) {
-            output.writeObject(
-                    "masking", leg.getMessage(Leg.MASKING_FIELD_NUMBER, MAX_FIELD_NUMBER), CallJson::writeGather);
+            output.writeObject("masking", output.readMessage(leg, Leg.MASKING_FIELD_NUMBER), CallJson::writeGather);
         }
     }
 }

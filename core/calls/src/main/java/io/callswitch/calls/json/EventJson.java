@@ -44,7 +44,7 @@ public final class EventJson {
         output.writeOptionalTime("time", event.getLong(Event.TIME_MICROS_FIELD_NUMBER));
         output.writeString("interaction_id", event, Event.INTERACTION_ID_FIELD_NUMBER);
         output.writeOptionalString("leg_id", event, Event.LEG_ID_FIELD_NUMBER);
-        output.writeStrings("agent_ids", event.listStrings(Event.AGENT_IDS_FIELD_NUMBER));
+        output.writeStrings("agent_ids", event, Event.AGENT_IDS_FIELD_NUMBER);
         output.writeOptionalString("queue", event, Event.QUEUE_FIELD_NUMBER);
         output.writeOptionalString("other_queue", event, Event.OTHER_QUEUE_FIELD_NUMBER);
         output.writeOptionalString("request_id", event, Event.REQUEST_ID_FIELD_NUMBER);
@@ -65,8 +65,7 @@ public final class EventJson {
             if (event.hasField(Event.CALL_FIELD_NUMBER)) {
                 output.writeNumber(
                         "last_sequence",
-                        event.getMessage(Event.CALL_FIELD_NUMBER, MAX_FIELD_NUMBER)
-                                .getLong(CallState.SEQUENCE_FIELD_NUMBER));
+                        output.readMessage(event, Event.CALL_FIELD_NUMBER).getLong(CallState.SEQUENCE_FIELD_NUMBER));
             }
         }
         output.writeOptionalString("source_call_id", event, Event.SOURCE_CALL_ID_FIELD_NUMBER);
@@ -75,17 +74,16 @@ public final class EventJson {
             output.writeObjects("targets", event, Event.TARGETS_FIELD_NUMBER, EventJson::writeRelatedCall);
         }
         switch (findPayloadCase(event)) {
-            case CALL -> CallJson.writeContent(output, event.getMessage(Event.CALL_FIELD_NUMBER, MAX_FIELD_NUMBER));
+            case CALL -> CallJson.writeContent(output, output.readMessage(event, Event.CALL_FIELD_NUMBER));
             case NEW_LEG -> writeNewLeg(output, event);
-            case BILL -> writeBill(output, event.getMessage(Event.BILL_FIELD_NUMBER, MAX_FIELD_NUMBER));
+            case BILL -> writeBill(output, output.readMessage(event, Event.BILL_FIELD_NUMBER));
             case ATTRIBUTE_CHANGES ->
                 output.writeAttributes(
-                        event.getMessage(Event.ATTRIBUTE_CHANGES_FIELD_NUMBER, MAX_FIELD_NUMBER),
+                        output.readMessage(event, Event.ATTRIBUTE_CHANGES_FIELD_NUMBER),
                         AttributeChanges.ATTRIBUTES_FIELD_NUMBER);
             case QUEUE_STAY -> writeQueueStay(output, event);
-            case PLAYBACK ->
-                CallJson.writePlayback(output, event.getMessage(Event.PLAYBACK_FIELD_NUMBER, MAX_FIELD_NUMBER));
-            case GATHER -> CallJson.writeGather(output, event.getMessage(Event.GATHER_FIELD_NUMBER, MAX_FIELD_NUMBER));
+            case PLAYBACK -> CallJson.writePlayback(output, output.readMessage(event, Event.PLAYBACK_FIELD_NUMBER));
+            case GATHER -> CallJson.writeGather(output, output.readMessage(event, Event.GATHER_FIELD_NUMBER));
             case RECORDING -> writeRecording(output, event);
             case TEXT -> output.writeString(getTextProperty(WireEvent.readType(event)), event, Event.TEXT_FIELD_NUMBER);
             case ROLE ->
@@ -95,9 +93,7 @@ public final class EventJson {
         }
         if (event.hasField(Event.CALL_CONTEXT_FIELD_NUMBER)) {
             output.writeObject(
-                    "call",
-                    event.getMessage(Event.CALL_CONTEXT_FIELD_NUMBER, MAX_FIELD_NUMBER),
-                    CallJson::writeContent);
+                    "call", output.readMessage(event, Event.CALL_CONTEXT_FIELD_NUMBER), CallJson::writeContent);
         }
         output.writeOptionalTime("stay_answered_at", event.getLong(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalTime("occurred_at", event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER));
@@ -126,23 +122,23 @@ public final class EventJson {
         if (related.getLong(RelatedCall.LAST_SEQUENCE_FIELD_NUMBER) != 0) {
             output.writeNumber("last_sequence", related.getLong(RelatedCall.LAST_SEQUENCE_FIELD_NUMBER));
         } else {
-            output.writeStrings("leg_ids", related.listStrings(RelatedCall.LEG_IDS_FIELD_NUMBER));
+            output.writeStrings("leg_ids", related, RelatedCall.LEG_IDS_FIELD_NUMBER);
         }
         output.writeString("interaction_id", related, RelatedCall.INTERACTION_ID_FIELD_NUMBER);
-        output.writeStrings("agent_ids", related.listStrings(RelatedCall.AGENT_IDS_FIELD_NUMBER));
+        output.writeStrings("agent_ids", related, RelatedCall.AGENT_IDS_FIELD_NUMBER);
         output.writeOptionalString("queue", related, RelatedCall.QUEUE_FIELD_NUMBER);
     }
 
     private static void writeNewLeg(JsonOutput output, WireMessage event) {
-        WireMessage newLeg = event.getMessage(Event.NEW_LEG_FIELD_NUMBER, MAX_FIELD_NUMBER);
-        CallJson.writeLegDetails(output, newLeg.getMessage(NewLeg.LEG_FIELD_NUMBER, MAX_FIELD_NUMBER));
+        WireMessage newLeg = output.readMessage(event, Event.NEW_LEG_FIELD_NUMBER);
+        CallJson.writeLegDetails(output, output.readMessage(newLeg, NewLeg.LEG_FIELD_NUMBER));
         output.writeOptionalString("caller", newLeg, NewLeg.CALLER_FIELD_NUMBER);
         output.writeOptionalString("queue", event, Event.QUEUE_FIELD_NUMBER);
         output.writeAttributes(newLeg, NewLeg.ATTRIBUTES_FIELD_NUMBER);
     }
 
     private static void writeBill(JsonOutput output, WireMessage bill) {
-        WireMessage leg = bill.getMessage(Bill.LEG_FIELD_NUMBER, MAX_FIELD_NUMBER);
+        WireMessage leg = output.readMessage(bill, Bill.LEG_FIELD_NUMBER);
         long endedAtMicros = bill.getLong(Bill.ENDED_AT_MICROS_FIELD_NUMBER);
         long causeCode = bill.getLong(Bill.CAUSE_FIELD_NUMBER);
         output.writeNumber("cause", causeCode);
@@ -170,7 +166,7 @@ public final class EventJson {
     }
 
     private static void writeQueueStay(JsonOutput output, WireMessage event) {
-        WireMessage stay = event.getMessage(Event.QUEUE_STAY_FIELD_NUMBER, MAX_FIELD_NUMBER);
+        WireMessage stay = output.readMessage(event, Event.QUEUE_STAY_FIELD_NUMBER);
         CallJson.writeQueueStay(output, stay);
         if (WireEvent.readType(event) == EventType.CALL_DEQUEUED) {
             boolean answered = stay.hasField(QueueStay.ANSWERED_AT_MICROS_FIELD_NUMBER);
@@ -191,7 +187,7 @@ public final class EventJson {
     }
 
     private static void writeRecording(JsonOutput output, WireMessage event) {
-        WireMessage recording = event.getMessage(Event.RECORDING_FIELD_NUMBER, MAX_FIELD_NUMBER);
+        WireMessage recording = output.readMessage(event, Event.RECORDING_FIELD_NUMBER);
         CallJson.writeRecording(output, recording);
         if (WireEvent.readType(event) == EventType.RECORDING_STOPPED) {
             output.writeDuration(

@@ -3,7 +3,9 @@ package io.callswitch.calls.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.callswitch.protocol.proto.Attribute;
+import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -18,6 +20,12 @@ final class JsonOutput {
 
     private final JsonBuffer buffer;
 
+    /** The storage of nested messages, of which the first {@code usedIndexCount} are in use. */
+    private final List<int[]> messageIndexes = new ArrayList<>();
+
+    private final int[] attributeIndex = WireMessage.createIndex(Attribute.VALUE_JSON_FIELD_NUMBER);
+    private int usedIndexCount;
+
     JsonOutput(int capacity) {
         buffer = new JsonBuffer(capacity);
     }
@@ -31,6 +39,7 @@ final class JsonOutput {
     }
 
     void startDocument() {
+        usedIndexCount = 0;
         buffer.appendByte('{');
     }
 
@@ -38,6 +47,12 @@ final class JsonOutput {
     byte[] finishDocument() {
         buffer.appendByte('}');
         return buffer.takeBytes();
+    }
+
+    /** Returns a nested message, which is valid until the current array element or document ends. */
+    WireMessage readMessage(WireMessage message, int field) {
+        return new WireMessage(
+                message.getArray(), message.getContentOffset(field), message.getEndOffset(field), acquireIndex());
     }
 
     void writeString(String name, String value) {
@@ -95,6 +110,18 @@ final class JsonOutput {
         buffer.appendByte(']');
     }
 
+    void writeStrings(String name, WireMessage message, int field) {
+        startArray(name);
+        byte[] bytes = message.getArray();
+        for (int offset = getFieldOffset(message, field); offset < message.getEndOffset(field); ) {
+            int start = Wire.skipHeader(bytes, offset);
+            offset = Wire.skipField(bytes, offset);
+            buffer.appendSeparator();
+            buffer.appendString(bytes, start, offset);
+        }
+        buffer.appendByte(']');
+    }
+
     void writeObject(String name, WireMessage message, BiConsumer<JsonOutput, WireMessage> propertyWriter) {
         buffer.appendName(name);
         appendObject(message, propertyWriter);
@@ -102,9 +129,14 @@ final class JsonOutput {
 
     void writeObjects(String name, WireMessage message, int field, BiConsumer<JsonOutput, WireMessage> propertyWriter) {
         startArray(name);
-        for (WireMessage element : message.listMessages(field, EventJson.MAX_FIELD_NUMBER)) {
+        byte[] bytes = message.getArray();
+        int outerIndexCount = usedIndexCount;
+        for (int offset = getFieldOffset(message, field); offset < message.getEndOffset(field); ) {
+            int start = Wire.skipHeader(bytes, offset);
+            offset = Wire.skipField(bytes, offset);
             buffer.appendSeparator();
-            appendObject(element, propertyWriter);
+            appendObject(new WireMessage(bytes, start, offset, acquireIndex()), propertyWriter);
+            usedIndexCount = outerIndexCount;
         }
         buffer.appendByte(']');
     }
@@ -114,7 +146,11 @@ final class JsonOutput {
         int valueField = Attribute.VALUE_JSON_FIELD_NUMBER;
         buffer.appendName("attributes");
         buffer.appendByte('{');
-        for (WireMessage attribute : message.listMessages(field, valueField)) {
+        byte[] bytes = message.getArray();
+        for (int offset = getFieldOffset(message, field); offset < message.getEndOffset(field); ) {
+            int start = Wire.skipHeader(bytes, offset);
+            offset = Wire.skipField(bytes, offset);
+            var attribute = new WireMessage(bytes, start, offset, attributeIndex);
             buffer.appendSeparator();
             appendString(attribute, Attribute.KEY_FIELD_NUMBER);
             buffer.appendByte(':');
@@ -128,6 +164,17 @@ final class JsonOutput {
             }
         }
         buffer.appendByte('}');
+    }
+
+    private static int getFieldOffset(WireMessage message, int field) {
+        return message.getEndOffset(field) - message.getFieldBytes(field);
+    }
+
+    private int[] acquireIndex() {
+        if (usedIndexCount == messageIndexes.size()) {
+            messageIndexes.add(WireMessage.createIndex(EventJson.MAX_FIELD_NUMBER));
+        }
+        return messageIndexes.get(usedIndexCount++);
     }
 
     private void startArray(String name) {
