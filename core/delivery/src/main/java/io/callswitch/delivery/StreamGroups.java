@@ -13,6 +13,9 @@ import java.util.Set;
 
 /** The live streams of one loop, grouped by filter, so that equal filters are matched and framed once. */
 final class StreamGroups {
+    /** The key of the one group that is not in the index. */
+    private static final String UNFILTERED_KEY = "unfiltered";
+
     private final FilterIndex<Group> index = new FilterIndex<>();
 
     /** The key is the filter, or the stream's own matcher if the filter follows lineage, which is a stream's state. */
@@ -49,7 +52,7 @@ final class StreamGroups {
 
     void addStream(EventStream stream) {
         Group group = groups.computeIfAbsent(getKey(stream), _ -> new Group(stream.getMatcher()));
-        if (group.streams.isEmpty()) {
+        if (group.streams.isEmpty() && !group.matcher.matchesAll()) {
             indexGroup(group);
         }
         group.streams.add(stream);
@@ -68,13 +71,13 @@ final class StreamGroups {
     /** Matches the next round. The streams that missed the previous round must have been removed. */
     List<Match> matchPages(List<RenderedPage> pages) {
         forgetClosedCalls();
-        for (RenderedPage page : pages) {
-            for (FeedEvent event : page.getEvents()) {
-                index.visitCandidates(event.getKeys(), group -> matchEvent(group, event));
-                while (!extendedGroups.isEmpty()) {
-                    indexGroup(extendedGroups.removeLast());
-                }
-            }
+        Group unfiltered = groups.get(UNFILTERED_KEY);
+        if (unfiltered != null) {
+            pages.forEach(page -> unfiltered.matches.addAll(page.getEvents()));
+            matchedGroups.add(unfiltered);
+        }
+        if (unfiltered == null || groups.size() > 1) {
+            pages.forEach(this::matchFilters);
         }
         List<Match> matches = new ArrayList<>(matchedGroups.size());
         for (Group group : matchedGroups) {
@@ -83,6 +86,15 @@ final class StreamGroups {
         }
         matchedGroups.clear();
         return matches;
+    }
+
+    private void matchFilters(RenderedPage page) {
+        for (FeedEvent event : page.getEvents()) {
+            index.visitCandidates(event.getKeys(), group -> matchEvent(group, event));
+            while (!extendedGroups.isEmpty()) {
+                indexGroup(extendedGroups.removeLast());
+            }
+        }
     }
 
     private void matchEvent(Group group, FeedEvent event) {
@@ -124,6 +136,9 @@ final class StreamGroups {
 
     private static Object getKey(EventStream stream) {
         EventMatcher matcher = stream.getMatcher();
+        if (matcher.matchesAll()) {
+            return UNFILTERED_KEY;
+        }
         return matcher.followsLineage() ? matcher : matcher.getFilter();
     }
 }

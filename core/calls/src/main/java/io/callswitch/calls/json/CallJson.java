@@ -130,12 +130,10 @@ public final class CallJson {
 
     private static void writeLeg(JsonOutput output, WireMessage leg) {
         output.writeString("leg_id", leg, Leg.LEG_ID_FIELD_NUMBER);
-        output.writeString(
-                "state", EnumNames.LEG_STATES.getName(Leg.State.forNumber((int) leg.getLong(Leg.STATE_FIELD_NUMBER))));
+        output.writeEnum("state", EnumNames.LEG_STATES, Leg.State.forNumber((int) leg.getLong(Leg.STATE_FIELD_NUMBER)));
         writeLegDetails(output, leg);
         output.writeBoolean("muted", leg.getLong(Leg.MUTED_FIELD_NUMBER) != 0);
-        output.writeString(
-                "role", EnumNames.ROLES.getName(ConferenceRole.forNumber((int) leg.getLong(Leg.ROLE_FIELD_NUMBER))));
+        output.writeEnum("role", EnumNames.ROLES, ConferenceRole.forNumber((int) leg.getLong(Leg.ROLE_FIELD_NUMBER)));
         output.writeNumber("last_signal_sequence", leg.getLong(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER));
         if (leg.hasField(Leg.GATHER_FIELD_NUMBER)) {
             output.writeObject("gather", output.readMessage(leg, Leg.GATHER_FIELD_NUMBER), CallJson::writeGather);

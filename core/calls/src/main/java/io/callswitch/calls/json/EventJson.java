@@ -40,7 +40,7 @@ public final class EventJson {
         output.writeNumber("sequence", event.getLong(Event.SEQUENCE_FIELD_NUMBER));
         output.writeNumber("epoch", event.getLong(Event.EPOCH_FIELD_NUMBER));
         output.writeString("owner", event, Event.OWNER_FIELD_NUMBER);
-        output.writeString("type", EnumNames.EVENT_TYPES.getName(WireEvent.readType(event)));
+        output.writeEnum("type", EnumNames.EVENT_TYPES, WireEvent.readType(event));
         output.writeOptionalTime("time", event.getLong(Event.TIME_MICROS_FIELD_NUMBER));
         output.writeString("interaction_id", event, Event.INTERACTION_ID_FIELD_NUMBER);
         output.writeOptionalString("leg_id", event, Event.LEG_ID_FIELD_NUMBER);
@@ -57,8 +57,8 @@ public final class EventJson {
 
     private static void writeData(JsonOutput output, WireMessage event) {
         if (event.hasField(Event.REASON_FIELD_NUMBER)) {
-            output.writeString("reason", EnumNames.REASONS.getName(Event.Reason.forNumber((int)
-                    event.getLong(Event.REASON_FIELD_NUMBER))));
+            output.writeEnum("reason", EnumNames.REASONS, Event.Reason.forNumber((int)
+                    event.getLong(Event.REASON_FIELD_NUMBER)));
         }
         if (WireEvent.readType(event) == EventType.CALL_RESYNCHRONIZED) {
             output.writeBoolean("live", event.hasField(Event.CALL_FIELD_NUMBER));
@@ -87,8 +87,8 @@ public final class EventJson {
             case RECORDING -> writeRecording(output, event);
             case TEXT -> output.writeString(getTextProperty(WireEvent.readType(event)), event, Event.TEXT_FIELD_NUMBER);
             case ROLE ->
-                output.writeString("role", EnumNames.ROLES.getName(ConferenceRole.forNumber((int)
-                        event.getLong(Event.ROLE_FIELD_NUMBER))));
+                output.writeEnum("role", EnumNames.ROLES, ConferenceRole.forNumber((int)
+                        event.getLong(Event.ROLE_FIELD_NUMBER)));
             case PAYLOAD_NOT_SET -> {}
         }
         if (event.hasField(Event.CALL_CONTEXT_FIELD_NUMBER)) {
@@ -144,11 +144,11 @@ public final class EventJson {
         output.writeNumber("cause", causeCode);
         for (HangupCause cause : NAMED_CAUSES) {
             if (cause.getCode() == causeCode) {
-                output.writeString("cause_name", EnumNames.CAUSES.getName(cause));
+                output.writeEnum("cause_name", EnumNames.CAUSES, cause);
             }
         }
-        output.writeString("hung_up_by", EnumNames.INITIATORS.getName(Bill.Initiator.forNumber((int)
-                bill.getLong(Bill.HUNG_UP_BY_FIELD_NUMBER))));
+        output.writeEnum("hung_up_by", EnumNames.INITIATORS, Bill.Initiator.forNumber((int)
+                bill.getLong(Bill.HUNG_UP_BY_FIELD_NUMBER)));
         CallJson.writeLegDetails(output, leg);
         output.writeOptionalTime("ended_at", endedAtMicros);
         output.writeDuration("duration_ms", endedAtMicros - leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER));

@@ -21,10 +21,15 @@ final class JsonBuffer {
     private static final int MICROS_PER_SECOND = 1_000_000;
     private static final long MICROS_PER_DAY = 86_400L * MICROS_PER_SECOND;
 
+    private static final long EIGHT_DIGIT_LIMIT = 100_000_000;
+    private static final long NUMBER_TEMPLATE = toWord("00000000");
+    private static final long CLOCK_TEMPLATE = toWord("00:00:00");
+    private static final long FRACTION_TEMPLATE = toWord(".000000Z");
+
     private byte[] bytes;
     private int length;
-    private long templateEpochDay = Long.MIN_VALUE;
-    private String timeTemplate = "";
+    private long prefixEpochDay = Long.MIN_VALUE;
+    private String timePrefix = "";
 
     JsonBuffer(int capacity) {
         bytes = new byte[capacity];
@@ -76,65 +81,77 @@ final class JsonBuffer {
 
     /** Appends UTF-8 text as a string. */
     void appendString(byte[] text, int start, int end) {
-        if (needsEscaping(text, start, end)) {
+        if (!tryAppendUnescaped(text, start, end)) {
             byte[] escaped = JsonStringEncoder.getInstance().quoteAsUTF8(new String(text, start, end - start, UTF_8));
-            appendQuoted(escaped, 0, escaped.length);
-        } else {
-            appendQuoted(text, start, end - start);
+            appendByte('"');
+            appendBytes(escaped, 0, escaped.length);
+            appendByte('"');
         }
     }
 
     void appendNumber(long value) {
-        if (value <= 0) {
+        if (value < 0) {
             appendAscii(Long.toString(value));
-            return;
+        } else if (value < EIGHT_DIGIT_LIMIT) {
+            long digits = splitDigits(value);
+            int zeroCount = Math.min(Long.numberOfTrailingZeros(digits) / Byte.SIZE, Long.BYTES - 1);
+            appendWord((digits | NUMBER_TEMPLATE) >>> (zeroCount * Byte.SIZE), Long.BYTES - zeroCount);
+        } else {
+            appendNumber(value / EIGHT_DIGIT_LIMIT);
+            appendWord(splitDigits(value % EIGHT_DIGIT_LIMIT) | NUMBER_TEMPLATE, Long.BYTES);
         }
-        int digitCount = 0;
-        for (long remainder = value; remainder > 0; remainder /= 10) {
-            digitCount++;
-        }
-        reserveBytes(digitCount);
-        length += digitCount;
-        putDigits(length - 1, value);
     }
 
     /** Appends an RFC 3339 time with microseconds. */
     void appendTime(long timeMicros) {
         long epochDay = Math.floorDiv(timeMicros, MICROS_PER_DAY);
-        if (epochDay != templateEpochDay) {
-            templateEpochDay = epochDay;
-            timeTemplate = "\"" + LocalDate.ofEpochDay(epochDay) + "T00:00:00.000000Z\"";
+        if (epochDay != prefixEpochDay) {
+            prefixEpochDay = epochDay;
+            timePrefix = "\"" + LocalDate.ofEpochDay(epochDay) + "T";
         }
         long microOfDay = timeMicros - epochDay * MICROS_PER_DAY;
         long secondOfDay = microOfDay / MICROS_PER_SECOND;
-        appendAscii(timeTemplate);
-        putDigits(length - "0:00:00.000000Z\"".length(), secondOfDay / 3600);
-        putDigits(length - "0:00.000000Z\"".length(), secondOfDay / 60 % 60);
-        putDigits(length - "0.000000Z\"".length(), secondOfDay % 60);
-        putDigits(length - "0Z\"".length(), microOfDay % MICROS_PER_SECOND);
+        appendAscii(timePrefix);
+        // The zeros between these values are at the templates' punctuation.
+        long clock = secondOfDay / 3600 * 1_000_000 + secondOfDay / 60 % 60 * 1000 + secondOfDay % 60;
+        appendWord(splitDigits(clock) | CLOCK_TEMPLATE, Long.BYTES);
+        appendWord(splitDigits(microOfDay % MICROS_PER_SECOND * 10) | FRACTION_TEMPLATE, Long.BYTES);
+        appendByte('"');
     }
 
-    private void appendQuoted(byte[] text, int start, int count) {
-        reserveBytes(count + 2);
-        bytes[length] = '"';
-        System.arraycopy(text, start, bytes, length + 1, count);
-        length += count + 2;
-        bytes[length - 1] = '"';
+    /** Checks and copies in one pass. Returns false, with the content unchanged, if a character needs escaping. */
+    private boolean tryAppendUnescaped(byte[] text, int start, int end) {
+        reserveBytes(end - start + 1 + Long.BYTES);
+        byte[] target = bytes;
+        int distance = length + 1 - start;
+        long special = 0;
+        int index = start;
+        for (; end - index >= Long.BYTES; index += Long.BYTES) {
+            long word = (long) WORDS.get(text, index);
+            special |= findSpecialBytes(word);
+            WORDS.set(target, index + distance, word);
+        }
+        long lastWord = readPartialWord(text, index, end);
+        if ((special | findSpecialBytes(lastWord)) != 0) {
+            return false;
+        }
+        WORDS.set(target, index + distance, lastWord);
+        target[length] = '"';
+        target[end + distance] = '"';
+        length = end + distance + 1;
+        return true;
     }
 
-    private static boolean needsEscaping(byte[] text, int start, int end) {
-        if (end - start < Long.BYTES) {
-            long word = HIGH_BITS;
-            for (int index = start; index < end; index++) {
-                word = (word << Byte.SIZE) | Byte.toUnsignedLong(text[index]);
-            }
-            return findSpecialBytes(word) != 0;
+    /** Reads fewer than eight bytes. The word's other bytes have their high bit set, so they are not special. */
+    private static long readPartialWord(byte[] text, int start, int end) {
+        long word = HIGH_BITS << ((end - start) * Byte.SIZE);
+        if (start + Long.BYTES <= text.length) {
+            return word | (long) WORDS.get(text, start);
         }
-        long special = findSpecialBytes((long) WORDS.get(text, end - Long.BYTES));
-        for (int index = start; index < end - Long.BYTES; index += Long.BYTES) {
-            special |= findSpecialBytes((long) WORDS.get(text, index));
+        for (int index = start; index < end; index++) {
+            word |= Byte.toUnsignedLong(text[index]) << ((index - start) * Byte.SIZE);
         }
-        return special != 0;
+        return word;
     }
 
     /** Returns 0 unless a byte is a control character, a quote or a backslash. Each makes one subtraction borrow. */
@@ -145,11 +162,26 @@ final class JsonBuffer {
         return borrows & ~word & HIGH_BITS;
     }
 
-    private void putDigits(int lastIndex, long value) {
-        int index = lastIndex;
-        for (long remainder = value; remainder > 0; remainder /= 10) {
-            bytes[index--] = (byte) ('0' + remainder % 10);
-        }
+    /**
+     * Returns the eight decimal digits of {@code value}, one per byte, with the most significant in the lowest byte. Each
+     * step divides all lanes at once: 10486 / 2^20 stands for 1 / 100, and 103 / 2^10 for 1 / 10.
+     */
+    private static long splitDigits(long value) {
+        long quadruples = (value / 10_000) | ((value % 10_000) << Integer.SIZE);
+        long hundreds = ((quadruples * 10_486) >>> 20) & 0x0000007F_0000007FL;
+        long pairs = hundreds | ((quadruples - 100 * hundreds) << Short.SIZE);
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+        return tens | ((pairs - 10 * tens) << Byte.SIZE);
+    }
+
+    private static long toWord(String text) {
+        return (long) WORDS.get(text.getBytes(UTF_8), 0);
+    }
+
+    private void appendWord(long word, int byteCount) {
+        reserveBytes(Long.BYTES);
+        WORDS.set(bytes, length, word);
+        length += byteCount;
     }
 
     private void reserveBytes(int count) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the properties of JSON objects with the API's conventions for absent values, times and durations. A method that
@@ -76,6 +77,13 @@ final class JsonOutput {
         if (message.hasField(field)) {
             writeString(name, message, field);
         }
+    }
+
+    <E extends Enum<E>> void writeEnum(String name, EnumNames<E> names, @Nullable E constant) {
+        buffer.appendName(name);
+        buffer.appendByte('"');
+        buffer.appendAscii(names.getName(constant));
+        buffer.appendByte('"');
     }
 
     void writeNumber(String name, long value) {

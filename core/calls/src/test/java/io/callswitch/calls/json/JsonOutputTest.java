@@ -2,6 +2,7 @@ package io.callswitch.calls.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.SplittableRandom;
@@ -26,6 +27,27 @@ class JsonOutputTest {
                         }
                     }
                 });
+    }
+
+    @Test
+    void ignoresTheBytesAroundAString() {
+        for (int length = 0; length < 20; length++) {
+            byte[] text = ("\n" + "a".repeat(length) + "\n".repeat(Long.BYTES)).getBytes(StandardCharsets.UTF_8);
+            var buffer = new JsonBuffer(0);
+            buffer.appendString(text, 1, 1 + length);
+
+            assertThat(buffer.takeBytes()).asString().isEqualTo('"' + "a".repeat(length) + '"');
+        }
+    }
+
+    @Test
+    void rendersEveryGroupOfFourDigits() {
+        for (long number = 0; number <= 100_010_000; number += 10_001) {
+            var buffer = new JsonBuffer(0);
+            buffer.appendNumber(number);
+
+            assertThat(buffer.takeBytes()).asString().isEqualTo(Long.toString(number));
+        }
     }
 
     @Test

@@ -122,8 +122,11 @@ public final class EventMatcher {
     /** Matches a live call, to which {@code types} does not apply. */
     public boolean matchesCall(CallState call) {
         List<String> callAgentIds = agentIds.isEmpty() ? List.of() : Calls.getAgentIds(call);
-        return matchesValues(
-                new FilterKeys.Call(call.getCallId(), call.getInteractionId(), callAgentIds, call.getQueue(), ""));
+        return matchesValues(new FilterKeys.Call(
+                new FilterKeys.DecodedIds(call.getCallId(), call.getInteractionId()),
+                callAgentIds,
+                call.getQueue(),
+                ""));
     }
 
     public boolean hasClosedCalls() {

@@ -58,8 +58,12 @@ public final class FilterIndex<T> {
     }
 
     private void visitCall(FilterKeys.Call call, Consumer<T> visitor) {
-        byCallId.visitValues(call.callId(), visitor);
-        byInteractionId.visitValues(call.interactionId(), visitor);
+        if (!byCallId.isEmpty()) {
+            byCallId.visitValues(call.callId(), visitor);
+        }
+        if (!byInteractionId.isEmpty()) {
+            byInteractionId.visitValues(call.interactionId(), visitor);
+        }
         byQueue.visitValues(call.queue(), visitor);
         if (!call.otherQueue().isEmpty()) {
             byQueue.visitValues(call.otherQueue(), visitor);
@@ -78,8 +82,12 @@ public final class FilterIndex<T> {
             return () -> keys.forEach(key -> removeValue(key, value));
         }
 
+        boolean isEmpty() {
+            return valuesByKey.isEmpty();
+        }
+
         void visitValues(K key, Consumer<T> visitor) {
-            List<T> values = valuesByKey.isEmpty() ? null : valuesByKey.get(key);
+            List<T> values = isEmpty() ? null : valuesByKey.get(key);
             if (values != null) {
                 for (int index = 0; index < values.size(); index++) {
                     visitor.accept(values.get(index));

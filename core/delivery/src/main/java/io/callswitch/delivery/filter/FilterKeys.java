@@ -11,14 +11,43 @@ import java.util.List;
 /** The values of an event that filters match. Only a join or a split has {@code sources} and {@code targets}. */
 public record FilterKeys(EventType type, Call call, List<Call> sources, List<Call> targets) {
     /** The values of one call. {@code otherQueue} is usually empty; see {@code Event.other_queue}. */
-    public record Call(String callId, String interactionId, List<String> agentIds, String queue, String otherQueue) {}
+    public record Call(CallIds ids, List<String> agentIds, String queue, String otherQueue) {
+        String callId() {
+            return ids.callId();
+        }
+
+        String interactionId() {
+            return ids.interactionId();
+        }
+    }
+
+    /** The values that only a filter that follows lineage reads. */
+    sealed interface CallIds {
+        String callId();
+
+        String interactionId();
+    }
+
+    record DecodedIds(String callId, String interactionId) implements CallIds {}
+
+    /** Decodes a value on each use, so that a gateway with no such filter decodes none. */
+    private record EncodedIds(WireMessage message, int callIdField, int interactionIdField) implements CallIds {
+        @Override
+        public String callId() {
+            return message.getString(callIdField);
+        }
+
+        @Override
+        public String interactionId() {
+            return message.getString(interactionIdField);
+        }
+    }
 
     public static FilterKeys fromEvent(WireMessage event) {
         return new FilterKeys(
                 WireEvent.readType(event),
                 new Call(
-                        event.getString(Event.CALL_ID_FIELD_NUMBER),
-                        event.getString(Event.INTERACTION_ID_FIELD_NUMBER),
+                        new EncodedIds(event, Event.CALL_ID_FIELD_NUMBER, Event.INTERACTION_ID_FIELD_NUMBER),
                         event.listStrings(Event.AGENT_IDS_FIELD_NUMBER),
                         event.getString(Event.QUEUE_FIELD_NUMBER),
                         event.getString(Event.OTHER_QUEUE_FIELD_NUMBER)),
@@ -29,8 +58,7 @@ public record FilterKeys(EventType type, Call call, List<Call> sources, List<Cal
     private static Call readRelatedCall(byte[] bytes, int fieldOffset) {
         var call = new WireMessage(bytes, fieldOffset, EventJson.MAX_FIELD_NUMBER);
         return new Call(
-                call.getString(RelatedCall.CALL_ID_FIELD_NUMBER),
-                call.getString(RelatedCall.INTERACTION_ID_FIELD_NUMBER),
+                new EncodedIds(call, RelatedCall.CALL_ID_FIELD_NUMBER, RelatedCall.INTERACTION_ID_FIELD_NUMBER),
                 call.listStrings(RelatedCall.AGENT_IDS_FIELD_NUMBER),
                 call.getString(RelatedCall.QUEUE_FIELD_NUMBER),
                 "");
