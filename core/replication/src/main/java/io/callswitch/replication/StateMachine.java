@@ -51,8 +51,8 @@ public interface StateMachine {
     }
 
     /**
-     * Returns whether the leader sends each new commit index at once, and new entries as soon as the earlier ones are
-     * committed. Otherwise entries wait for the node's next round, and the other replicas get the commit index with the next
+     * Returns whether the leader sends new entries and each new commit index at the end of the cycle.
+     * Otherwise entries wait for the node's next round, and the other replicas get the commit index with the next
      * entry, or within two ticks, and apply several entries together. The result must be constant.
      */
     default boolean needsImmediateCommits() {
