@@ -75,7 +75,6 @@ public final class Connector {
                 .channel(channelClass)
                 .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)
-                .option(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveBuffers())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .remoteAddress(endpoint.getUrl().getHost(), endpoint.getPort());
     }
