@@ -2,7 +2,7 @@ package io.callswitch.runtime;
 
 import java.nio.ByteBuffer;
 
-/** An existing file that is overwritten from its start. Its former content after the written bytes is undefined. */
+/** A file that is created if it is missing, and written from its start. Its former content after the written bytes is undefined. */
 public interface SequentialFile extends AutoCloseable {
     /** Writes all remaining bytes of {@code source} after the previous ones, and makes them durable. */
     void writeAndSync(ByteBuffer source);

@@ -1,7 +1,7 @@
 package io.callswitch.storage;
 
 import io.callswitch.runtime.Disk;
-import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.SequentialFile;
 import io.callswitch.runtime.Worker;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -13,8 +13,8 @@ final class SegmentSet {
     /** One snapshot can release this many segments together. Each that is deleted must later be written with zeros. */
     private static final int MAX_SPARE_COUNT = 16;
 
-    /** Linux sizes a page cache folio by the write that creates it, and each sync processes whole folios. */
-    private static final int PAGE_BYTES = 4096;
+    /** Zeros are synced in pieces, because the log's own syncs queue behind each one. */
+    private static final int ZERO_CHUNK_BYTES = 512 * 1024;
 
     private final Disk disk;
     private final Worker worker;
@@ -140,12 +140,11 @@ final class SegmentSet {
     }
 
     private void writeZeros(long segmentNumber, int byteCount) {
-        ByteBuffer zeros = ByteBuffer.allocate(PAGE_BYTES);
-        try (DiskFile file = disk.openFile(DataDirectory.getSegmentPath(segmentNumber))) {
+        ByteBuffer zeros = ByteBuffer.allocate(Math.min(ZERO_CHUNK_BYTES, byteCount));
+        try (SequentialFile file = disk.openSequentialFile(DataDirectory.getSegmentPath(segmentNumber))) {
             for (int position = 0; position < byteCount; position += zeros.capacity()) {
-                file.write(position, zeros.slice(0, Math.min(zeros.capacity(), byteCount - position)));
+                file.writeAndSync(zeros.slice(0, Math.min(zeros.capacity(), byteCount - position)));
             }
-            file.sync();
         }
     }
 

@@ -68,7 +68,7 @@ final class WalTail {
         int position = buffer.position();
         ByteBuffer grown = ByteBuffer.allocate(position + Math.max(byteCount, position / 2));
         allocatedBytes += grown.capacity() - buffer.capacity();
-        current = new Chunk(current.location(), grown.put(buffer.array(), 0, position));
+        current = new Chunk(current.location(), grown.put(buffer.slice(0, position)));
         chunks.set(chunks.size() - 1, current);
         return grown;
     }

@@ -84,12 +84,10 @@ final class NodeServer implements AutoCloseable {
         disk = FileDisk.open(config.dataDir());
         NodeConfig.Threads threads = config.threads();
         long roundMicros = MICROSECONDS.convert(threads.roundInterval());
-        core = EventLoopScheduler.startWithRounds("core", roundMicros, 0, fatalErrorHandler);
+        core = EventLoopScheduler.startWithRounds("core", roundMicros, fatalErrorHandler);
         if (config.roles().contains(NodeRole.GATEWAY)) {
             for (int number = 1; number <= threads.deliveryCount(); number++) {
-                // A delivery thread forwards its commands early enough for their owners' round.
-                deliverySchedulers.add(EventLoopScheduler.startWithRounds(
-                        "delivery-" + number, roundMicros, roundMicros / 4, fatalErrorHandler));
+                deliverySchedulers.add(core.startUpstreamThread("delivery-" + number));
             }
         }
         NodeConfig.Cluster cluster = config.cluster();

@@ -37,6 +37,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private final String name;
     private final CycleLoop eventLoop;
     private final TokenBucket cycleTokens;
+    private final RoundClock roundClock;
     private final RoundPacer pacer;
     private final RoundBarrier barrier;
     private final Consumer<Throwable> fatalErrorHandler;
@@ -53,12 +54,13 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
             String name,
             long cycleIntervalMicros,
             long roundIntervalMicros,
-            long roundLeadMicros,
+            @Nullable RoundClock coreClock,
             Consumer<Throwable> fatalErrorHandler) {
         this.name = name;
         this.cycleTokens = new TokenBucket(BURST_CYCLE_COUNT, TimeUnit.MICROSECONDS.toNanos(cycleIntervalMicros));
-        this.pacer = new RoundPacer(this, roundIntervalMicros, roundLeadMicros);
-        this.barrier = new RoundBarrier(this, pacer);
+        this.roundClock = coreClock != null ? coreClock : new RoundClock(this::getMonotonicMicros, this::getWallMicros);
+        this.pacer = new RoundPacer(roundClock, roundIntervalMicros, coreClock != null ? roundIntervalMicros / 4 : 0);
+        this.barrier = new RoundBarrier(roundClock, pacer);
         this.fatalErrorHandler = fatalErrorHandler;
         Runnable iteration = this::runIteration;
         this.eventLoop = new CycleLoop(name, () -> runGuarded(iteration));
@@ -74,17 +76,22 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
      */
     public static EventLoopScheduler start(
             String name, long cycleIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
-        return new EventLoopScheduler(name, cycleIntervalMicros, 0, 0, fatalErrorHandler);
+        return new EventLoopScheduler(name, cycleIntervalMicros, 0, null, fatalErrorHandler);
     }
 
-    /**
-     * Starts a thread that runs one round per {@code intervalMicros} while it is busy.
-     *
-     * @param leadMicros how long its rounds precede those of the threads to which it forwards requests
-     */
+    /** Starts a thread that runs one round per {@code intervalMicros} while it is busy. */
     public static EventLoopScheduler startWithRounds(
-            String name, long intervalMicros, long leadMicros, Consumer<Throwable> fatalErrorHandler) {
-        return new EventLoopScheduler(name, 0, intervalMicros, leadMicros, fatalErrorHandler);
+            String name, long intervalMicros, Consumer<Throwable> fatalErrorHandler) {
+        return new EventLoopScheduler(name, 0, intervalMicros, null, fatalErrorHandler);
+    }
+
+    /** Starts a thread whose rounds precede this one's by a quarter of the interval, so that the requests which it forwards join them. */
+    public EventLoopScheduler startUpstreamThread(String threadName) {
+        return new EventLoopScheduler(threadName, 0, getRoundIntervalMicros(), roundClock, fatalErrorHandler);
+    }
+
+    public RoundClock getRoundClock() {
+        return roundClock;
     }
 
     public RoundBarrier getRoundBarrier() {

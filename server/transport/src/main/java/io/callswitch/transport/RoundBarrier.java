@@ -1,6 +1,5 @@
 package io.callswitch.transport;
 
-import io.callswitch.runtime.Scheduler;
 import io.callswitch.transport.proto.RoundMarker;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +10,9 @@ import java.util.function.Consumer;
  *
  * <p>A round's output to a follower ends with a {@link RoundMarker}, in which a busy node also announces its next round.
  * If the round has sent requests to that peer, the marker asks it to release their entries at once, and the sync waits
- * for those too. So a forwarded command, or the lock of a join, commits in the round that read it. Every wait is shorter
- * than the interval, and no guarantee depends on a marker.
+ * for those too. So a forwarded command, or the lock of a join, commits in the round that read it. If the peer has
+ * other replicas, only a join's lock is released early, and they sync it separately. Every wait is shorter than the
+ * interval, and no guarantee depends on a marker.
  */
 public final class RoundBarrier {
     /** A node announces its next round to a peer that has had entries in this many consecutive rounds. */
@@ -21,11 +21,15 @@ public final class RoundBarrier {
     private static final int TIMEOUTS_PER_INTERVAL = 3;
     private static final int MIN_ROUND_TRIP_SAMPLE_COUNT = 5;
 
-    private final Scheduler scheduler;
+    private final RoundClock clock;
     private final RoundPacer pacer;
     private final List<Link> activeLinks = new ArrayList<>();
     private Phase phase = Phase.BETWEEN_ROUNDS;
     private boolean releaseRequested;
+    private boolean separateSyncRequested;
+
+    /** The round trip to the nearest follower. */
+    private long roundTripMicros;
 
     /** The nominal time of the latest round, of any node, that has ended since the previous sync. */
     private long pendingRoundTime;
@@ -38,8 +42,8 @@ public final class RoundBarrier {
         RELEASING
     }
 
-    RoundBarrier(Scheduler scheduler, RoundPacer pacer) {
-        this.scheduler = scheduler;
+    RoundBarrier(RoundClock clock, RoundPacer pacer) {
+        this.clock = clock;
         this.pacer = pacer;
     }
 
@@ -64,25 +68,36 @@ public final class RoundBarrier {
 
     /** Sends the markers that follow the entries of a round, or of a late release. */
     void sendMarkers(boolean late) {
-        phase = Phase.BETWEEN_ROUNDS;
-        releaseRequested = false;
-        long roundTripMicros = Long.MAX_VALUE;
+        if (!late) {
+            updateRoundTrip();
+            addEndedRound(pacer.getRoundTime());
+        }
         for (int index = activeLinks.size() - 1; index >= 0; index--) {
             Link link = activeLinks.get(index);
-            if (link.hasEntries) {
-                roundTripMicros = Math.min(roundTripMicros, link.getRoundTripMicros());
-            }
             link.sendMarker(late);
             if (link.consecutiveRoundCount == 0 && link.announcedRoundTime == 0) {
                 link.active = false;
                 activeLinks.remove(index);
             }
         }
-        if (roundTripMicros != Long.MAX_VALUE) {
-            pacer.setRoundTripMicros(roundTripMicros);
+        phase = Phase.BETWEEN_ROUNDS;
+        releaseRequested = false;
+        separateSyncRequested = false;
+    }
+
+    /** Includes the followers' own round trips, so that nodes which follow each other choose one interval. */
+    private void updateRoundTrip() {
+        long localMicros = Long.MAX_VALUE;
+        long reportedMicros = Long.MAX_VALUE;
+        for (Link link : activeLinks) {
+            if (link.hasEntries) {
+                localMicros = Math.min(localMicros, link.getRoundTripMicros());
+                reportedMicros = Math.min(reportedMicros, link.reportedRoundTripMicros);
+            }
         }
-        if (!late) {
-            addEndedRound(pacer.getRoundTime());
+        if (localMicros != Long.MAX_VALUE) {
+            roundTripMicros = localMicros;
+            pacer.setRoundTripMicros(Math.min(localMicros, reportedMicros));
         }
     }
 
@@ -96,7 +111,7 @@ public final class RoundBarrier {
         if (deadlineMicros == CycleLoop.NO_DEADLINE) {
             return isOpen();
         }
-        if (isWaiting() && scheduler.getMonotonicMicros() < deadlineMicros) {
+        if (isWaiting() && clock.getMonotonicMicros() < deadlineMicros) {
             return false;
         }
         deadlineMicros = CycleLoop.NO_DEADLINE;
@@ -120,7 +135,9 @@ public final class RoundBarrier {
 
     private void addEndedRound(long roundTime) {
         pendingRoundTime = Math.max(pendingRoundTime, roundTime);
-        deadlineMicros = Math.min(deadlineMicros, scheduler.getMonotonicMicros() + getTimeoutMicros());
+        deadlineMicros = Math.min(
+                deadlineMicros,
+                clock.getMonotonicMicros() + getTimeoutMicros() + Math.min(roundTripMicros, getTimeoutMicros()) / 2);
     }
 
     private long getTimeoutMicros() {
@@ -144,6 +161,7 @@ public final class RoundBarrier {
         // The peer's rounds.
         private long announcedRoundTime;
         private boolean awaitsRelease;
+        private long reportedRoundTripMicros = Long.MAX_VALUE;
 
         private Link(Consumer<RoundMarker> sender) {
             this.sender = sender;
@@ -168,16 +186,28 @@ public final class RoundBarrier {
 
         /** Called for a message for which the peer may propose entries. */
         public void onRequestSent() {
-            hasRequests |= phase == Phase.READING && announcedRoundTime != 0;
+            if (announcedRoundTime != 0) {
+                onUrgentRequestSent();
+            }
+        }
+
+        /** Called for a request whose entries are worth a sync of their own. */
+        public void onUrgentRequestSent() {
+            if (phase == Phase.READING) {
+                hasRequests = true;
+                activate();
+            }
         }
 
         public void onMarkerReceived(RoundMarker marker) {
             activate();
             awaitsRelease &= !marker.getReleased();
-            owesRelease |= marker.getRequestsRelease();
-            releaseRequested |= owesRelease;
+            owesRelease |= marker.getAwaitsRelease();
+            releaseRequested |= marker.getRequestsRelease();
+            separateSyncRequested |= marker.getRequestsRelease() && !marker.getAwaitsRelease();
             if (marker.getRoundTime() != 0) {
                 announcedRoundTime = marker.getNextRoundTime();
+                reportedRoundTripMicros = marker.getRoundTripMicros();
                 addEndedRound(marker.getRoundTime());
             }
         }
@@ -195,19 +225,24 @@ public final class RoundBarrier {
         }
 
         private void sendMarker(boolean late) {
-            if (!late && (hasEntries || nextRoundAnnounced || hasRequests || owesRelease)) {
+            boolean startsSync =
+                    late ? hasEntries && separateSyncRequested : hasEntries || nextRoundAnnounced || hasRequests;
+            if (!late) {
                 consecutiveRoundCount =
                         hasEntries ? Math.min(consecutiveRoundCount + 1, MIN_CONSECUTIVE_ROUND_COUNT) : 0;
                 nextRoundAnnounced = consecutiveRoundCount == MIN_CONSECUTIVE_ROUND_COUNT;
-                awaitsRelease |= hasRequests;
+            }
+            if (startsSync) {
+                boolean awaits = hasRequests && announcedRoundTime != 0;
+                awaitsRelease |= awaits;
                 sender.accept(RoundMarker.newBuilder()
                         .setRoundTime(pacer.getRoundTime())
                         .setNextRoundTime(nextRoundAnnounced ? pacer.getNextRoundTime() : 0)
                         .setRequestsRelease(hasRequests)
+                        .setAwaitsRelease(awaits)
                         .setReleased(owesRelease)
+                        .setRoundTripMicros(roundTripMicros)
                         .build());
-            } else if (!late) {
-                consecutiveRoundCount = 0;
             } else if (owesRelease) {
                 sender.accept(RoundMarker.newBuilder().setReleased(true).build());
             }

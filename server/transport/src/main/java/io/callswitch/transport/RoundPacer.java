@@ -1,19 +1,20 @@
 package io.callswitch.transport;
 
-import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.TokenBucket;
 
 /**
  * Decides when a thread's rounds start. While they are rare, each starts as soon as it has work. Otherwise the thread is
- * paced: they start at multiples of the interval on the wall clock, so that the rounds of different nodes share their
- * wake-ups and syncs. Only efficiency depends on that clock.
+ * paced: they start at multiples of the interval on the {@link RoundClock}, so that the rounds of different nodes share their
+ * wake-ups and syncs.
  */
 final class RoundPacer {
     private static final int BURST_ROUND_COUNT = 8;
     private static final int INTERVALS_PER_UNPACED_ROUND = 4;
     private static final int MAX_EMPTY_ROUND_COUNT = 4;
+    private static final int ROUND_TRIPS_PER_EVENT = 6;
+    private static final int MAX_INTERVAL_FACTOR = 3;
 
-    private final Scheduler scheduler;
+    private final RoundClock clock;
     private final long minIntervalMicros;
     private final long leadMicros;
     private final TokenBucket unpacedRounds;
@@ -26,8 +27,8 @@ final class RoundPacer {
     private long deadlineMicros;
 
     /** Paced rounds start {@code leadMicros} before the multiples of the interval. */
-    RoundPacer(Scheduler scheduler, long intervalMicros, long leadMicros) {
-        this.scheduler = scheduler;
+    RoundPacer(RoundClock clock, long intervalMicros, long leadMicros) {
+        this.clock = clock;
         this.minIntervalMicros = intervalMicros;
         this.intervalMicros = intervalMicros;
         this.leadMicros = leadMicros;
@@ -38,21 +39,22 @@ final class RoundPacer {
         return intervalMicros;
     }
 
-    /** Doubles the interval if an event's four round trips take longer than it. */
+    /** Lengthens the interval to about the time that an event spends in the network anyway. */
     void setRoundTripMicros(long roundTripMicros) {
-        intervalMicros = 4 * roundTripMicros > minIntervalMicros ? 2 * minIntervalMicros : minIntervalMicros;
+        long factor = Math.ceilDiv(ROUND_TRIPS_PER_EVENT * roundTripMicros, Math.max(1, minIntervalMicros));
+        intervalMicros = Math.clamp(factor, 1, MAX_INTERVAL_FACTOR) * minIntervalMicros;
     }
 
     boolean isPaced() {
         return paced;
     }
 
-    /** Returns the nominal wall time of the latest round, in microseconds. It is equal on all nodes for a paced round. */
+    /** Returns the nominal time of the latest round, in microseconds. It is equal on all nodes for a paced round. */
     long getRoundTime() {
         return roundTime;
     }
 
-    /** Returns the nominal wall time of the next round, or 0 if the thread is not paced. */
+    /** Returns the nominal time of the next round, or 0 if the thread is not paced. */
     long getNextRoundTime() {
         return paced ? nextRoundTime : 0;
     }
@@ -62,7 +64,7 @@ final class RoundPacer {
         if (paced) {
             return deadlineMicros;
         }
-        return requested ? scheduler.getMonotonicMicros() : CycleLoop.NO_DEADLINE;
+        return requested ? clock.getMonotonicMicros() : CycleLoop.NO_DEADLINE;
     }
 
     /** Records that the current round, or else the next one, has work. */
@@ -74,14 +76,14 @@ final class RoundPacer {
         if (!paced && !requested) {
             return false;
         }
-        long nowMicros = scheduler.getMonotonicMicros();
+        long nowMicros = clock.getMonotonicMicros();
         if (paced) {
             if (nowMicros < deadlineMicros) {
                 return false;
             }
             scheduleNextRound(nowMicros);
         } else if (unpacedRounds.tryAcquire(nowMicros)) {
-            roundTime = scheduler.getWallMicros();
+            roundTime = clock.getTimeMicros();
         } else {
             paced = true;
             scheduleNextRound(nowMicros);
@@ -97,7 +99,7 @@ final class RoundPacer {
     }
 
     private void scheduleNextRound(long nowMicros) {
-        long wallMicros = scheduler.getWallMicros() + leadMicros;
+        long wallMicros = clock.getTimeMicros() + leadMicros;
         // The two clocks are not read at the same instant, so a round can start just before its time.
         roundTime = Math.floorDiv(wallMicros + intervalMicros / 8, intervalMicros) * intervalMicros;
         nextRoundTime = roundTime + intervalMicros;

@@ -24,7 +24,7 @@ class RoundPacingTest {
 
     @AutoClose
     private final EventLoopScheduler scheduler =
-            EventLoopScheduler.startWithRounds("core", INTERVAL_MICROS, 0, error -> steps.add("fatal " + error));
+            EventLoopScheduler.startWithRounds("core", INTERVAL_MICROS, error -> steps.add("fatal " + error));
 
     @Test
     void runsAtMostOneRoundPerIntervalAfterABurst() {

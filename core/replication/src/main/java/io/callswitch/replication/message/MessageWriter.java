@@ -6,12 +6,12 @@ import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.runtime.Messages;
 import io.callswitch.storage.EntryRecord;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** Encodes the messages of one peer's next batch into a reused buffer. A new message's fields are all zero. */
 public final class MessageWriter {
     private static final int INITIAL_BYTES = 1024;
     private static final int MAX_RETAINED_BYTES = 1024 * 1024;
+    private static final byte[] ZEROS = new byte[Math.max(Append.FIXED_BYTES, AppendReply.FIXED_BYTES)];
 
     private final Append append = new Append();
     private final AppendReply reply = new AppendReply();
@@ -51,7 +51,7 @@ public final class MessageWriter {
 
     /** Removes and returns all messages. The result is valid until the next one is added. */
     public ByteString takeMessages() {
-        ByteString messages = UnsafeByteOperations.unsafeWrap(buffer.array(), 0, buffer.position());
+        ByteString messages = UnsafeByteOperations.unsafeWrap(buffer.array(), buffer.arrayOffset(), buffer.position());
         if (buffer.clear().capacity() > MAX_RETAINED_BYTES) {
             replaceBuffer(ByteBuffer.allocate(INITIAL_BYTES));
         }
@@ -61,8 +61,7 @@ public final class MessageWriter {
     private void startMessage(MessageView message, int byteCount) {
         reserveBytes(byteCount);
         int offset = buffer.position();
-        Arrays.fill(buffer.array(), offset, offset + byteCount, (byte) 0);
-        message.wrap(buffer.position(offset + byteCount), offset);
+        message.wrap(buffer.put(ZEROS, 0, byteCount), offset);
         message.updateLength();
     }
 

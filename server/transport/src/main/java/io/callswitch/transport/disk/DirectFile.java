@@ -1,15 +1,16 @@
 package io.callswitch.transport.disk;
 
 import static io.callswitch.transport.disk.FileOperations.runUnchecked;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.callswitch.runtime.SequentialFile;
 import io.callswitch.transport.IoCounters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,7 +34,7 @@ final class DirectFile implements SequentialFile {
     /** Fails if the file system does not support {@code O_DIRECT}. */
     DirectFile(Path path) throws IOException {
         this.path = path;
-        this.channel = FileChannel.open(path, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
+        this.channel = FileChannel.open(path, CREATE, WRITE, DSYNC, getDirectOption());
         ByteBuffer free = FREE_BUFFERS.poll();
         this.blocks = free != null
                 ? free
@@ -64,6 +65,17 @@ final class DirectFile implements SequentialFile {
         if (channel.isOpen()) {
             FREE_BUFFERS.add(blocks.clear());
             runUnchecked("close", path, channel::close);
+        }
+    }
+
+    /** Uses reflection, because javac warns of every reference to that class, with no way to suppress it. */
+    private static OpenOption getDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException exception) {
+            throw new UnsupportedOperationException(exception);
         }
     }
 }

@@ -58,7 +58,7 @@ final class FrameWriter {
             ByteBuf output = byteCount <= BATCH_BYTES && getQueuedBytes() == 0
                     ? ReusableBuffer.acquireBuffer()
                     : socket.alloc().directBuffer(byteCount);
-            socket.write(output.writeBytes(frames.array(), 0, byteCount), socket.voidPromise());
+            socket.write(output.writeBytes(frames.array(), frames.arrayOffset(), byteCount), socket.voidPromise());
         }
         frames.clear();
     }

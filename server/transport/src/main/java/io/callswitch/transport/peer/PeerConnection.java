@@ -2,12 +2,12 @@ package io.callswitch.transport.peer;
 
 import com.google.protobuf.MessageLite;
 import io.callswitch.protocol.Trunks;
-import io.callswitch.runtime.Channel.Id;
 import io.callswitch.runtime.Release;
 import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.RoundBarrier;
 import io.callswitch.transport.proto.ControlFrame;
+import io.callswitch.transport.proto.EchoReply;
 import io.callswitch.transport.proto.RoundMarker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -39,6 +39,9 @@ final class PeerConnection extends ByteToMessageDecoder {
         void onAuthenticated(PeerConnection connection);
 
         void onFrame(PeerConnection connection, int channelNumber, ByteBuf payload) throws IOException;
+
+        /** Returns whether this node aligns its rounds on that peer's clock. */
+        boolean isClockReference(PeerConnection connection);
 
         void onFailed(PeerConnection connection, Throwable cause);
 
@@ -85,12 +88,13 @@ final class PeerConnection extends ByteToMessageDecoder {
         return writer.getUnsentBytes();
     }
 
-    void sendFrame(Id channelId, MessageLite message) {
+    void sendFrame(io.callswitch.runtime.Channel.Id channelId, MessageLite message) {
         sentInInterval = true;
         writer.writeFrame(channelId.getNumber(), message);
         switch (channelId) {
             case REPLICATION -> roundLink.onReplicationSent();
-            case REQUESTS, JOINS -> roundLink.onRequestSent();
+            case REQUESTS -> roundLink.onRequestSent();
+            case JOINS -> roundLink.onUrgentRequestSent();
             default -> {}
         }
     }
@@ -186,7 +190,7 @@ final class PeerConnection extends ByteToMessageDecoder {
                     "nothing received for " + settings.maxSilentIntervals() + " ping intervals"));
             return;
         }
-        if (sentMarkerInInterval) {
+        if (sentMarkerInInterval || (authenticated && listener.isClockReference(this))) {
             sendControlFrame(ControlFrame.newBuilder()
                     .setEchoRequestMicros(scheduler.getMonotonicMicros())
                     .build());
@@ -212,11 +216,20 @@ final class PeerConnection extends ByteToMessageDecoder {
             case ROUND_MARKER -> roundLink.onMarkerReceived(frame.getRoundMarker());
             case ECHO_REQUEST_MICROS ->
                 sendControlFrame(ControlFrame.newBuilder()
-                        .setEchoReplyMicros(frame.getEchoRequestMicros())
+                        .setEchoReply(EchoReply.newBuilder()
+                                .setRequestMicros(frame.getEchoRequestMicros())
+                                .setRoundClockMicros(scheduler.getRoundClock().getTimeMicros()))
                         .build());
-            case ECHO_REPLY_MICROS ->
-                roundLink.addRoundTripSample(scheduler.getMonotonicMicros() - frame.getEchoReplyMicros());
+            case ECHO_REPLY -> handleEchoReply(frame.getEchoReply());
             case BODY_NOT_SET -> {}
+        }
+    }
+
+    private void handleEchoReply(EchoReply reply) {
+        long roundTripMicros = scheduler.getMonotonicMicros() - reply.getRequestMicros();
+        roundLink.addRoundTripSample(roundTripMicros);
+        if (listener.isClockReference(this)) {
+            scheduler.getRoundClock().addSample(reply.getRoundClockMicros(), roundTripMicros);
         }
     }
 

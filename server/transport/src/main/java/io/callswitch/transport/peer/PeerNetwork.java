@@ -235,6 +235,23 @@ public final class PeerNetwork implements Network {
             }
         }
 
+        /** The reference is the connected node with the lowest id, unless that is this one. */
+        @Override
+        public boolean isClockReference(PeerConnection connection) {
+            String peerId = connection.getPeerId();
+            if (peerId.compareTo(credentials.peerId()) > 0
+                    || Trunks.isTrunk(peerId)
+                    || Trunks.isTrunk(credentials.peerId())) {
+                return false;
+            }
+            for (String otherId : connections.keySet()) {
+                if (otherId.compareTo(peerId) < 0 && !Trunks.isTrunk(otherId)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
         @Override
         public void onFailed(PeerConnection connection, Throwable cause) {
             failureCount++;

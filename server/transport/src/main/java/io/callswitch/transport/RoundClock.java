@@ -1,0 +1,45 @@
+package io.callswitch.transport;
+
+import java.util.function.LongSupplier;
+
+/**
+ * The clock on which rounds are aligned. It is the wall clock, shifted to that of one reference node if echoes show that the
+ * two differ. Only efficiency depends on it. Any thread may read it, and one adds the samples.
+ */
+public final class RoundClock {
+    /** How far two clocks may drift apart between two samples. */
+    private static final long MAX_DRIFT_MICROS = 50;
+
+    private final LongSupplier monotonicClock;
+    private final LongSupplier wallClock;
+    private long minOffsetMicros = Long.MIN_VALUE / 2;
+    private long maxOffsetMicros = Long.MAX_VALUE / 2;
+    private volatile long offsetMicros;
+
+    RoundClock(LongSupplier monotonicClock, LongSupplier wallClock) {
+        this.monotonicClock = monotonicClock;
+        this.wallClock = wallClock;
+    }
+
+    long getMonotonicMicros() {
+        return monotonicClock.getAsLong();
+    }
+
+    public long getTimeMicros() {
+        return wallClock.getAsLong() + offsetMicros;
+    }
+
+    /** Records that the reference's clock showed {@code referenceMicros} at some instant of the last {@code roundTripMicros}. */
+    public void addSample(long referenceMicros, long roundTripMicros) {
+        long minMicros = referenceMicros - wallClock.getAsLong();
+        long maxMicros = minMicros + roundTripMicros;
+        minOffsetMicros = Math.max(minOffsetMicros - MAX_DRIFT_MICROS, minMicros);
+        maxOffsetMicros = Math.min(maxOffsetMicros + MAX_DRIFT_MICROS, maxMicros);
+        if (minOffsetMicros > maxOffsetMicros) {
+            // A clock has jumped, or another node is the reference.
+            minOffsetMicros = minMicros;
+            maxOffsetMicros = maxMicros;
+        }
+        offsetMicros = minOffsetMicros <= 0 && maxOffsetMicros >= 0 ? 0 : (minOffsetMicros + maxOffsetMicros) / 2;
+    }
+}
