@@ -92,6 +92,10 @@ final class EventDispatcher implements FeedListener {
         var page = new RenderedPage(
                 EventBatch.concatenateBatches(batches.getFirst().getFirstOffset(), batches), encoders);
         DeliveryMetrics.recordLatency(metrics.feedLatency, page, core.getWallMicros());
+        if (metrics.openStreams.sum() == 0) {
+            // No loop wakes for this page, so its delivery ends here.
+            DeliveryMetrics.recordLatency(metrics.latency, page, core.getWallMicros());
+        }
         if (usesWorker) {
             Worker worker = workers.size() < WORKER_COUNT ? core.createWorker("render") : workers.remove();
             workers.add(worker);

@@ -99,6 +99,7 @@ class LoadTest {
         LiveFanOut fanOut = node.gateway.getLoops().getFirst().getFanOut();
         node.publishEvents("sales", 1);
         assertThat(fanOut.getOffset()).isZero();
+        assertThat(node.getMetric("latency_seconds_count")).isEqualTo(1);
 
         node.publishEvents("sales", 100);
         assertThat(fanOut.getOffset()).isPositive();
