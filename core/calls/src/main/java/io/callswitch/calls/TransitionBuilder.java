@@ -94,7 +94,7 @@ final class TransitionBuilder {
                 eventBlock == null ? ByteString.EMPTY : eventBlock.toByteString(),
                 eventCount,
                 changes,
-                directives,
+                directives.isEmpty() ? List.of() : directives,
                 unconfirmedLegs,
                 result == null ? CommandResult.getDefaultInstance() : result.build());
     }

@@ -36,7 +36,7 @@ final class Names {
 
     /** Removes the separators of a phone number, and only the outer spaces of any other address. */
     static String normalizeNumber(String field, String number) {
-        if (hasOnly(number, number.length() > 1 && number.charAt(0) == '+' ? 1 : 0, '0', '9')) {
+        if (isInNormalForm(number)) {
             return number;
         }
         rejectCharacters(field, number, FORBIDDEN_IN_NUMBER);
@@ -49,6 +49,14 @@ final class Names {
                     field + " must be a phone number or an address, but is " + FieldReader.quoteValue(number) + ".");
         }
         return PHONE_NUMBER.matcher(keys).matches() ? keys : address;
+    }
+
+    /** Holds for digits after an optional plus sign, and for printable ASCII that starts with a letter, such as an agent id. */
+    private static boolean isInNormalForm(String number) {
+        if (hasOnly(number, number.length() > 1 && number.charAt(0) == '+' ? 1 : 0, '0', '9')) {
+            return true;
+        }
+        return hasOnly(number, 0, '!', '~') && Character.isLetter(number.charAt(0));
     }
 
     /** Spares the usual value the regular expressions. */

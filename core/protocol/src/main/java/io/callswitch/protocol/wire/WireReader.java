@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * WireWriter}. An absent field reads as zero or as null.
  */
 public final class WireReader {
+    /** A reader at its end never changes, so all empty ranges share one. */
+    private static final WireReader EMPTY = new WireReader(new byte[0], 0, 0);
+
     final byte[] bytes;
     final int limit;
     int position;
@@ -81,7 +84,7 @@ public final class WireReader {
     /** Returns a reader of the next {@code byteCount} bytes. */
     public WireReader readRange(long byteCount) {
         int start = skipBytes(byteCount);
-        return new WireReader(bytes, start, position);
+        return start == position ? EMPTY : new WireReader(bytes, start, position);
     }
 
     /** Returns a reader of the next fields whose numbers are below {@code field}. */
@@ -90,7 +93,7 @@ public final class WireReader {
         while (position < limit && peekField() < field) {
             skipBytes((long) Wire.skipField(bytes, position) - position);
         }
-        return new WireReader(bytes, start, position);
+        return start == position ? EMPTY : new WireReader(bytes, start, position);
     }
 
     /** Reads a varint that has no tag. */

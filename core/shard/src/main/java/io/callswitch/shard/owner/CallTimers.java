@@ -5,8 +5,7 @@ import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.OwnerCounters.Name;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fires the deadlines in the applied state of a shard's calls. A new owner rebuilds it, so a move delays none. */
 final class CallTimers {
+    private static final long HORIZON_MICROS = 2_000_000;
     private static final Comparator<Deadline> DEADLINE_ORDER =
             Comparator.comparingLong(Deadline::wallMicros).thenComparingLong(Deadline::callNumber);
 
@@ -23,8 +23,12 @@ final class CallTimers {
     private final TaskQueue tasks;
     private final CallLocks locks;
     private final ReleaseWaits releaseWaits;
+    private final Long2LongOpenHashMap deadlinesByCall = new Long2LongOpenHashMap();
+
+    /** The deadlines through {@code horizonMicros}. Nearly all later ones are canceled before they need an order. */
     private final NavigableSet<Deadline> deadlines = new TreeSet<>(DEADLINE_ORDER);
-    private final Long2ObjectMap<Deadline> deadlinesByCall = new Long2ObjectOpenHashMap<>();
+
+    private long horizonMicros;
     private Scheduler.@Nullable Timer timer;
     private long timerWallMicros;
 
@@ -34,30 +38,33 @@ final class CallTimers {
         this.tasks = tasks;
         this.locks = locks;
         this.releaseWaits = releaseWaits;
+        deadlinesByCall.defaultReturnValue(WireCall.NO_DEADLINE);
+        advanceHorizon(node.getWallMicros());
     }
 
     void updateDeadline(long callNumber, long wallMicros) {
-        Deadline previous = deadlinesByCall.get(callNumber);
-        if (wallMicros == (previous == null ? WireCall.NO_DEADLINE : previous.wallMicros())) {
+        long previousMicros = wallMicros == WireCall.NO_DEADLINE
+                ? deadlinesByCall.remove(callNumber)
+                : deadlinesByCall.put(callNumber, wallMicros);
+        if (wallMicros == previousMicros) {
             return;
         }
-        if (previous != null) {
-            deadlines.remove(deadlinesByCall.remove(callNumber));
+        if (previousMicros <= horizonMicros) {
+            deadlines.remove(new Deadline(previousMicros, callNumber));
         }
-        if (wallMicros != WireCall.NO_DEADLINE) {
-            var deadline = new Deadline(wallMicros, callNumber);
-            deadlines.add(deadline);
-            deadlinesByCall.put(callNumber, deadline);
+        if (wallMicros <= horizonMicros) {
+            deadlines.add(new Deadline(wallMicros, callNumber));
             scheduleIfImminent(wallMicros, node.getWallMicros());
         }
     }
 
     /** Proposes the due timers. One that is locked or cannot be proposed stays due until the next tick. */
     void fireDueTimers() {
+        long nowMicros = node.getWallMicros();
+        advanceHorizon(nowMicros);
         if (deadlines.isEmpty()) {
             return;
         }
-        long nowMicros = node.getWallMicros();
         for (Deadline deadline = deadlines.first(); deadline != null; deadline = deadlines.higher(deadline)) {
             if (deadline.wallMicros() > nowMicros) {
                 scheduleIfImminent(deadline.wallMicros(), nowMicros);
@@ -98,6 +105,20 @@ final class CallTimers {
         timer = node.scheduler().schedule(Math.max(0, wallMicros - nowMicros), () -> {
             timer = null;
             fireDueTimers();
+        });
+    }
+
+    /** Keeps the horizon at least two ticks ahead. */
+    private void advanceHorizon(long nowMicros) {
+        long minHorizonMicros = nowMicros + 2 * node.settings().tickMicros();
+        if (horizonMicros >= minHorizonMicros) {
+            return;
+        }
+        horizonMicros = minHorizonMicros + HORIZON_MICROS;
+        deadlinesByCall.long2LongEntrySet().fastForEach(entry -> {
+            if (entry.getLongValue() <= horizonMicros) {
+                deadlines.add(new Deadline(entry.getLongValue(), entry.getLongKey()));
+            }
         });
     }
 

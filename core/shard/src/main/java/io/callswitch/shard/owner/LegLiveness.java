@@ -67,7 +67,7 @@ final class LegLiveness {
         if (leg.getTrunk().equals(Trunks.MANUAL)) {
             return Long.MAX_VALUE;
         }
-        LegReport report = legReports.get(new LegKey(leg.getTrunk(), leg.getLegId()));
+        LegReport report = legReports.isEmpty() ? null : legReports.get(new LegKey(leg.getTrunk(), leg.getLegId()));
         return Math.max(
                 table.getConfirmedThroughMicros(leg, generation), report == null ? 0 : report.confirmedThroughMicros());
     }

@@ -1,10 +1,11 @@
 package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.Failure;
@@ -29,10 +30,9 @@ public record Outcome(
         long idTimeMillis) {
     /** Encodes {@code result} without the call id, which is its first field, if that equals {@code scopeId}. */
     public static ByteString encodeResult(CommandResult result, String scopeId) {
-        ByteString encoded = result.toByteString();
-        return result.getCallId().equals(scopeId)
-                ? encoded.substring(CodedOutputStream.computeStringSize(CommandResult.CALL_ID_FIELD_NUMBER, scopeId))
-                : encoded;
+        byte[] encoded = result.toByteArray();
+        int start = result.getCallId().equals(scopeId) ? Wire.skipField(encoded, 0) : 0;
+        return UnsafeByteOperations.unsafeWrap(encoded, start, encoded.length - start);
     }
 
     static long toSeconds(long micros) {

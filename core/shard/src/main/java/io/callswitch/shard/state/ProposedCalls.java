@@ -52,10 +52,13 @@ public final class ProposedCalls {
     }
 
     /** Forgets the oldest entry in flight. */
+    @SuppressWarnings("ReferenceEquality") // A later entry in flight has another instance.
     public void removeChanges(WireEntry entry, WireCall[] states) {
         for (int index = 0; index < states.length; index++) {
             WireChange change = entry.getChange(index);
-            calls.remove(change.number(), states[index]);
+            if (calls.get(change.number()) == states[index]) {
+                calls.remove(change.number());
+            }
             if (change.created() && states[index].isConference()) {
                 conferences.remove(CallIds.parseCallNumber(states[index].getConferenceId()), change.number());
             }

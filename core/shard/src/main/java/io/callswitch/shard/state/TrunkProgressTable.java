@@ -45,8 +45,9 @@ public final class TrunkProgressTable {
      */
     public long getConfirmedThroughMicros(WireLeg leg, long maxGeneration) {
         long confirmedThroughMicros = 0;
+        long lastActivityMicros = leg.getLastActivityMicros();
         for (TrunkProgress stored : recordsByTrunk.getOrDefault(leg.getTrunk(), List.of())) {
-            if (stored.getGeneration() <= maxGeneration && stored.getStartedAtMicros() <= leg.getLastActivityMicros()) {
+            if (stored.getGeneration() <= maxGeneration && stored.getStartedAtMicros() <= lastActivityMicros) {
                 confirmedThroughMicros = Math.max(confirmedThroughMicros, stored.getConfirmedThroughMicros());
             }
         }
