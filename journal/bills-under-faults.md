@@ -50,6 +50,9 @@ Only the last was built; the others were rejected by reasoning.
   whole bill, so such a call waits 180 s. A longer cut still loses answers; only a correcting event could prevent that.
 - A restarted trunk knew a lost leg by its signal count, which is 0 for a caller that a command answered. It now compares the
   leg's age with its own uptime. The trunk decides, since a wrong cluster clock must never end a leg that has a phone.
+- `answer`, `hold` and `unhold` wait like a release. Otherwise an `answer` that overtook the phone's own shortened a 4 s bill to 2.5 s.
+- The wait for a peer's delayed answer at first applied to commands too. No report can reach the present, so each such peer got an estimate.
+  The checker accepts any estimate, and a run without faults now requires that there is none.
 - Owners stop sending to an unreachable trunk, rather than backing off. Its return already resends every directive.
 
 ## Two stalls of one delivery

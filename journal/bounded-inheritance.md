@@ -28,11 +28,21 @@ A closed call is stored for 15 minutes and must still answer a resend. The churn
   application, `hangup` too. Ids that are over 1 s ahead therefore form a separate range with a lower bound.
 - A busy conference drops outcomes within seconds. A first attempt that a failover delayed would get 410, although the conference's own
   log proves that it never ran there. So commands to conferences do not count against a conference id.
+- One range for each group was not enough. Two ids, 2 s and 30 days ahead, gave a range that covered the present, and so did one id
+  from a time when all clocks were ahead. A group now has up to four ranges, and merges across the smallest gap.
 
-## What still grows
+## Long-lived conferences
 
-A conference id keeps its own outcomes for as long as it lives, which is the documented scope. The feed keeps one edge for each join or
-split in the ancestry of a live call, because a filter may name any ancestor. Neither adds to the cost of a join.
+A conference id first kept its own outcomes for as long as it lived. That added 0.8 MiB a minute under the churn, and would end in
+429 for good. Beyond the latest 64 KiB, they now expire after the lifetime of request ids.
+
+The feed keeps one edge for each join or split in the ancestry of a live call, because a filter may name any ancestor.
+
+| Option | Result |
+| --- | --- |
+| Limit the depth or the age | Rejected: a stream that names an older ancestor would silently receive nothing after a reconnect |
+| Group ancestors by their live descendants | Rejected: transfers link thousands of agents' calls, and the sets become quadratic |
+| **Pack each edge of an earlier segment into 48 bytes** | Exact, but not flat: by calculation, 166 MB a day under the churn |
 
 ## Measurements
 
@@ -44,3 +54,10 @@ another application's call, from a command to its event. There was no election.
 | 13,000 transfers of one call | 31 ms | 62 ms | 148 MiB |
 | A million commands to one call, then its join | 124 ms | 390 ms | 122 MiB |
 | Conference churn, each of the first 7 minutes | 15-19 ms | 38 ms | 5.2 MiB more each minute, before any call expires |
+
+Two churn runs of 20 minutes, on different machines, had no election. Closed calls start to expire in minute 15.
+
+| Conference outcomes | `shard_memory_bytes` at minutes 15 and 20 | p99 in minute 20 | Highest p99 of a minute |
+| --- | --- | --- | --- |
+| Kept | 78 and 82 MiB | 18 ms | 121 ms, with 27% steal time in minutes 8-16 |
+| Expiring | 79 and 79 MiB | 7 ms | 43 ms, beside other clusters |

@@ -32,4 +32,23 @@ One run each of `heavy-calls.test.ts`, with six nodes on one machine of 4 cores 
 | 700,000 invalid commands to one call | 394,891 | 126 and 217 ms | 128 MiB | 510 MiB |
 
 Another run of the first load, on 8 cores with a load average near 40, refused the same number and had a maximum of 654 ms. It failed,
-because 64 shards changed their owner. One node had led no shard since its start there; the cause of the moves was not established.
+because 64 shards changed their owner.
+
+## Elections while the heap grows
+
+The first guesses were snapshot captures and a late rebalancing. Both were wrong. A flight recording showed the core thread waiting, up to
+281 ms at a time, for ZGC to commit a medium page of 32 MB, which large frames and snapshots need. These runs shared 8 cores with other clusters.
+
+| Heap | Elections | Another application's maximum | Longest wait for a safepoint |
+| --- | --- | --- | --- |
+| Default | 1 | 702 ms | 215 ms |
+| Default | 64 | 337 ms | 178 ms |
+| `-Xms2g` | 0 | 162 ms | 12 ms |
+
+## Limits that a node's budget does not give
+
+- 24 switch nodes together accept about 3 GB of call states, and every replica of the feed holds them all. A replica that sends a checkpoint
+  has two more copies, so `max_live_call_memory` is under a fifth of the recommended gateway's 4 GiB heap. Each switch node enforces the share of its
+  replicas, which needs no message from the feed. With a limit of 96 MiB, one application got 2,064 calls of 32 KiB, which is two thirds of it.
+- A node asks all others about each silent trunk twice a second, and searches all its calls at that trunk's timeout. Calls with unique trunk
+  names would make that quadratic, so a node admits 32 trunks that have never connected. Three nodes accepted 96 of 1,000 such calls.
