@@ -94,7 +94,7 @@ function createJavaProject(className: string, source: string, parentXml = "", de
   const projectDirectory = join(directory, className);
   mkdirSync(join(projectDirectory, "src/main/java"), { recursive: true });
   writeFileSync(join(projectDirectory, `src/main/java/${className}.java`), source);
-  const sdkXml = readCodeBlock("docs/installation.md", "xml").replace(DOCUMENTED_DIRECTORY, installDirectory);
+  const sdkXml = readCodeBlock("docs/operators/installation.md", "xml").replace(DOCUMENTED_DIRECTORY, installDirectory);
   writeFileSync(
     join(projectDirectory, "pom.xml"),
     `<project>

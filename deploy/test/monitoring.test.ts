@@ -70,7 +70,7 @@ test("every node's metrics pass promtool", () => {
 
 test("the nodes export every metric that the alerts, the dashboard and the manual name", () => {
   const exportedNames = new Set(scrapes.join("").match(/(?<=^|^# TYPE )\w+/gm));
-  for (const file of [ALERTS_FILE, DASHBOARD_FILE, "docs/monitoring.md"]) {
+  for (const file of [ALERTS_FILE, DASHBOARD_FILE, "docs/operators/monitoring.md"]) {
     const usedNames = readRepositoryFile(file).match(/\b(callswitch|process|jvm)_\w+/g)!;
     assert.deepEqual(
       usedNames.filter((name) => !exportedNames.has(name)),

@@ -25,7 +25,7 @@ export function startHaproxy(cluster: TestCluster, port: number) {
 }
 
 function readExample(cluster: TestCluster, language: string): string {
-  return readCodeBlock("docs/load-balancers.md", language).replace(
+  return readCodeBlock("docs/operators/load-balancers.md", language).replace(
     /(gateway-\d):7401/g,
     (_, nodeId: string) => new URL(cluster.getNode(nodeId).url).host,
   );

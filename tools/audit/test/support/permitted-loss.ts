@@ -4,7 +4,7 @@ import type { Action, Attempt, HistoryRecord } from "../../src/history.js";
 
 /**
  * Takes the records of the flows that ran between the seed's failure and the end of a shard recovery. Removes their
- * failures, and the replies that docs/recovery.md does not promise. The disks were erased just before `lossMs`.
+ * failures, and the replies that docs/operators/recovery.md does not promise. The disks were erased just before `lossMs`.
  */
 export function removeLostReplies(records: HistoryRecord[], events: CallEvent[], lossMs: number): HistoryRecord[] {
   const keptRequestIds = new Set(

@@ -14,7 +14,7 @@ import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
-/** The {@link Storage} of one data directory. {@code docs/storage.md} describes its files. */
+/** The {@link Storage} of one data directory. {@code docs/contributors/storage.md} describes its files. */
 public final class WalStorage implements Storage {
     private final Scheduler scheduler;
     private final Disk disk;

@@ -1,6 +1,6 @@
 package io.callswitch.checker;
 
-/** The kinds of violation. {@code docs/checker.md} defines each. */
+/** The kinds of violation. {@code docs/contributors/checker.md} defines each. */
 public enum Rule {
     MALFORMED_MESSAGE(Promise.DURABILITY),
     CONTENT_MISMATCH(Promise.DURABILITY),

@@ -4,7 +4,7 @@ import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.report.ServerProfile;
 import org.jspecify.annotations.Nullable;
 
-/** The figures of one run. {@code docs/peer-benchmark.md} defines them. Only callswitch has a {@code serverProfile}. */
+/** The figures of one run. {@code docs/contributors/peer-benchmark.md} defines them. Only callswitch has a {@code serverProfile}. */
 record Measurement(
         double eventsPerSecond,
         double deliveriesPerSecond,

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** The result of a run. {@code docs/workloads.md} defines each field. */
+/** The result of a run. {@code docs/operators/workloads.md} defines each field. */
 public record BenchResult(
         String workload,
         double scale,

@@ -9,7 +9,7 @@ import io.callswitch.client.CommandTransport;
 import java.util.List;
 import java.util.Map;
 
-/** A workload file at scale 1. {@code docs/workloads.md} describes each key. */
+/** A workload file at scale 1. {@code docs/operators/workloads.md} describes each key. */
 @JsonIgnoreProperties(Workloads.PARENT_KEY)
 public record Workload(
         int liveCalls,
