@@ -20,6 +20,9 @@ final class CatchUp {
 
     private static final int MAX_BUDGETS_PER_CYCLE = 10;
 
+    private static final int BUSY_READER_COUNT = 24;
+    private static final long BUSY_DURATION_MICROS = 100_000;
+
     private final LoopContext context;
     private final LiveFanOut fanOut;
     private final PageLoader renderedLoader;
@@ -29,6 +32,7 @@ final class CatchUp {
     private final FairQueue<BacklogReader> readyReaders = new FairQueue<>();
     private long previousLiveBytes;
     private long previousWriteCount;
+    private volatile long busyUntilMicros = Long.MIN_VALUE;
 
     /** Workers apply the latest reader's encoder. A reader with another one encodes on the loop. */
     private List<PageEncoder> expectedEncoders = List.of();
@@ -45,6 +49,11 @@ final class CatchUp {
         compactLoader = new PageLoader(
                 context, fanOut, compactCache, batch -> new CompactPage(batch, renderedEvents), this::addReader);
         readTask = new CycleEndTask(context.scheduler(), this::serveReaders);
+    }
+
+    /** Returns whether a recent cycle ended with many readers. Thread-safe. */
+    boolean isBusy() {
+        return context.scheduler().getMonotonicMicros() < busyUntilMicros;
     }
 
     private boolean isIdle() {
@@ -65,6 +74,12 @@ final class CatchUp {
             BacklogReader reader = readyReaders.removeNext();
             serveReader(reader, budget);
             reader.finishTurn();
+        }
+        int readerCount = readyReaders.copyElements().size()
+                + renderedLoader.countWaitingReaders()
+                + compactLoader.countWaitingReaders();
+        if (readerCount >= BUSY_READER_COUNT) {
+            busyUntilMicros = context.scheduler().getMonotonicMicros() + BUSY_DURATION_MICROS;
         }
         if (!readyReaders.isEmpty()) {
             context.scheduler().execute(readTask::requestRun);

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** The streams of one delivery thread. Every method but {@link #getScheduler} must be called on that thread. */
+/** The streams of one delivery thread. Every method but {@link #getScheduler} and {@link #isBusy} must be called on that thread. */
 public final class DeliveryLoop {
     private static final int DRAIN_STEP_COUNT = 40;
     private static final long DRAIN_STEP_MICROS = 20_000;
@@ -70,6 +70,11 @@ public final class DeliveryLoop {
 
     public ReadThrottle getReadThrottle() {
         return readThrottle;
+    }
+
+    /** Returns whether so many streams are catching up that new ones should use another loop. Thread-safe. */
+    public boolean isBusy() {
+        return catchUp.isBusy();
     }
 
     LoopContext getContext() {

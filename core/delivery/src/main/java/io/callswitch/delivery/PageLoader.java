@@ -89,6 +89,10 @@ final class PageLoader {
         this.onReaderReady = onReaderReady;
     }
 
+    int countWaitingReaders() {
+        return waitingReaders.copyElements().size();
+    }
+
     boolean isIdle() {
         return waitingReaders.isEmpty();
     }

@@ -211,6 +211,22 @@ class LoadTest {
     }
 
     @Test
+    void isBusyOnlyWhileManyStreamsCatchUp() {
+        node.publishEvents("sales", 300);
+        DeliveryLoop loop = node.gateway.getLoops().getFirst();
+        var request = new StreamRequest(new StreamRequest.Ephemeral(ALL), OptionalLong.of(0));
+        List<RecordingSink> sinks = IntStream.range(0, 30)
+                .mapToObj(_ -> new RecordingSink(loop, request, Long.MAX_VALUE))
+                .toList();
+        node.runUntil(() -> sinks.stream().allMatch(sink -> sink.position > 0));
+        assertThat(loop.isBusy()).isTrue();
+
+        node.runUntil(() -> node.getMetric("live_streams") == sinks.size());
+        node.runBriefly();
+        assertThat(loop.isBusy()).isFalse();
+    }
+
+    @Test
     void refusesStreamsPastTheLimit() {
         for (int index = 0; index < SETTINGS.maxStreams(); index++) {
             assertThat(node.streamEvents(ALL, 0).ready).isTrue();

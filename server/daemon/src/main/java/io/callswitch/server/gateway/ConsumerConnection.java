@@ -83,9 +83,10 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         return exchange.isOpen();
     }
 
+    /** Ignores the one write that may be pending, so that the writes of a cycle's readers can run in parallel. */
     @Override
     public boolean isWritable() {
-        return getFlushedConnection().isWritable();
+        return getConnection().isWritable();
     }
 
     @Override
@@ -268,9 +269,13 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         return "retry: " + retryMillis + "\n";
     }
 
-    /** Writes the pending events first, so that messages stay in order and writability is exact. */
+    /** Writes the pending events first, so that messages stay in order. */
     private StreamConnection getFlushedConnection() {
         eventWriter.flushIfPending(lastFlushNumber);
+        return getConnection();
+    }
+
+    private StreamConnection getConnection() {
         return Objects.requireNonNull(connection, "The stream has not started");
     }
 }
