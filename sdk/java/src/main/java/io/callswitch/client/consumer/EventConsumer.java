@@ -34,6 +34,8 @@ public final class EventConsumer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(EventConsumer.class);
     private static final long MAX_PENDING_BYTES = 2 << 20;
     private static final Duration ACK_TIMEOUT = Duration.ofSeconds(5);
+    /** A shorter interval has a timer only while there is progress to acknowledge, so idle consumers cost nothing. */
+    private static final long MIN_PERIODIC_ACK_MILLIS = 250;
 
     private final EventLoop loop;
     private final Requests requests;
@@ -48,6 +50,7 @@ public final class EventConsumer implements AutoCloseable {
     private volatile long processedOffset;
     private long ackedOffset = UNKNOWN_OFFSET;
     private @Nullable Future<?> ackTimer;
+    private boolean earlyAckScheduled;
     private Future<?> ackRequest = CompletableFuture.completedFuture(true);
     private @Nullable Throwable failure;
     private State state = State.RUNNING;
@@ -125,7 +128,7 @@ public final class EventConsumer implements AutoCloseable {
         loop.execute(() -> {
             stream.connect();
             if (options.subscriptionName() != null) {
-                long intervalMillis = options.ackInterval().toMillis();
+                long intervalMillis = Math.max(options.ackInterval().toMillis(), MIN_PERIODIC_ACK_MILLIS);
                 ackTimer = loop.scheduleWithFixedDelay(
                         this::acknowledgeProgress,
                         ThreadLocalRandom.current().nextLong(intervalMillis),
@@ -162,6 +165,7 @@ public final class EventConsumer implements AutoCloseable {
             dispatcher.dispatchEvents();
         }
         updateProcessedOffset();
+        scheduleEarlyAck();
         stream.setReading(state == State.RUNNING && dispatcher.getPendingBytes() < MAX_PENDING_BYTES);
         if (state == State.WAITING_FOR_HANDLERS && !dispatcher.isHandlerRunning()) {
             finishStop();
@@ -172,6 +176,25 @@ public final class EventConsumer implements AutoCloseable {
         long offset = dispatcher.findFirstPendingOffset().orElse(stream.getReceivedOffset() + 1) - 1;
         processedOffset = offset;
         return offset;
+    }
+
+    private void scheduleEarlyAck() {
+        long intervalMillis = options.ackInterval().toMillis();
+        if (intervalMillis < MIN_PERIODIC_ACK_MILLIS
+                && ackTimer != null
+                && !earlyAckScheduled
+                && processedOffset > ackedOffset) {
+            earlyAckScheduled = true;
+            var unused = loop.schedule(
+                    () -> {
+                        earlyAckScheduled = false;
+                        if (state == State.RUNNING || state == State.PAUSED) {
+                            acknowledgeProgress();
+                        }
+                    },
+                    intervalMillis,
+                    TimeUnit.MILLISECONDS);
+        }
     }
 
     /** Acknowledges only while connected: a cursor that passed a connecting stream's after_offset would conflict. */
@@ -213,6 +236,7 @@ public final class EventConsumer implements AutoCloseable {
     private void recordAck(long offset) {
         if (offset > ackedOffset) {
             ackedOffset = offset;
+            scheduleEarlyAck();
             options.listener().onAcknowledged(offset);
         }
     }
