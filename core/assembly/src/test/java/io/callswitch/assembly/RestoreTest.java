@@ -5,6 +5,7 @@ import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.recovery.ClusterRecovery;
 import io.callswitch.controller.recovery.RecoveryPlan;
 import io.callswitch.protocol.ErrorCode;
@@ -91,6 +92,38 @@ class RestoreTest {
                     .extracting(Event::getCallId)
                     .containsExactly(liveCall.getCallId());
             lostCallIds = newCallIds;
+        }
+    }
+
+    @Test
+    void recognizesBackupsThatARenewalLeftWithoutABinding() {
+        createAndEndCalls(1);
+        for (String nodeId : nodeIds) {
+            SimulatedDisk disk = getDisk(nodeId);
+            disk.listDirectory("").stream()
+                    .filter(name -> name.startsWith("binding-"))
+                    .forEach(disk::delete);
+            disk.syncDirectory("");
+        }
+
+        startFromCopies(copyDisks(nodeIds));
+
+        assertThat(cluster.readPlan().copiedNodeIds()).isEqualTo(nodeIds);
+    }
+
+    @Test
+    void finishesEachPlanAlthoughAReachableNodeNeverReports() {
+        startFromCopies(copyDisks(nodeIds));
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(envelope -> !(envelope.senderId().equals("switch-2")
+                        && envelope.message() instanceof ControllerMessage message
+                        && message.hasReport()));
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(cluster.readPlan().copiedNodeIds())
+                    .hasSize(nodeIds.size() - 1)
+                    .doesNotContain("switch-2");
         }
     }
 

@@ -13,12 +13,17 @@ import java.util.UUID;
 public final class FileBinding {
     private static final String NAME_PREFIX = "binding-";
     private static final String TEMPORARY_NAME = "binding.tmp";
+    /** A backup lacks the binding if a renewal follows its directory listing. It still has this file, which never changes. */
+    private static final String MARKER_NAME = "bound";
 
     private FileBinding() {}
 
-    /** Returns whether the directory holds a copy of a binding. A directory that was never bound is no copy. */
+    /** Returns whether the directory holds a copy of a binding, or has lost its binding. A directory that was never bound is no copy. */
     public static boolean isCopy(Disk disk) {
-        return listBindings(disk).stream().anyMatch(name -> !name.equals(computeName(disk, name)));
+        List<String> names = listBindings(disk);
+        return names.isEmpty()
+                ? disk.exists(MARKER_NAME)
+                : names.stream().anyMatch(name -> !name.equals(computeName(disk, name)));
     }
 
     /** Replaces every binding with a new one. A crash leaves at least one. */
@@ -29,6 +34,7 @@ public final class FileBinding {
         disk.rename(TEMPORARY_NAME, newName);
         disk.syncDirectory("");
         listBindings(disk).stream().filter(name -> !name.equals(newName)).forEach(disk::delete);
+        disk.openFile(MARKER_NAME).close();
         disk.syncDirectory("");
     }
 
