@@ -107,6 +107,13 @@ class RollingUpgradeTest {
                 WireWriter.wrapField(99, ByteString.copyFromUtf8("new")), "ControllerChange has field 99");
     }
 
+    @Test
+    void stopsAReplicaOnAnUnknownEnumValue() {
+        var change = ControllerChange.newBuilder();
+        change.addAddedTokensBuilder().addScopesValue(99);
+        assertThatEntryStopsReplicas(change.build().toByteString(), "TokenRecord has scopes 99");
+    }
+
     private void assertThatEntryStopsReplicas(ByteString payload, String expectedMessage) {
         cluster.simulation.setFailureHandler(_ -> {});
         cluster.replications.values().stream()
