@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.callswitch.calls.CallLimits;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import java.math.BigDecimal;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -18,6 +19,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** Reads request bodies strictly: one object with no duplicate key, of bounded size and depth, with exact numbers. */
 public final class RequestJson {
@@ -97,10 +99,18 @@ public final class RequestJson {
                     case LONG -> nodes.numberNode(parser.getLongValue());
                     default -> nodes.numberNode(parser.getBigIntegerValue());
                 };
-            case VALUE_NUMBER_FLOAT -> nodes.numberNode(parser.getDecimalValue());
+            case VALUE_NUMBER_FLOAT -> readDecimal(parser);
             case VALUE_TRUE, VALUE_FALSE -> nodes.booleanNode(parser.getBooleanValue());
             default -> nodes.nullNode();
         };
+    }
+
+    /** Keeps a number as typed if its canonical form is longer than this parser, or a consumer's, accepts. */
+    private static JsonNode readDecimal(JsonParser parser) {
+        BigDecimal value = parser.getDecimalValue();
+        return value.toString().length() > parser.streamReadConstraints().getMaxNumberLength()
+                ? JsonNodeFactory.instance.rawValueNode(new RawValue(parser.getString()))
+                : JsonNodeFactory.instance.numberNode(value);
     }
 
     private static JsonNode readObject(JsonParser parser) {

@@ -99,6 +99,16 @@ class RequestParsingTest {
     }
 
     @Test
+    void rendersALongNumberWithinTheInputLimit() {
+        String value = "7".repeat(998) + "e9";
+
+        assertThat(parseCommand("{'type':'set_attributes','attributes':{'a':[" + value + "]}}")
+                        .getAttributes(0)
+                        .getValueJson())
+                .isEqualTo("[" + value + "]");
+    }
+
+    @Test
     void throwsOnlyProblemsForMutatedBodies() {
         byte[] original = """
                 {"type":"originate","to":"1","ring_timeout_ms":5,"attributes":{"é":[1e3,{"b":"\\u00e9"}]}}""".getBytes(StandardCharsets.UTF_8);
