@@ -22,6 +22,8 @@ public final class ReplayPlanner {
     private static final int STORED_TO_EXPIRED_BYTES_RATIO = 8;
 
     private static final int DISTANCE_FACTOR_WITHOUT_SNAPSHOTS = 8;
+    /** A replay holds a descriptor for each segment of up to twice this distance. A node reserves at least 512. */
+    static final int MAX_DISTANCE_SEGMENTS = 128;
 
     private final SegmentRun run;
     private final SegmentDirectory directory;
@@ -65,8 +67,11 @@ public final class ReplayPlanner {
             return expiredOffset;
         }
         long latestOffset = checkpoints.findFloor(run.getLastOffset() + 1);
-        long distanceBytes = segmentsPerCheckpoint
-                * Math.max(settings.segmentBytes(), CHECKPOINTS_PER_SEGMENT * checkpoints.getSize(latestOffset));
+        long distanceBytes = Math.min(
+                MAX_DISTANCE_SEGMENTS * settings.segmentBytes(),
+                segmentsPerCheckpoint
+                        * Math.max(
+                                settings.segmentBytes(), CHECKPOINTS_PER_SEGMENT * checkpoints.getSize(latestOffset)));
         long remainingBytes = distanceBytes;
         for (SealedSegment segment :
                 run.getSealedSegments().tailMap(latestOffset).values()) {

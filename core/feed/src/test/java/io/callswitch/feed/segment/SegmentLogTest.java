@@ -371,6 +371,19 @@ class SegmentLogTest {
     }
 
     @Test
+    void boundsTheSegmentsThatAReplayOpensAfterALargeCheckpoint() {
+        IntStream.range(0, 3000).forEach(_ -> script.createCall(0));
+        SegmentLog log = appendScript(openLog());
+        expireEvents(log, 0);
+        appendUntilCheckpointDue(log);
+
+        Replay replay = log.getPlanner().planReplay(null, log.getPlanner().findDueOffset());
+
+        assertThat(replay.parts)
+                .hasSizeBetween(ReplayPlanner.MAX_DISTANCE_SEGMENTS / 4, ReplayPlanner.MAX_DISTANCE_SEGMENTS);
+    }
+
+    @Test
     void skipsACheckpointThatTheLastReplayHasPassed() {
         SegmentLog log = openLog();
         appendUntilCheckpointDue(log);
