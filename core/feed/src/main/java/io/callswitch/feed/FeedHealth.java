@@ -5,6 +5,7 @@ import io.callswitch.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -59,17 +60,17 @@ final class FeedHealth {
                 "1 on a leader that takes no events for lack of disk space.",
                 () -> isRefusingEvents() ? 1 : 0);
         registerPerSubscription(
-                metrics, "subscription_lag_events", "Offsets after the cursor.", Subscription::lagEvents);
+                metrics, "subscription_lag_events", "Offsets after the cursor.", () -> Subscription::lagEvents);
         registerPerSubscription(
                 metrics,
                 "subscription_lag_seconds",
                 "The age of the first event after the cursor.",
-                subscription -> subscription.lagMicros() / 1e6);
+                () -> subscription -> subscription.lagMicros() / 1e6);
         registerPerSubscription(
                 metrics,
                 "subscription_retention_used_ratio",
                 "The part of the size cap that the events after the cursor use. The cursor expires near 1.",
-                this::getRetentionRatio);
+                this::captureRetentionRatio);
     }
 
     List<String> getWarnings() {
@@ -85,8 +86,7 @@ final class FeedHealth {
             warnings.add("The holdback queue is full and pauses " + getPausedShardCount()
                     + " shards; restore the shard that has no owner");
         }
-        List<Subscription> lagging = streamSubscriptions()
-                .filter(subscription -> getRetentionRatio(subscription) >= RETENTION_WARNING_RATIO)
+        List<Subscription> lagging = streamLaggingSubscriptions()
                 .sorted(Comparator.comparing(Subscription::expired).thenComparingLong(Subscription::ackedOffset))
                 .toList();
         lagging.stream().limit(MAX_SUBSCRIPTION_WARNINGS).map(this::describeLag).forEach(warnings::add);
@@ -107,7 +107,12 @@ final class FeedHealth {
     }
 
     private double getRetentionRatio(Subscription subscription) {
-        return subscription.expired() ? 1 : store.estimateCapacityRatio(subscription.lagEvents());
+        return captureRetentionRatio().applyAsDouble(subscription);
+    }
+
+    private ToDoubleFunction<Subscription> captureRetentionRatio() {
+        double ratioPerEvent = store.estimateCapacityRatio(1);
+        return subscription -> subscription.expired() ? 1 : ratioPerEvent * subscription.lagEvents();
     }
 
     private boolean isRefusingEvents() {
@@ -119,22 +124,24 @@ final class FeedHealth {
         return leader == null ? 0 : leader.getIntake().getPausedShardCount();
     }
 
-    private Stream<Subscription> streamSubscriptions() {
+    private Stream<Subscription> streamLaggingSubscriptions() {
         FeedState state = machine.getState();
-        return state.getSubscriptionTable().getSubscriptions().stream().map(state::describeSubscription);
+        return state.getSubscriptionTable().getSubscriptions().stream()
+                .filter(subscription -> subscription.getAckedOffset() < state.getFloorOffset()
+                        || store.estimateCapacityRatio(state.getEndOffset() - subscription.getAckedOffset())
+                                >= RETENTION_WARNING_RATIO)
+                .map(state::describeSubscription);
     }
 
     private void registerPerSubscription(
-            Metrics metrics, String name, String help, ToDoubleFunction<Subscription> value) {
-        metrics.register(
-                Metrics.Type.GAUGE,
-                name,
-                help,
-                List.of("application", "subscription"),
-                samples -> streamSubscriptions()
-                        .forEach(subscription -> samples.add(
-                                value.applyAsDouble(subscription),
-                                subscription.key().application(),
-                                subscription.key().name())));
+            Metrics metrics, String name, String help, Supplier<ToDoubleFunction<Subscription>> captureValue) {
+        metrics.registerCaptured(Metrics.Type.GAUGE, name, help, List.of("application", "subscription"), () -> {
+            Stream<Subscription> subscriptions = machine.getState().captureSubscriptions();
+            ToDoubleFunction<Subscription> value = captureValue.get();
+            return samples -> subscriptions.forEach(subscription -> samples.add(
+                    value.applyAsDouble(subscription),
+                    subscription.key().application(),
+                    subscription.key().name()));
+        });
     }
 }

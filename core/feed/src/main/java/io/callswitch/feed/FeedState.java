@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.RandomAccess;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Everything that a snapshot of the feed holds. The events themselves are in the event store. */
 final class FeedState {
@@ -181,17 +182,29 @@ final class FeedState {
         return lowestOffset;
     }
 
+    /** Copies only references. Any thread may consume the result. */
+    Stream<Subscription> captureSubscriptions() {
+        var bounds = new Bounds(floorOffset, endOffset, new Timeline(timeline.getSamples()), getNowMicros());
+        return new ArrayList<>(subscriptionTable.getSubscriptions()).stream().map(bounds::describeSubscription);
+    }
+
     Subscription describeSubscription(SubscriptionState state) {
-        long cursor = state.getAckedOffset();
-        return new Subscription(
-                new SubscriptionKey(state.getApplication(), state.getName()),
-                state.getFilter(),
-                state.getConsumerEpoch(),
-                cursor,
-                new OffsetsAboveCursor(state),
-                endOffset - cursor,
-                cursor == endOffset ? 0 : timeline.getAgeMicros(cursor + 1, getNowMicros()),
-                cursor < floorOffset);
+        return new Bounds(floorOffset, endOffset, timeline, getNowMicros()).describeSubscription(state);
+    }
+
+    private record Bounds(long floorOffset, long endOffset, Timeline timeline, long nowMicros) {
+        Subscription describeSubscription(SubscriptionState state) {
+            long cursor = state.getAckedOffset();
+            return new Subscription(
+                    new SubscriptionKey(state.getApplication(), state.getName()),
+                    state.getFilter(),
+                    state.getConsumerEpoch(),
+                    cursor,
+                    new OffsetsAboveCursor(state),
+                    endOffset - cursor,
+                    cursor == endOffset ? 0 : timeline.getAgeMicros(cursor + 1, nowMicros),
+                    cursor < floorOffset);
+        }
     }
 
     /** A view, so that describing a subscription takes constant time. */

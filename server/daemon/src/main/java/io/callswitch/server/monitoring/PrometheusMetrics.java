@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A registry whose values are read on its owner's thread and formatted on any other. */
 public final class PrometheusMetrics implements Metrics {
@@ -28,6 +29,7 @@ public final class PrometheusMetrics implements Metrics {
 
     private final String namePrefix;
     private final Map<Descriptor, Consumer<Samples>> collectors = new LinkedHashMap<>();
+    private final Map<Descriptor, Supplier<Consumer<Samples>>> captures = new LinkedHashMap<>();
     private final List<Reading> histogramReadings = new ArrayList<>();
 
     private record Descriptor(Type type, String name, String help, List<String> labelNames) {
@@ -59,6 +61,12 @@ public final class PrometheusMetrics implements Metrics {
     }
 
     @Override
+    public void registerCaptured(
+            Type type, String name, String help, List<String> labelNames, Supplier<Consumer<Samples>> capture) {
+        captures.put(new Descriptor(type, namePrefix + name, help, labelNames), capture);
+    }
+
+    @Override
     public void registerHistogram(String name, String help, LatencyHistogram histogram) {
         histogramReadings.add(() -> HistogramSnapshot.builder()
                 .name(namePrefix + name)
@@ -74,17 +82,22 @@ public final class PrometheusMetrics implements Metrics {
     /** Runs the collectors. */
     public List<Reading> collectReadings(View view) {
         List<Reading> readings = new ArrayList<>(histogramReadings);
-        collectors.forEach((descriptor, collector) -> {
-            Map<List<String>, Double> values = new LinkedHashMap<>();
-            if (view == View.PUBLIC && descriptor.labelNames().contains("application")) {
-                collector.accept((value, _) -> values.merge(List.of(), value, Double::max));
-                readings.add(() -> toSnapshot(descriptor.withoutLabels(), values));
-            } else {
-                collector.accept((value, labelValues) -> values.merge(List.of(labelValues), value, Double::sum));
-                readings.add(() -> toSnapshot(descriptor, values));
-            }
+        collectors.forEach((descriptor, collector) -> readings.add(runCollector(descriptor, collector, view)));
+        captures.forEach((descriptor, capture) -> {
+            Consumer<Samples> collector = capture.get();
+            readings.add(() -> runCollector(descriptor, collector, view).createSnapshot());
         });
         return readings;
+    }
+
+    private static Reading runCollector(Descriptor descriptor, Consumer<Samples> collector, View view) {
+        Map<List<String>, Double> values = new LinkedHashMap<>();
+        if (view == View.PUBLIC && descriptor.labelNames().contains("application")) {
+            collector.accept((value, _) -> values.merge(List.of(), value, Double::max));
+            return () -> toSnapshot(descriptor.withoutLabels(), values);
+        }
+        collector.accept((value, labelValues) -> values.merge(List.of(labelValues), value, Double::sum));
+        return () -> toSnapshot(descriptor, values);
     }
 
     public static byte[] formatReadings(List<Reading> readings) {

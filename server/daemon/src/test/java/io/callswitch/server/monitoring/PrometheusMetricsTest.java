@@ -3,7 +3,10 @@ package io.callswitch.server.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.runtime.LatencyHistogram;
+import io.callswitch.runtime.Metrics;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PrometheusMetricsTest {
@@ -28,5 +31,27 @@ class PrometheusMetricsTest {
                         "wait_seconds_bucket{le=\"+Inf\"} 4",
                         "wait_seconds_count 4",
                         "wait_seconds_sum 102.0");
+    }
+
+    @Test
+    void runsACapturedCollectorOnlyWhileFormatting() {
+        var metrics = new PrometheusMetrics("");
+        List<String> steps = new ArrayList<>();
+        metrics.registerCaptured(Metrics.Type.GAUGE, "lag", "Lag.", List.of("application"), () -> {
+            steps.add("capture");
+            return samples -> {
+                steps.add("collect");
+                samples.add(7, "crm");
+                samples.add(3, "billing");
+            };
+        });
+
+        List<PrometheusMetrics.Reading> readings = metrics.collectReadings(PrometheusMetrics.View.PUBLIC);
+
+        assertThat(steps).containsExactly("capture");
+        assertThat(PrometheusMetrics.formatReadings(readings))
+                .asString(StandardCharsets.UTF_8)
+                .contains("lag 7.0")
+                .doesNotContain("crm");
     }
 }
