@@ -5,9 +5,11 @@ import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ public final class EventStream {
 
     private long consumerEpoch;
     private long lastSendMicros;
+    private boolean hasSentEvent;
     private Scheduler.Timer heartbeatTimer = () -> {};
 
     private enum State {
@@ -111,6 +114,41 @@ public final class EventStream {
             sink.closeWithProblem(problem);
         }
         close();
+    }
+
+    /** Until its first event, a stream that starts at the oldest event follows the retention floor. Any other problem goes to {@code onFailure}. */
+    void recoverFromExpiry(Problem problem, Consumer<Problem> onFailure) {
+        if (problem.code() != ErrorCode.CURSOR_EXPIRED || !request.startsAtEarliest() || hasSentEvent) {
+            onFailure.accept(problem);
+            return;
+        }
+        FeedClient feedClient = loop.getContext().feedClient();
+        feedClient.<Long>callFeed(
+                (feed, callback) -> callback.accept(Result.of(feed.getFloorOffset())),
+                floorOffset -> {
+                    if (floorOffset <= position) {
+                        onFailure.accept(problem);
+                        return;
+                    }
+                    position = floorOffset;
+                    var source = (StreamRequest.Ephemeral) request.source();
+                    feedClient.createMatcher(
+                            source.application(),
+                            source.filter(),
+                            floorOffset,
+                            this::restartAtPosition,
+                            next -> recoverFromExpiry(next, onFailure));
+                },
+                onFailure);
+    }
+
+    private void restartAtPosition(EventMatcher newMatcher) {
+        if (state == State.OPENING) {
+            start(newMatcher, 0, position);
+        } else {
+            matcher = newMatcher;
+            loop.getCatchUp().addReader(backlogReader);
+        }
     }
 
     void closeAsSuperseded(FeedListener.Cause cause) {
@@ -220,6 +258,7 @@ public final class EventStream {
     }
 
     private void recordSend(int eventCount, long nowMicros) {
+        hasSentEvent = true;
         lastSendMicros = nowMicros;
         metrics.deliveredEvents.add(eventCount);
         metrics.writes.increment();
@@ -328,7 +367,7 @@ public final class EventStream {
                 closeWithProblem(
                         new Problem(ErrorCode.UNAVAILABLE, "Reconnect to continue after the cursor " + position + "."));
             } else {
-                closeWithProblem(problem);
+                recoverFromExpiry(problem, EventStream.this::closeWithProblem);
             }
         }
     }

@@ -17,6 +17,10 @@ public record StreamRequest(Source source, OptionalLong afterOffset, long heartb
         this(source, afterOffset, DEFAULT_HEARTBEAT_MICROS);
     }
 
+    boolean startsAtEarliest() {
+        return afterOffset.isEmpty() && source instanceof Ephemeral ephemeral && ephemeral.startEarliest();
+    }
+
     /** Where a stream's filter comes from. */
     public sealed interface Source {
         /** Returns the application whose limits the stream counts against. */

@@ -63,6 +63,23 @@ class StreamCursorTest {
     }
 
     @Test
+    void followsAFloorThatMovesBeforeTheFirstReadOfTheOldestEvent() {
+        node.publishEvents("sales", 1000);
+        var earliest = new StreamRequest.Ephemeral("crm", ALL, /* startEarliest= */ true);
+        RecordingSink unread = node.startStream(new StreamRequest(earliest, OptionalLong.empty()), 0);
+        RecordingSink partlyRead = node.startStream(new StreamRequest(earliest, OptionalLong.empty()), 1);
+        node.runBriefly();
+
+        node.feed.floorOffset = 900;
+        unread.drainBuffer(Long.MAX_VALUE);
+        partlyRead.drainBuffer(Long.MAX_VALUE);
+        node.runBriefly();
+
+        assertThat(unread.offsets).isEqualTo(listOffsets(901, 1000));
+        assertThat(partlyRead.closingProblem.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @Test
     void advancesAnIdleFilterByHeartbeats() {
         RecordingSink sink = node.streamEvents(SALES, 0);
         node.publishEvents("support", 9);
