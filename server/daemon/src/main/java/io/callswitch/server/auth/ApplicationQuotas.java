@@ -2,6 +2,7 @@ package io.callswitch.server.auth;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.runtime.SharedBudget;
 import io.callswitch.runtime.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,11 +17,14 @@ public final class ApplicationQuotas {
     /** One in this many of the node's connections is kept for clients that have not authenticated yet. */
     private static final int UNAUTHENTICATED_DIVISOR = 8;
 
+    private static final long MAX_UNSENT_RESPONSE_BYTES = 128 << 20;
+
     private final int maxConnections;
     private final int maxRequestsPerSecond;
     private final LongSupplier nanoClock;
     private final Map<String, Usage> usageByApplication = new ConcurrentHashMap<>();
 
+    private final SharedBudget responseBudget = new SharedBudget();
     private int freeConnectionCount;
 
     public ApplicationQuotas(
@@ -34,7 +38,7 @@ public final class ApplicationQuotas {
     /** Counts one request, or throws a {@link ProblemException} if the application is over its rate. */
     public void acquireRequest(Principal principal) {
         if (principal.hasQuota() && !getUsage(principal).tryAcquireRequest()) {
-            throw createRefusal(principal, maxRequestsPerSecond + " requests a second");
+            throw createRefusal(principal.application(), maxRequestsPerSecond + " requests a second");
         }
     }
 
@@ -42,16 +46,29 @@ public final class ApplicationQuotas {
     public synchronized Runnable acquireConnection(Principal principal) {
         Usage usage = getUsage(principal);
         if (principal.hasQuota() && usage.connectionCount >= maxConnections) {
-            throw createRefusal(principal, maxConnections + " connections");
+            throw createRefusal(principal.application(), maxConnections + " connections");
         }
         if (usage.connectionCount >= HELD_TO_FREE_RATIO * freeConnectionCount) {
             throw createRefusal(
-                    principal,
+                    principal.application(),
                     usage.connectionCount
                             + " connections, its share of http.max_connections and of the file descriptors");
         }
         countConnections(usage, 1);
         return () -> countConnections(usage, -1);
+    }
+
+    /** Counts a response until the returned action releases it, or throws a {@link ProblemException}. */
+    public synchronized Runnable acquireResponse(String application, int byteCount) {
+        if (!responseBudget.hasCapacity(application, MAX_UNSENT_RESPONSE_BYTES)) {
+            throw createRefusal(application, responseBudget.getUsedBytes(application) + " bytes of unread responses");
+        }
+        countResponseBytes(application, byteCount);
+        return () -> countResponseBytes(application, -byteCount);
+    }
+
+    private synchronized void countResponseBytes(String application, int addedBytes) {
+        responseBudget.addBytes(application, addedBytes);
     }
 
     private synchronized void countConnections(Usage usage, int addedCount) {
@@ -63,10 +80,9 @@ public final class ApplicationQuotas {
         return usageByApplication.computeIfAbsent(principal.application(), _ -> new Usage());
     }
 
-    private static ProblemException createRefusal(Principal principal, String limit) {
+    private static ProblemException createRefusal(String application, String limit) {
         return new ProblemException(
-                ErrorCode.OVERLOADED,
-                "Application \"" + principal.application() + "\" is at this node's limit of " + limit + ".");
+                ErrorCode.OVERLOADED, "Application \"" + application + "\" is at this node's limit of " + limit + ".");
     }
 
     private final class Usage {

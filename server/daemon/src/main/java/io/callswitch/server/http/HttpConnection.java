@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
@@ -39,6 +40,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             new WebSocketCloseStatus(WebSocketCloseStatus.POLICY_VIOLATION.code(), "The token was revoked.");
     private static final int MIN_RETRY_MILLIS = 250;
     private static final int MAX_RETRY_MILLIS = 1000;
+    /** Smaller responses are bounded by the limit on connections. */
+    private static final int MIN_BUDGETED_RESPONSE_BYTES = 4096;
 
     private final Channel channel;
     private final EventLoopScheduler scheduler;
@@ -156,12 +159,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         sendResponse(request, response);
     }
 
+    /** A large response to a read becomes a refusal while the application has too many unread ones. */
     void sendResponse(Request request, FullHttpResponse response) {
+        int byteCount = response.content().readableBytes();
+        Runnable releaseBudget = () -> {};
+        if (byteCount >= MIN_BUDGETED_RESPONSE_BYTES
+                && application != null
+                && request.method().equals(HttpMethod.GET)) {
+            try {
+                releaseBudget = dispatcher.access().quotas().acquireResponse(application, byteCount);
+            } catch (ProblemException refusal) {
+                response.release();
+                sendProblem(request, refusal.getProblem());
+                return;
+            }
+        }
+        writeResponse(request, response, releaseBudget);
+    }
+
+    private void writeResponse(Request request, FullHttpResponse response, Runnable onFinished) {
         boolean keepAlive = request.keepAlive() && !overQuota;
         response.headers()
                 .set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
         // The next request starts only once this response is written, so a client that does not read buffers one.
         channel.write(response).addListener(written -> {
+            onFinished.run();
             if (written.isSuccess() && keepAlive) {
                 finishRequest();
             } else {

@@ -79,6 +79,7 @@ public final class HttpServer {
 
     private void initializeConnection(Channel channel, EventLoopScheduler scheduler) {
         channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS).setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config().setRecvByteBufAllocator(new ReceiveBufferAllocator());
         Sockets.limitReadsPerCycle(channel);
         Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
         ChannelPipeline pipeline = channel.pipeline();

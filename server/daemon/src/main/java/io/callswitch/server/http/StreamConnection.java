@@ -21,6 +21,9 @@ public final class StreamConnection {
     /** How long {@link #close} waits for a client to read the remaining output and to disconnect. */
     private static final long CLOSE_TIMEOUT_MICROS = TimeUnit.MICROSECONDS.convert(HttpServer.UNACKNOWLEDGED_TIMEOUT);
 
+    /** Each of a gateway's streams may hold one read. */
+    static final int MAX_DEFERRED_READ_BYTES = 4096;
+
     private final Channel channel;
     private final EventLoopScheduler scheduler;
     private final boolean webSocket;
@@ -65,6 +68,7 @@ public final class StreamConnection {
 
     /** From now on, each read waits until {@code scheduleRead} runs its handler, which returns its size. */
     public void deferReads(Consumer<IntSupplier> scheduleRead) {
+        channel.config().<ReceiveBufferAllocator>getRecvByteBufAllocator().setMaxReadBytes(MAX_DEFERRED_READ_BYTES);
         channel.pipeline().addFirst(new DeferredReads(scheduleRead, holding -> {
             holdingRead = holding;
             setReading(reading);

@@ -70,6 +70,7 @@ class HttpServerTest {
     private final ApplicationQuotas quotas =
             new ApplicationQuotas(MAX_CONNECTIONS, 1, MAX_REQUESTS_PER_SECOND, clockOffsetNanos::get);
     private final AtomicInteger openStreamCount = new AtomicInteger();
+    private final List<Integer> deferredReadSizes = new CopyOnWriteArrayList<>();
     private HttpServer server;
     private int port;
 
@@ -96,6 +97,17 @@ class HttpServerTest {
                 exchange -> exchange.respondJson(
                         200, exchange.getPathParameter("name").getBytes(UTF_8)));
         router.addRoute(HttpMethod.GET, "/v1/stream", Scope.EVENTS, EchoStream::new);
+        router.addRoute(
+                HttpMethod.GET,
+                "/v1/deferred",
+                Scope.EVENTS,
+                exchange -> exchange.startEventStream(/* contentEncoding= */ null, new StreamListener() {})
+                        .deferReads(handler -> deferredReadSizes.add(handler.getAsInt())));
+        router.addRoute(
+                HttpMethod.GET,
+                "/v1/large",
+                Scope.EVENTS,
+                exchange -> exchange.respondJson(200, new byte[MAX_UNREAD_BYTES]));
         router.addRoute(
                 HttpMethod.GET,
                 "/v1/paused",
@@ -136,6 +148,33 @@ class HttpServerTest {
         long startCount = IoCounters.SOCKET_WRITES.sum();
         sendRequest("GET /v1/names/a", ADMIN, "");
         assertThat(IoCounters.SOCKET_WRITES.sum()).isGreaterThan(startCount);
+    }
+
+    @Test
+    void refusesLargeReadsOnlyOfTheApplicationWithUnreadResponses() throws IOException {
+        String target = "GET /v1/names/" + "a".repeat(5000);
+        try (Socket unread = openSocket(formatRequest("GET /v1/large", ADMIN, ""))) {
+            assertThat(unread.getInputStream().read()).isEqualTo('H');
+
+            assertThat(sendRequest(target, ADMIN, ""))
+                    .startsWith("HTTP/1.1 429")
+                    .contains("unread responses");
+            assertThat(sendRequest(target, READER, "")).startsWith("HTTP/1.1 200");
+        }
+        await().until(() -> sendRequest(target, ADMIN, "").startsWith("HTTP/1.1 200"));
+    }
+
+    @Test
+    void defersOnlySmallReads() throws IOException {
+        int byteCount = 500_000;
+        try (Socket socket = openSocket(formatRequest("GET /v1/deferred", ADMIN, ""))) {
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            socket.getOutputStream().write(new byte[byteCount]);
+            await().until(() ->
+                    deferredReadSizes.stream().mapToInt(Integer::intValue).sum() == byteCount);
+        }
+
+        assertThat(deferredReadSizes).allMatch(size -> size <= StreamConnection.MAX_DEFERRED_READ_BYTES);
     }
 
     @Test
