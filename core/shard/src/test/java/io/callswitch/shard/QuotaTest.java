@@ -271,9 +271,9 @@ class QuotaTest {
     }
 
     @Test
-    void boundsUnansweredRequestsOfOneNode() {
+    void givesOneApplicationHalfOfTheBudgetForUnansweredRequests() {
         var responses = Stream.generate(() -> cluster.sendCommand(
-                        call.getCallId(), cluster.createUpdate().setUserData("x".repeat(60_000))))
+                        call.getCallId(), cluster.createUpdate().setUserData("x".repeat(30_000))))
                 .limit(3)
                 .toList();
 

@@ -16,6 +16,7 @@ import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.HashMap;
@@ -38,6 +39,8 @@ public final class RequestRouter {
     private final ResendBudget resendBudget = new ResendBudget();
     private final Int2ObjectMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<String, OwnerQueue> queuesByNodeId = new HashMap<>();
+    /** By application key, which is 0 for signals and reads. No value is 0. */
+    private final Int2LongOpenHashMap pendingBytesByApplication = new Int2LongOpenHashMap();
     /** Random, so that a late reply to an earlier process of this node matches no request of this one. */
     private final long firstRequestNumber;
 
@@ -106,9 +109,24 @@ public final class RequestRouter {
             return;
         }
         var pending = new PendingRequest(request, callback, nowMicros);
-        pendingBytes += pending.sizeBytes;
+        addPendingBytes(request, pending.sizeBytes);
         routeRequest(pending);
         scheduleTick();
+    }
+
+    private void addPendingBytes(Request request, long byteCount) {
+        pendingBytes += byteCount;
+        if (pendingBytesByApplication.addTo(request.getApplicationKey(), byteCount) == -byteCount) {
+            pendingBytesByApplication.remove(request.getApplicationKey());
+        }
+    }
+
+    /** Returns whether the request's application has under half of the mean bytes of unanswered commands. */
+    private boolean hasMinorShare(Request request) {
+        long applicationBytes = pendingBytesByApplication.get(request.getApplicationKey());
+        long unattributedBytes = pendingBytesByApplication.get(0);
+        int applicationCount = pendingBytesByApplication.size() - Long.signum(unattributedBytes);
+        return 2 * applicationBytes * applicationCount < pendingBytes - unattributedBytes;
     }
 
     private @Nullable Failure checkAdmission(Request request, long nowMicros) {
@@ -119,10 +137,13 @@ public final class RequestRouter {
         if (request.getShard() < 0 || request.getShard() >= cluster.getShardCount()) {
             return Failures.createNotFound(request.getTargetId());
         }
-        if (pendingBytes >= settings.limits().pendingRequestBytes()) {
+        // The rule of SharedBudget, without its allocations.
+        long applicationBytes = pendingBytesByApplication.get(request.getApplicationKey());
+        if (applicationBytes >= settings.limits().pendingRequestBytes() - pendingBytes) {
             return Failures.createFailure(
                     ErrorCode.OVERLOADED,
-                    "Node " + localNodeId + " has " + pendingBytes + " bytes of unanswered requests.");
+                    "Node " + localNodeId + " has " + applicationBytes
+                            + " bytes of unanswered requests of this sender, which is its limit.");
         }
         return checkQueueingDelay(request, nowMicros);
     }
@@ -139,7 +160,7 @@ public final class RequestRouter {
         }
         long maxDelayMicros =
                 settings.overload().maxDelayMicros() / (Commands.isCreation(request.getCommand()) ? 2 : 1);
-        if (!route.owner.refusesRequest(maxDelayMicros, nowMicros)) {
+        if (!route.owner.refusesRequest(maxDelayMicros, nowMicros) || hasMinorShare(request)) {
             return null;
         }
         shedCount++;
@@ -287,7 +308,7 @@ public final class RequestRouter {
 
     private void completeRequest(Route route, PendingRequest pending, Reply reply) {
         route.requests.remove(pending.request.getNumber());
-        pendingBytes -= pending.sizeBytes;
+        addPendingBytes(pending.request, -pending.sizeBytes);
         if (pending.queue != null) {
             pending.queue.completeRequest(pending.sentAtMicros, scheduler.getMonotonicMicros());
         }
