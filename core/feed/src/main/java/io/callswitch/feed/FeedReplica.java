@@ -10,6 +10,7 @@ import io.callswitch.feed.store.EventCopier;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
 import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.replication.ReplicatedLog;
@@ -153,8 +154,17 @@ public final class FeedReplica implements Feed {
     public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback) {
         if (availability.admitRequest(callback)) {
             OffsetMap offsets = getOffsets();
-            store.readJournal(
-                    callId, afterSequence, maxEvents, result -> callback.accept(result.map(offsets::toPublicPage)));
+            boolean held = machine.getState().getSequencer().holdsCall(callId);
+            store.readJournal(callId, afterSequence, maxEvents, result -> {
+                if (held
+                        && result instanceof Result.Failure<JournalPage>(var problem)
+                        && problem.code() == ErrorCode.CALL_NOT_FOUND) {
+                    callback.accept(Result.of(
+                            new JournalPage(List.of(), /* hasMore= */ false, /* truncated= */ false, List.of())));
+                } else {
+                    callback.accept(result.map(offsets::toPublicPage));
+                }
+            });
         }
     }
 

@@ -20,6 +20,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaRecoveryTest {
     @Test
+    void journalOfAHeldCallIsEmptyAndNotTruncated() {
+        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS);
+        cluster.publisher.setStopped(0, true);
+        String callId = cluster.script.joinCalls(cluster.script.createCall(1), cluster.script.createCall(0));
+        cluster.runUntil(() -> cluster.publisher.isCommitted(1));
+
+        JournalPage page = cluster.awaitValue(
+                callback -> cluster.getFeed(cluster.getLeaderId()).readJournal(callId, 0, 10, callback));
+
+        assertThat(page).isEqualTo(new JournalPage(List.of(), /* hasMore= */ false, /* truncated= */ false, List.of()));
+    }
+
+    @Test
     void fullHoldbackQueuePausesOnlyTheShardsThatWait() {
         var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS);
         cluster.publisher.setStopped(0, true);

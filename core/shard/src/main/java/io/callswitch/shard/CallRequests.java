@@ -117,7 +117,13 @@ public final class CallRequests {
     }
 
     private static CallView toView(CallRead read, boolean offline) {
-        return new CallView(read.getCall(), read.getEpoch(), read.getOwner(), offline);
+        return new CallView(
+                read.getCall(),
+                read.getEpoch(),
+                read.getOwner(),
+                offline,
+                read.getLastEventIndex(),
+                read.getPublishedIndex());
     }
 
     private ByteBuffer hashRequestId(String application, Command command) {

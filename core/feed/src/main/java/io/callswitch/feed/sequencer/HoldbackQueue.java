@@ -63,6 +63,10 @@ final class HoldbackQueue {
         return !heldCalls.isEmpty() && heldCallCountsByShard.get(shard) > 0;
     }
 
+    boolean holdsCall(String callId) {
+        return heldCalls.containsKey(callId);
+    }
+
     boolean mustHold(EventHeader header) {
         return (!heldCalls.isEmpty() && heldCalls.containsKey(header.getCallId())) || hasUnreleasedSource(header);
     }

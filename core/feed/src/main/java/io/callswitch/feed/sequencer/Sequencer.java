@@ -132,6 +132,10 @@ public final class Sequencer {
         return getHeldBytes() < maxHoldbackBytes || !holdback.mustHold(header);
     }
 
+    public boolean holdsCall(String callId) {
+        return holdback.holdsCall(callId);
+    }
+
     public int getHeldEventCount() {
         return holdback.getHeldEvents().size();
     }

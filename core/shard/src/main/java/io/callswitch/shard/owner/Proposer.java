@@ -177,6 +177,12 @@ final class Proposer implements CallContext {
     void sendLinearizableReply(Attempt attempt, Reply.Builder reply) {
         log.confirmLeadership(confirmed -> {
             if (confirmed) {
+                if (reply.hasCallRead()) {
+                    // Only now are the call's proposed entries applied.
+                    reply.getCallReadBuilder()
+                            .setLastEventIndex(state.getBacklog().getLastEventIndex())
+                            .setPublishedIndex(state.getBacklog().getPublishedIndex());
+                }
                 attempt.sendReply(reply);
             } else {
                 attempt.sendRedirect();

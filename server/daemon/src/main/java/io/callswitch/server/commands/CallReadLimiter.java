@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * Runs a few of each application's reads of calls at a time, on the core thread. A read is small but its reply is a whole
  * call, so the router's budget for requests does not bound the work that reads queue on core threads.
  */
-final class CallReadLimiter {
+public final class CallReadLimiter {
     static final int MAX_RUNNING_READS = 16;
     static final int MAX_WAITING_READS = 8192;
 
@@ -21,11 +21,11 @@ final class CallReadLimiter {
     private final Scheduler core;
     private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_RUNNING_READS);
 
-    CallReadLimiter(Scheduler core) {
+    public CallReadLimiter(Scheduler core) {
         this.core = core;
     }
 
-    <T> void submitRead(String application, Consumer<Consumer<Result<T>>> read, Consumer<Result<T>> callback) {
+    public <T> void submitRead(String application, Consumer<Consumer<Result<T>>> read, Consumer<Result<T>> callback) {
         if (limiter.countWaitingTasks(application) >= MAX_WAITING_READS) {
             callback.accept(Result.ofError(
                     ErrorCode.OVERLOADED,
