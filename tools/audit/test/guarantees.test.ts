@@ -16,7 +16,7 @@ function listSourceFiles(directory: string): string[] {
 
 test("every test in the table of promises exists", () => {
   const paths = listSourceFiles(ROOT_DIRECTORY);
-  const page = readFileSync(join(ROOT_DIRECTORY, "docs/applications/guarantees.md"), "utf8");
+  const page = readFileSync(join(ROOT_DIRECTORY, "docs/contributors/tests.md"), "utf8");
   const references = [...page.matchAll(/`(?:([\w/.-]+\.ts)|(\w+Test)(?:\.(\w+))?)`/g)];
   const missing = references.filter(
     ([, fileName, className, methodName = ""]) =>
