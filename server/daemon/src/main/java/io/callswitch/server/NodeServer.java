@@ -172,6 +172,10 @@ final class NodeServer implements AutoCloseable {
                 maxConnections);
         List<EventLoopScheduler> schedulers = deliverySchedulers.isEmpty() ? List.of(core) : deliverySchedulers;
         var server = new HttpServer(options, schedulers, createRouter(access), access);
+        Gateway gateway = node.getGateway();
+        if (gateway != null) {
+            server.setBusyCondition(scheduler -> gateway.getLoop(scheduler).isBusy());
+        }
         core.execute(() -> registerMetrics(server));
         return server.listen(config.http().listen());
     }

@@ -23,6 +23,7 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts client connections and spreads them over schedulers. Closing a scheduler closes its connections. */
@@ -45,6 +46,7 @@ public final class HttpServer {
     private final RequestDispatcher dispatcher;
     private final CorsConfig corsConfig;
     private final ConnectionLimiter limiter;
+    private Predicate<EventLoopScheduler> isBusy = _ -> false;
 
     /**
      * The listener's settings.
@@ -62,6 +64,11 @@ public final class HttpServer {
         this.limiter =
                 new ConnectionLimiter(options.maxConnections(), Integer.MAX_VALUE, AUTHENTICATION_TIMEOUT_AT_LIMIT);
         this.corsConfig = createCorsConfig(options.corsOrigins());
+    }
+
+    /** Makes new connections avoid the schedulers that satisfy {@code isBusy}. Call it before {@link #listen}. */
+    public void setBusyCondition(Predicate<EventLoopScheduler> isBusy) {
+        this.isBusy = isBusy;
     }
 
     /** Starts listening and returns the bound port. Call it from a thread that is not one of the schedulers. */
@@ -122,7 +129,7 @@ public final class HttpServer {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
-            int schedulerIndex = selector.addConnection();
+            int schedulerIndex = selector.addConnection(index -> isBusy.test(schedulers.get(index)));
             EventLoopScheduler scheduler = schedulers.get(schedulerIndex);
             var channel = (Channel) accepted;
             channel.closeFuture().addListener(_ -> selector.removeConnection(schedulerIndex));

@@ -1,6 +1,7 @@
 package io.callswitch.server.http;
 
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntPredicate;
 
 /**
  * Assigns connections to as few schedulers as they need. Each scheduler that has a stream wakes for every commit and
@@ -15,12 +16,15 @@ final class SchedulerSelector {
         connectionCounts = new AtomicIntegerArray(schedulerCount);
     }
 
-    /** Returns the index of the first scheduler that is not full, or else of the one with the fewest connections. */
-    int addConnection() {
+    /** Returns the index of the first scheduler that is neither full nor busy, or else of the one with the fewest connections. */
+    int addConnection(IntPredicate isBusy) {
         int selectedIndex = 0;
-        for (int index = 1; index < connectionCounts.length(); index++) {
-            int selectedCount = connectionCounts.get(selectedIndex);
-            if (selectedCount >= CONNECTIONS_PER_SCHEDULER && connectionCounts.get(index) < selectedCount) {
+        for (int index = 0; index < connectionCounts.length(); index++) {
+            if (connectionCounts.get(index) < CONNECTIONS_PER_SCHEDULER && !isBusy.test(index)) {
+                selectedIndex = index;
+                break;
+            }
+            if (connectionCounts.get(index) < connectionCounts.get(selectedIndex)) {
                 selectedIndex = index;
             }
         }

@@ -20,7 +20,16 @@ class SchedulerSelectorTest {
         assertThat(addConnections(7)).containsExactly(1, 0, 1, 2, 0, 1, 2);
     }
 
+    @Test
+    void avoidsASchedulerOnlyWhileItIsBusy() {
+        assertThat(selector.addConnection(index -> index == 0)).isEqualTo(1);
+        assertThat(selector.addConnection(_ -> false)).isZero();
+        assertThat(selector.addConnection(_ -> true)).isEqualTo(2);
+    }
+
     private List<Integer> addConnections(int count) {
-        return Stream.generate(selector::addConnection).limit(count).toList();
+        return Stream.generate(() -> selector.addConnection(_ -> false))
+                .limit(count)
+                .toList();
     }
 }
