@@ -23,7 +23,7 @@ console.log(`Routing ${queue} to ${numbersByAgentId.size} agents`);
 
 for (;;) {
   await router.routeCalls().catch((error: unknown) => {
-    // A 409 means that the call changed after it was read. The next round reads it again.
+    // A 409 means that the call changed after it was read. The next iteration reads it again.
     if (!(error instanceof CallswitchError && (error.retryable || error.status === 409))) throw error;
     console.warn(error.message);
   });

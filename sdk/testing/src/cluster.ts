@@ -109,7 +109,7 @@ export class TestCluster {
     await this.#waitUntilReady();
   }
 
-  /** Freezes a node, whose connections stay open and silent. */
+  /** Freezes a node, whose connections stay open and send nothing. */
   pauseNode(idOrUrl: string): void {
     process.kill(this.getNode(idOrUrl).pid, "SIGSTOP");
   }

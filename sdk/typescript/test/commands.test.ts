@@ -94,7 +94,7 @@ for (const commandTransport of ["http", "websocket"] as const) {
     await cluster.restartNode(owner);
   });
 
-  test(`${commandTransport}: concurrent commands fail over from a silent node, and each takes effect once`, async (context) => {
+  test(`${commandTransport}: concurrent commands fail over from an unresponsive node, and each takes effect once`, async (context) => {
     const client = createClient(context, {
       commandTransport,
       commandUrls: [cluster.getNode("switch-1").url, gatewayUrl],

@@ -71,7 +71,7 @@ for (const listener of ["onConnected", "onRetry"]) {
   });
 }
 
-test("a consumer with one URL leaves a silent stream and silent attempts after short timeouts", async (context) => {
+test("a consumer with one URL leaves an unresponsive stream and unresponsive attempts after short timeouts", async (context) => {
   const { client, requests } = await startMockNode(
     context,
     (response, request): unknown => requests.length === 1 && startStream(response, request),

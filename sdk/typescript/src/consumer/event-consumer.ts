@@ -13,7 +13,7 @@ export interface ConsumerOptions {
   concurrency?: number;
   /** The time between acknowledgments. The default is 1,000. */
   ackIntervalMs?: number;
-  /** The silence after which the consumer changes gateways. A gateway sends a heartbeat each second. The default is 5,000, or 1,200 with one URL. */
+  /** The time without data after which the consumer changes gateways. A gateway sends a heartbeat each second. The default is 5,000, or 1,200 with one URL. */
   idleTimeoutMs?: number;
   /** `zstd` saves bandwidth, but is off by default because it costs CPU (journal/typescript-sdk.md). Use it on a slow link. */
   compression?: "none" | "zstd";

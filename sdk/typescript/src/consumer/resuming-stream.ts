@@ -104,7 +104,7 @@ export class ResumingStream {
       () => this.#openConnection(url + path, attempt.signal),
     );
     for (;;) {
-      // The timeout runs only during a read, so a slow handler does not look like a silent gateway.
+      // The timeout runs only during a read, so a slow handler does not look like an unresponsive gateway.
       const messages = await attempt.runWithTimeout(idleTimeoutMs, readMessages);
       if (!messages) throw new CallswitchError("unavailable", "refused", `The stream from ${url} has ended`);
       await this.#handleMessages(url, messages);

@@ -1,5 +1,5 @@
 /**
- * A single URL may be a load balancer's, which sends some attempts to a silent node. Only another attempt can reach a
+ * A single URL may be a load balancer's, which sends some attempts to an unresponsive node. Only another attempt can reach a
  * different node, so the first attempts have a short timeout.
  */
 export const SHORT_ATTEMPT_COUNT = 6;

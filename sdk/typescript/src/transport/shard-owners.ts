@@ -3,7 +3,7 @@ import { Endpoints } from "./endpoints.js";
 import type { Requests } from "./requests.js";
 import type { Route } from "./retries.js";
 
-/** Keeps the refreshes of a quiet client to a tenth of its requests. */
+/** Keeps the refreshes of a low-rate client to a tenth of its requests. */
 const REQUESTS_PER_REFRESHED_URL = 10;
 const REFRESH_INTERVAL_MS = 1000;
 

@@ -9,7 +9,7 @@ import { OffsetClock } from "../support/offset-clock.js";
 
 const MINUTES_PER_DAY = 24 * 60;
 /** Lets idle connections time out after a jump of the clocks, and the feed check its retention. */
-const SETTLING_MS = 2500;
+const EXPIRY_DELAY_MS = 2500;
 
 test("with default settings, creation ids and events last 23:50 hours and a restart, and not 25:10", async (context) => {
   const clock = new OffsetClock();
@@ -21,11 +21,11 @@ test("with default settings, creation ids and events last 23:50 hours and a rest
 
   async function advanceClocks(minute: number) {
     clock.setOffset(minute * 60);
-    await sleep(SETTLING_MS);
+    await sleep(EXPIRY_DELAY_MS);
     const event = await api.waitForResultEvent(await api.createCall());
     assert.equal(Math.round((Date.parse(event.time) - Date.now()) / 60_000), minute);
     await api.waitForAllShards();
-    await sleep(SETTLING_MS);
+    await sleep(EXPIRY_DELAY_MS);
     return event;
   }
 

@@ -569,7 +569,7 @@ components:
     heartbeat_ms:
       name: heartbeat_ms
       in: query
-      description: Send a heartbeat after this much silence.
+      description: Send a heartbeat after this much idle time.
       schema: {type: integer, minimum: 100, maximum: 60000, default: 1000}
     format:
       name: format

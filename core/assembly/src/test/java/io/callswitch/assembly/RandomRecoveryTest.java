@@ -31,7 +31,7 @@ class RandomRecoveryTest {
     void keepsJournalsCompleteAfterLossOfSwitchDisks(long seed) {
         var cluster = new TestCluster(seed, seed % 3 == 0 ? 3 : 5, ReplicationSettings.createSmall());
         var traffic = new TestTraffic(cluster);
-        for (int round = 0; round < 2; round++) {
+        for (int iteration = 0; iteration < 2; iteration++) {
             loseAndRecover(cluster, traffic, pickNodes(cluster, listVoters(cluster, 0), 2));
         }
         traffic.verifyAndEndCalls();
@@ -43,7 +43,7 @@ class RandomRecoveryTest {
     void keepsEveryCallAfterLossOfFeedDisks(long seed) {
         var cluster = new TestCluster(seed, 3, ReplicationSettings.createSmall());
         var traffic = new TestTraffic(cluster);
-        for (int round = 0; round < 2; round++) {
+        for (int iteration = 0; iteration < 2; iteration++) {
             loseAndRecover(cluster, traffic, pickNodes(cluster, cluster.gatewayIds, 3));
         }
         traffic.verifyAndEndCalls();

@@ -86,7 +86,7 @@ public final class Calls {
         return leg;
     }
 
-    /** Returns whether {@code call} itself created the leg, which a leg id tells without any stored list. */
+    /** Returns whether {@code call} itself created the leg, whose id starts with the id of the call that created it. */
     static boolean hasCreatedLeg(WireCall call, String legId) {
         String prefix = call.getCallId() + "-";
         if (!legId.startsWith(prefix)) {

@@ -59,7 +59,7 @@ public final class Digits {
         CallSize.requireWithinLimits(editor.getCall());
     }
 
-    /** Ends the leg's gather, or the masking that its timeout has left. */
+    /** Ends the leg's gather, or the masking that continues after its timeout. */
     static void stopGather(CallEditor editor, Command command) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         if (!leg.hasGather() && !leg.hasMasking()) {

@@ -49,7 +49,8 @@ final class Joins {
 
         // Otherwise a leg that left one of the sources and now returns would hear such a playback twice.
         Playbacks.finishPlaybacks(editor, "", Reason.JOINED);
-        // A source emits nothing after the join, so the target closes what lost a conflict.
+        // A source emits nothing after the join, so the target closes the recording, queue stay and playbacks that it
+        // does not continue.
         if (other.hasRecording() && !other.getRecording().equals(target.getRecording())) {
             editor.emitEvent(Recordings.createStoppedEvent(other.getRecording(), Reason.JOINED));
             if (other.getRecording().getPaused() && !target.getRecording().getPaused()) {

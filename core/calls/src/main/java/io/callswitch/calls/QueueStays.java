@@ -49,7 +49,7 @@ final class QueueStays {
     /**
      * Returns the stay of {@code source} after a join.
      *
-     * @param peer the join's second source, whose waiting leg answers nobody
+     * @param peer the join's second source, whose waiting leg does not count as an answer
      * @param legs the legs of both sources that the join does not drop
      */
     static QueueStay continueStay(WireCall source, WireCall peer, List<WireLeg> legs, long nowMicros) {

@@ -165,7 +165,7 @@ class CallEngineTest {
     void stateSizeDoesNotGrowWithAncestry() {
         String conference = joinCall(call, "'conference'", node.createCall("{'type':'originate','to':'1'}"));
         int initialByteCount = node.calls.get(conference).getSerializedSize();
-        for (int round = 0; round < 500; round++) {
+        for (int iteration = 0; iteration < 500; iteration++) {
             JsonNode split = node.sendCommand(conference, "{'type':'leave_conference','leg_id':'" + callerLeg + "'}");
             conference = joinCall(
                     split.at("/successors/1").asString(),

@@ -62,7 +62,7 @@ public final class ClusterAdmin {
                 ClusterStatus.create(replica.getTopology(), shardCount.getAsInt(), formats.getWriteFormat(), reports)));
     }
 
-    /** Succeeds once the node leads no group, serves no stream and can stop without costing a group its majority. */
+    /** Succeeds once the node leads no group, serves no stream and can stop while every group keeps its majority. */
     public void drainNode(String nodeId, Consumer<Result<Long>> callback) {
         Completion completion = reports -> {
             if (!Topologies.isDrained(replica.getTopology(), nodeId)) {

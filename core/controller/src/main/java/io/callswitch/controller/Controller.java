@@ -30,7 +30,7 @@ public final class Controller implements ClusterView {
             Availability.newBuilder().setOnline(true).setReady(true).build();
     private static final long HANDOFF_INTERVAL_MICROS = 10_000;
     /** How often a healthy node that has nothing to move visits all its groups. */
-    private static final int SETTLED_SCAN_TICKS = 5;
+    private static final int IDLE_SCAN_INTERVAL_TICKS = 5;
 
     /** After this time with no handoff, or since SIGTERM, a node stops serving and hands off all its groups at once. */
     private static final long HANDOFF_TIMEOUT_MICROS = 1_500_000;
@@ -120,7 +120,7 @@ public final class Controller implements ClusterView {
                 .metrics()
                 .registerGauge(
                         "node_online",
-                        "1 if the node hears from a majority of the switch nodes.",
+                        "1 if the node reaches a majority of the switch nodes.",
                         () -> isOnline() ? 1 : 0);
         environment
                 .metrics()
@@ -138,7 +138,7 @@ public final class Controller implements ClusterView {
                 .metrics()
                 .registerGauge(
                         "unreachable_nodes",
-                        "Cluster members that the node does not hear from.",
+                        "Cluster members that the node cannot reach.",
                         () -> nodes.stream()
                                 .filter(node -> !replication.isReachable(node.getId()))
                                 .toList()
@@ -172,7 +172,7 @@ public final class Controller implements ClusterView {
         return refusingStreams;
     }
 
-    /** Drains the node until its process ends, with no lasting mark. */
+    /** Drains the node until its process ends, without storing that in the controller's state. */
     public void startStopping() {
         stopping = true;
         runTick();
@@ -332,14 +332,15 @@ public final class Controller implements ClusterView {
     private void updateAvailability(long nowMicros) {
         Topology topology = replica.getTopology();
         Availability previous = availability;
-        boolean settled = nowMicros < nextGroupScanMicros;
+        boolean skipsGroupScan = nowMicros < nextGroupScanMicros;
         availability = Availability.newBuilder()
                 .setDraining(stopping || (!nodes.isEmpty() && Topologies.isDrained(topology, environment.nodeId())))
                 .setSlowDisk(speed.isDiskSlow(nowMicros))
                 .setCommitSpeed(speed.getCommitSpeed(nowMicros))
                 .setFeedUnreachable(replication.getLeaderId(Groups.FEED) == null)
                 .setOnline(SwitchMajority.isMajorityReachable(topology, replication::isReachable))
-                .setReady(settled || (!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas()))
+                .setReady(
+                        skipsGroupScan || (!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas()))
                 .build();
         if (isDraining() && !previous.getDraining() && !handingOff) {
             handingOff = true;
@@ -355,9 +356,9 @@ public final class Controller implements ClusterView {
             changeListeners.forEach(Runnable::run);
         }
         peers.announceAvailability(availability, peerGatewayIds, nowMicros);
-        if (!settled || !availability.equals(HEALTHY)) {
+        if (!skipsGroupScan || !availability.equals(HEALTHY)) {
             boolean moving = reconciler.reconcileGroups(availability, handingOff, nowMicros);
-            int delayTicks = moving || !availability.equals(HEALTHY) ? 0 : SETTLED_SCAN_TICKS;
+            int delayTicks = moving || !availability.equals(HEALTHY) ? 0 : IDLE_SCAN_INTERVAL_TICKS;
             nextGroupScanMicros = nowMicros + delayTicks * settings.tickMicros();
         }
     }

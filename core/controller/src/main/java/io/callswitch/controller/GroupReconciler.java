@@ -154,7 +154,7 @@ final class GroupReconciler {
             }
         }
         if (log.getGroupId() == Groups.FEED && goal.voterIds.contains(nodeId)) {
-            // Moving the only feed balances nothing, and pauses all delivery.
+            // There is one feed, so a transfer of its leadership cannot balance load, and it pauses all delivery.
             return null;
         }
         for (String voterId : goal.voterIds) {

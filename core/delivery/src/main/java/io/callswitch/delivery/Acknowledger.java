@@ -171,7 +171,7 @@ final class Acknowledger {
         if (batch.size() > 1
                 && result instanceof Result.Failure<Subscription>(Problem problem)
                 && SPLITTING_ERRORS.contains(problem.code())) {
-            // A bisection leaves the error to the acknowledgment that caused it.
+            // Retries each half separately, so that only the invalid acknowledgment gets the error.
             queue.maxBatchSize = batch.size() / 2;
             batch.reversed().forEach(queue.requests::addFirst);
         } else {

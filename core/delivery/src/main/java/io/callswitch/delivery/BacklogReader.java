@@ -14,7 +14,7 @@ interface BacklogReader {
     @Nullable
     PageEncoder findPageEncoder();
 
-    /** Returns true to read on. Otherwise the reader has moved to its next state, and {@link CatchUp} drops it. */
+    /** Returns true if the reader needs another page. Otherwise the reader has moved to its next state, and {@link CatchUp} drops it. */
     boolean continueReading();
 
     /** Reads from {@code page}, which holds the event after the position, until {@code budget} is spent. */

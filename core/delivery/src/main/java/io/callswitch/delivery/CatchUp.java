@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Schedules the readers of stored events on one loop. Applications take turns within a small budget per cycle, and so do
- * the readers of each. A live round therefore waits for at most that much work, however many readers there are. A
+ * the readers of each. A live fan-out therefore waits for at most that much work, however many readers there are. A
  * reader whose consumer is slow is not here at all.
  */
 final class CatchUp {
@@ -88,7 +88,7 @@ final class CatchUp {
         }
     }
 
-    /** A busy loop has few cycles with large rounds, where a fixed budget would read more slowly than the feed grows. */
+    /** A busy loop has few cycles with large fan-outs, where a fixed budget would read more slowly than the feed grows. */
     private ScanBudget createBudget() {
         DeliverySettings settings = context.settings();
         long liveBytes = fanOut.getSentBytes() - previousLiveBytes;

@@ -17,7 +17,7 @@ final class DeliveryMetrics {
     final LongAdder queryRefusals;
     final LongAdder deliveredEvents;
     final LongAdder writes;
-    final LongAdder rounds;
+    final LongAdder fanOuts;
     final LongAdder liveOverflows;
     final LongAdder pageReads;
     final LongAdder blocks;
@@ -47,7 +47,7 @@ final class DeliveryMetrics {
                 createCounter(metrics, "query_refusals", "Snapshots and pages refused at an application's limits.");
         deliveredEvents = createCounter(metrics, "events", "Events sent to consumers.");
         writes = createCounter(metrics, "writes", "Batches of events sent to consumers.");
-        rounds = createCounter(metrics, "rounds", "Rounds of live writes.");
+        fanOuts = createCounter(metrics, "fan_outs", "Fan-outs of live events, with at most one write per stream.");
         liveOverflows = createCounter(metrics, "live_overflows", "Times that a delivery loop fell behind the feed.");
         pageReads = createCounter(metrics, "page_reads", "Catch-up pages read from the feed.");
         blocks = createCounter(metrics, "blocks", "Times that a stream found its consumer's buffer full.");

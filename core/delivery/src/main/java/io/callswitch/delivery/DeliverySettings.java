@@ -8,8 +8,8 @@ import io.callswitch.feed.FeedSettings;
  *
  * @param maxStreams the limit on a gateway's streams
  * @param maxStartingStreams the limit on one application's streams on a gateway that are connecting or catching up
- * @param roundBytes the size of the live events that one round sends
- * @param maxPendingBytes the live events that may wait for a round; past it a loop's streams catch up from the feed
+ * @param fanOutBytes the size of the live events that one fan-out sends
+ * @param maxPendingBytes the live events that may wait for a fan-out; past it a loop's streams catch up from the feed
  * @param recentBytes the size of the latest events that stay rendered
  * @param pageBytes the size of one catch-up page
  * @param pagesPerRead the pages of one read ahead. A read crosses four threads and must finish before the next starts.
@@ -24,7 +24,7 @@ import io.callswitch.feed.FeedSettings;
 public record DeliverySettings(
         int maxStreams,
         int maxStartingStreams,
-        int roundBytes,
+        int fanOutBytes,
         int maxPendingBytes,
         int recentBytes,
         int pageBytes,
@@ -37,14 +37,14 @@ public record DeliverySettings(
         int maxResponseBytes) {
     /** Returns the size from which a live page is worth encoding on a worker, once for all loops. */
     int getLargePageBytes() {
-        return roundBytes / 12;
+        return fanOutBytes / 12;
     }
 
     public static DeliverySettings createDefault() {
         return new DeliverySettings(
                 /* maxStreams= */ 20_000,
                 /* maxStartingStreams= */ 2048,
-                /* roundBytes= */ 384 << 10,
+                /* fanOutBytes= */ 384 << 10,
                 /* maxPendingBytes= */ 16 << 20,
                 /* recentBytes= */ 1 << 20,
                 /* pageBytes= */ 112 << 10,
@@ -62,7 +62,7 @@ public record DeliverySettings(
         return new DeliverySettings(
                 /* maxStreams= */ 128,
                 /* maxStartingStreams= */ 32,
-                /* roundBytes= */ 1 << 10,
+                /* fanOutBytes= */ 1 << 10,
                 /* maxPendingBytes= */ 8 << 10,
                 /* recentBytes= */ 2 << 10,
                 /* pageBytes= */ 1 << 10,

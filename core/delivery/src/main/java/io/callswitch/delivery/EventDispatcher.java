@@ -39,7 +39,7 @@ final class EventDispatcher implements FeedListener {
         largePageBytes = settings.getLargePageBytes();
         this.feed = feed;
         this.loops = loops;
-        maxPageBytes = settings.roundBytes() / 4;
+        maxPageBytes = settings.fanOutBytes() / 4;
         dispatchTask = new CycleEndTask(core, this::dispatchPage);
         lastOffset = feed.getEndOffset();
     }

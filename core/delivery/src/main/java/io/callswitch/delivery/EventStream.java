@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * CATCHING_UP -> LIVE         it has reached the fan-out's offset
  * CATCHING_UP -> BLOCKED      the sink is full, or too many offsets above the cursor are acknowledged
  * BLOCKED     -> CATCHING_UP  that has changed
- * LIVE        -> CATCHING_UP  it has missed a round
+ * LIVE        -> CATCHING_UP  it has missed a fan-out
  * any         -> CLOSED
  * </pre>
  */
@@ -176,11 +176,11 @@ public final class EventStream {
     }
 
     /**
-     * Sends the matching events of a live round. Returns false, having sent nothing, if the sink is full.
+     * Sends the matching events of a live fan-out. Returns false, having sent nothing, if the sink is full.
      *
-     * @param sharedPages all pages of the round if an unfiltered stream should send their encodings, and otherwise none
+     * @param sharedPages all pages of the fan-out if an unfiltered stream should send their encodings, and otherwise none
      */
-    boolean trySendRound(List<FeedEvent> events, List<RenderedPage> sharedPages, long nowMicros) {
+    boolean trySendLiveEvents(List<FeedEvent> events, List<RenderedPage> sharedPages, long nowMicros) {
         if (!sink.isWritable()) {
             return false;
         }

@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends new events to the streams that have no backlog, in rounds of at most one write per stream. Each commit of the
- * feed starts a round. The commits that arrive during a round share the next one, so a loop that is short of time makes
+ * Sends new events to the streams that have no backlog, in fan-outs of at most one write per stream. Each commit of the
+ * feed starts a fan-out. The commits that arrive during a fan-out share the next one, so a loop that is short of time makes
  * fewer and larger writes.
  */
 final class LiveFanOut {
@@ -22,13 +22,13 @@ final class LiveFanOut {
     private final StreamGroups groups = new StreamGroups();
     private final PageCache recentPages;
     private final Queue<RenderedPage> pendingPages = new ArrayDeque<>();
-    private final CycleEndTask roundTask;
-    /** The core thread's changes, which a round applies when it starts. */
+    private final CycleEndTask fanOutTask;
+    /** The core thread's changes, which a fan-out applies when it starts. */
     private final Queue<Runnable> submittedChanges = new ConcurrentLinkedQueue<>();
 
-    private final AtomicBoolean roundRequested = new AtomicBoolean();
+    private final AtomicBoolean fanOutRequested = new AtomicBoolean();
 
-    private final Set<PageEncoder> roundEncoders = new LinkedHashSet<>();
+    private final Set<PageEncoder> fanOutEncoders = new LinkedHashSet<>();
     private volatile List<PageEncoder> latestEncoders = List.of();
     private long pendingBytes;
     private long sentBytes;
@@ -36,7 +36,7 @@ final class LiveFanOut {
     private long offset;
     private volatile boolean active;
 
-    /** The size of the pages that the core thread has submitted since it last requested a round. */
+    /** The size of the pages that the core thread has submitted since it last requested a fan-out. */
     private long unrequestedBytes;
 
     LiveFanOut(LoopContext context, long offset) {
@@ -44,10 +44,10 @@ final class LiveFanOut {
         this.settings = context.settings();
         this.offset = offset;
         recentPages = new PageCache(settings::recentBytes);
-        roundTask = new CycleEndTask(context.scheduler(), this::runRound);
+        fanOutTask = new CycleEndTask(context.scheduler(), this::runFanOut);
     }
 
-    /** Returns the last offset of the latest round. */
+    /** Returns the last offset of the latest fan-out. */
     long getOffset() {
         return offset;
     }
@@ -56,7 +56,7 @@ final class LiveFanOut {
         return totalWriteCount;
     }
 
-    /** Returns the encoded size of the events of all rounds so far. */
+    /** Returns the encoded size of the events of all fan-outs so far. */
     long getSentBytes() {
         return sentBytes;
     }
@@ -66,13 +66,13 @@ final class LiveFanOut {
         return recentPages.findPage(eventOffset);
     }
 
-    /** Returns the encoders that the latest round applied to whole pages. Thread-safe. */
+    /** Returns the encoders that the latest fan-out applied to whole pages. Thread-safe. */
     List<PageEncoder> getLatestEncoders() {
         return latestEncoders;
     }
 
     void recordEncoder(PageEncoder encoder) {
-        roundEncoders.add(encoder);
+        fanOutEncoders.add(encoder);
     }
 
     /** Adds a stream whose position is at least {@link #getOffset}. */
@@ -86,36 +86,36 @@ final class LiveFanOut {
         context.metrics().liveStreams.decrement();
     }
 
-    /** Sets whether each commit starts a round. Otherwise only {@link DeliverySettings#roundBytes} of events do. */
+    /** Sets whether each commit starts a fan-out. Otherwise only {@link DeliverySettings#fanOutBytes} of events do. */
     void setActive(boolean active) {
         this.active = active;
-        requestRound();
+        requestFanOut();
     }
 
-    /** Returns whether streams wait for a round to finish. Thread-safe. */
+    /** Returns whether streams wait for a fan-out to finish. Thread-safe. */
     boolean isBusy() {
-        return active && roundRequested.get();
+        return active && fanOutRequested.get();
     }
 
     /** Adds the events that directly follow those added before. Called on the core thread. */
     void submitPage(RenderedPage page) {
         submittedChanges.add(() -> addPage(page));
         unrequestedBytes += page.getByteCount();
-        if (active || unrequestedBytes >= settings.roundBytes()) {
+        if (active || unrequestedBytes >= settings.fanOutBytes()) {
             unrequestedBytes = 0;
-            requestRound();
+            requestFanOut();
         }
     }
 
     /** Continues after {@code newOffset}. The live streams read the events up to it from the feed. Thread-safe. */
     void submitSkip(long newOffset) {
         submittedChanges.add(() -> skipTo(newOffset));
-        requestRound();
+        requestFanOut();
     }
 
-    private void requestRound() {
-        if (!submittedChanges.isEmpty() && !roundRequested.getAndSet(true)) {
-            context.scheduler().execute(roundTask::requestRun);
+    private void requestFanOut() {
+        if (!submittedChanges.isEmpty() && !fanOutRequested.getAndSet(true)) {
+            context.scheduler().execute(fanOutTask::requestRun);
         }
     }
 
@@ -135,42 +135,42 @@ final class LiveFanOut {
         offset = newOffset;
     }
 
-    private void runRound() {
+    private void runFanOut() {
         for (Runnable change = submittedChanges.poll(); change != null; change = submittedChanges.poll()) {
             change.run();
         }
         List<RenderedPage> pages = new ArrayList<>();
-        long roundBytes = 0;
-        while (!pendingPages.isEmpty() && roundBytes < settings.roundBytes()) {
+        long fanOutBytes = 0;
+        while (!pendingPages.isEmpty() && fanOutBytes < settings.fanOutBytes()) {
             RenderedPage page = pendingPages.remove();
             pages.add(page);
             recentPages.addPage(page);
-            roundBytes += page.getByteCount();
+            fanOutBytes += page.getByteCount();
         }
-        pendingBytes -= roundBytes;
-        sentBytes += roundBytes;
+        pendingBytes -= fanOutBytes;
+        sentBytes += fanOutBytes;
         if (!pages.isEmpty()) {
             if (!groups.isEmpty()) {
-                sendPages(pages, roundBytes / pages.size() >= settings.getLargePageBytes() ? pages : List.of());
+                sendPages(pages, fanOutBytes / pages.size() >= settings.getLargePageBytes() ? pages : List.of());
             }
-            latestEncoders = List.copyOf(roundEncoders);
-            roundEncoders.clear();
+            latestEncoders = List.copyOf(fanOutEncoders);
+            fanOutEncoders.clear();
             if (active) {
                 // Runs after the sinks' own end-of-cycle tasks, which write to the sockets.
                 context.scheduler().runAtCycleEnd(() -> pages.forEach(this::recordLatency));
             }
             offset = pages.getLast().getLastOffset();
         }
-        scheduleNextRound();
+        scheduleNextFanOut();
     }
 
-    private void scheduleNextRound() {
+    private void scheduleNextFanOut() {
         if (!pendingPages.isEmpty()) {
             // The next cycle, so that the sockets are flushed in between.
-            context.scheduler().execute(roundTask::requestRun);
+            context.scheduler().execute(fanOutTask::requestRun);
         } else {
-            roundRequested.set(false);
-            requestRound();
+            fanOutRequested.set(false);
+            requestFanOut();
         }
     }
 
@@ -185,7 +185,7 @@ final class LiveFanOut {
         List<EventStream> fullStreams = new ArrayList<>();
         for (StreamGroups.Match match : groups.matchPages(pages)) {
             for (EventStream stream : match.streams()) {
-                if (stream.trySendRound(match.events(), sharedPages, nowMicros)) {
+                if (stream.trySendLiveEvents(match.events(), sharedPages, nowMicros)) {
                     writeCount++;
                 } else {
                     fullStreams.add(stream);
@@ -194,6 +194,6 @@ final class LiveFanOut {
         }
         fullStreams.forEach(EventStream::startCatchUp);
         totalWriteCount += writeCount;
-        context.metrics().rounds.increment();
+        context.metrics().fanOuts.increment();
     }
 }

@@ -176,7 +176,7 @@ final class PageLoader {
     }
 
     private void requestMissingPages() {
-        // A live round may have supplied a reader's events meanwhile.
+        // A live fan-out may have supplied a reader's events meanwhile.
         removeWaitingReaders(reader -> findLoadedPage(reader.getPosition() + 1) != null)
                 .forEach(onReaderReady);
         waitingReaders.copyElements().forEach(this::requestPages);

@@ -25,7 +25,7 @@ final class StreamGroups {
     private final List<Group> extendedGroups = new ArrayList<>();
     private final Set<Group> groupsWithClosedCalls = new LinkedHashSet<>();
 
-    /** The events of one round that {@code streams} match. */
+    /** The events of one fan-out that {@code streams} match. */
     record Match(List<FeedEvent> events, List<EventStream> streams) {}
 
     private static final class Group {
@@ -68,7 +68,7 @@ final class StreamGroups {
         }
     }
 
-    /** Matches the next round. The streams that missed the previous round must have been removed. */
+    /** Matches the next fan-out. The streams that missed the previous fan-out must have been removed. */
     List<Match> matchPages(List<RenderedPage> pages) {
         forgetClosedCalls();
         Group unfiltered = groups.get(UNFILTERED_KEY);
@@ -120,7 +120,7 @@ final class StreamGroups {
         return group.matcher.matchesEvent(event);
     }
 
-    /** Deferred by a round, because a stream that misses a round matches its events again. */
+    /** Deferred by a fan-out, because a stream that misses a fan-out matches its events again. */
     private void forgetClosedCalls() {
         for (Group group : groupsWithClosedCalls) {
             group.matcher.forgetClosedCalls();

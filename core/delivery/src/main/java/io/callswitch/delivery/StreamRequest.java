@@ -8,7 +8,7 @@ import java.util.OptionalLong;
  * What a consumer asks for when it connects.
  *
  * @param afterOffset the offset to resume after; if empty, the subscription's cursor or the end of the feed
- * @param heartbeatMicros how long the stream may be silent before it sends a heartbeat
+ * @param heartbeatMicros the idle time after which the stream sends a heartbeat
  */
 public record StreamRequest(Source source, OptionalLong afterOffset, long heartbeatMicros) {
     public static final long DEFAULT_HEARTBEAT_MICROS = 1_000_000;

@@ -49,14 +49,14 @@ class LoadTest {
     }
 
     @Test
-    void catchesUpOnALoopWhoseEveryCycleHasAFullRound() {
+    void catchesUpOnALoopWhoseEveryCycleHasAFullFanOut() {
         // The whole backlog stays recent, so that only the budget limits the reader.
         node = new TestGateway(
                 1,
                 new DeliverySettings(
                         SETTINGS.maxStreams(),
                         SETTINGS.maxStartingStreams(),
-                        SETTINGS.roundBytes(),
+                        SETTINGS.fanOutBytes(),
                         /* maxPendingBytes= */ Integer.MAX_VALUE,
                         /* recentBytes= */ Integer.MAX_VALUE,
                         SETTINGS.pageBytes(),
@@ -95,7 +95,7 @@ class LoadTest {
     }
 
     @Test
-    void wakesALoopWithNoStreamOnlyForAFullRound() {
+    void wakesALoopWithNoStreamOnlyForAFullFanOut() {
         LiveFanOut fanOut = node.gateway.getLoops().getFirst().getFanOut();
         node.publishEvents("sales", 1);
         assertThat(fanOut.getOffset()).isZero();
@@ -250,7 +250,7 @@ class LoadTest {
         List<RecordingSink> blocked = startStreams(20, ALL, bufferCapacity);
         RecordingSink observer = node.streamEvents(ALL, 0);
         List<WeakReference<FeedEvent>> references = new ArrayList<>();
-        for (int round = 0; round < 1000; round++) {
+        for (int iteration = 0; iteration < 1000; iteration++) {
             node.publishEvents("sales", 20);
             observer.writes.forEach(events -> events.forEach(event -> references.add(new WeakReference<>(event))));
             observer.writes.clear();

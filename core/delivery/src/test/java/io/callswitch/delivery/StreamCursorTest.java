@@ -90,7 +90,7 @@ class StreamCursorTest {
 
     @Test
     void resumesFromEveryHeartbeatOfACatchUp() {
-        for (int round = 0; round < 10; round++) {
+        for (int iteration = 0; iteration < 10; iteration++) {
             node.publishEvents("support", 150);
             node.publishEvents("sales", 3);
         }

@@ -41,7 +41,7 @@ class RetentionTest {
         FeedReplica feed = cluster.getFeed("gateway-4");
         client.openConnection();
         boolean warnedBeforeExpiry = false;
-        for (int round = 0; round < 60; round++) {
+        for (int iteration = 0; iteration < 60; iteration++) {
             for (int count = 0; count < 30; count++) {
                 cluster.script.endCall(cluster.script.createCall(0));
             }
@@ -68,7 +68,7 @@ class RetentionTest {
                 .getNodeIds()
                 .forEach(nodeId -> cluster.getMachine(nodeId).getDisk().setTotalBytes(800_000));
         new SubscriptionClient(cluster, "gateway-4").openConnection();
-        for (int round = 0; round < 200; round++) {
+        for (int iteration = 0; iteration < 200; iteration++) {
             for (int count = 0; count < 100; count++) {
                 cluster.script.endCall(cluster.script.createCall(0));
             }

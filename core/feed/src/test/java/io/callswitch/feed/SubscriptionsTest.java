@@ -228,7 +228,7 @@ class SubscriptionsTest {
                 .setConditions(
                         LinkConditions.createDefault().withDuplication(0.9).withReordering(0.5, 200_000));
         cluster.awaitValue(learner.put());
-        for (int round = 0; round < 20; round++) {
+        for (int iteration = 0; iteration < 20; iteration++) {
             long epoch = cluster.awaitValue(learner.seek(1)).consumerEpoch();
             cluster.awaitValue(learner.acknowledge(epoch, 10));
         }

@@ -11,7 +11,7 @@ import java.util.Locale;
 
 /**
  * The values on which all nodes must agree, each with the role that acts on it, its default, its minimum and its
- * maximum. A greater value must never discard or refuse more, because unequal seeds resolve to the greatest. {@code
+ * maximum. A greater value must never discard or refuse more, because the cluster takes the greatest initial value in the nodes' files. {@code
  * docs/configuration.md} describes each setting.
  */
 public enum ClusterSetting {

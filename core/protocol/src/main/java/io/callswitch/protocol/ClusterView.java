@@ -16,7 +16,7 @@ public interface ClusterView {
         return ClusterSettings.DEFAULTS;
     }
 
-    /** Returns whether {@link #getSettings} is seeded and follows the controller's leader. Until then, delete nothing by it. */
+    /** Returns whether {@link #getSettings} is seeded and follows the controller's leader. Until then, no data may expire by those settings. */
     default boolean hasCurrentSettings() {
         return false;
     }
@@ -24,7 +24,7 @@ public interface ClusterView {
     /** Returns the members, lowest node id first. Empty until a node with an empty disk has caught up. */
     List<ClusterNode> getNodes();
 
-    /** Returns whether this node hears from a majority of the cluster's switch nodes. Takes constant time. */
+    /** Returns whether this node reaches a majority of the cluster's switch nodes. Takes constant time. */
     boolean isOnline();
 
     /** Returns whether this node is drained or stopping, so that it hands off its shards and then serves none. */

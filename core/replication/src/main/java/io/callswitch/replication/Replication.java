@@ -30,7 +30,7 @@ public interface Replication {
      */
     void addLeaderListener(IntConsumer listener);
 
-    /** Returns whether this node and {@code nodeId} have recently heard from each other. True for the local node. */
+    /** Returns whether this node and {@code nodeId} have recently received each other's heartbeats. True for the local node. */
     boolean isReachable(String nodeId);
 
     /** Returns the other nodes that vote in any local group. */

@@ -27,7 +27,7 @@ public record ReplicationSettings(Timing timing, Flow flow, Snapshots snapshots)
      * Failure detection and elections.
      *
      * @param tickMicros the interval of heartbeats between the voters of a group; the same on every node
-     * @param failureTicks the silence after which such a peer is unreachable, unless it was recently late
+     * @param failureTicks the ticks without a message after which such a peer is unreachable, unless it was recently late
      * @param slowHeartbeatTicks the least interval of heartbeats between all other nodes
      * @param witnessTicks how long a starting node waits for witnesses beyond the required majorities
      * @param campaignStepMicros the delay between the campaigns of voters that are adjacent in order of preference
@@ -50,7 +50,7 @@ public record ReplicationSettings(Timing timing, Flow flow, Snapshots snapshots)
     /**
      * Flow control of one group.
      *
-     * @param maxAppendBytes the entry bytes after which a message, a disk read or a round of applying ends
+     * @param maxAppendBytes the entry bytes after which a message, a disk read or one cycle's application of entries ends
      * @param maxInFlightBytes the unacknowledged bytes per follower at which sending pauses
      * @param maxUnappliedBytes the proposed and unapplied bytes at which proposals pause
      * @param maxFanOutBytesPerSecond the traffic of one member above which it is given no further learner

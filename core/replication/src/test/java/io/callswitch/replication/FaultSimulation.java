@@ -19,13 +19,13 @@ import java.util.random.RandomGenerator;
 
 /**
  * One seeded run of traffic under random faults. Network faults, pauses and crashes are unlimited. One disk is lost per
- * round, and an old disk starts while its witnesses are reachable.
+ * phase, and an old disk starts while its witnesses are reachable.
  */
 final class FaultSimulation {
     private static final List<String> NODE_IDS = List.of("a", "b", "c", "d", "e");
     private static final List<Integer> GROUP_IDS = List.of(-1, 0, 1);
-    private static final int ROUND_COUNT = 3;
-    private static final int FAULTS_PER_ROUND = 30;
+    private static final int PHASE_COUNT = 3;
+    private static final int FAULTS_PER_PHASE = 30;
 
     private final Scenario scenario;
     private final Simulation simulation;
@@ -51,8 +51,8 @@ final class FaultSimulation {
         cluster.startNodes();
         generateTraffic();
         waitUntil("Start", cluster::areActiveNodesReady);
-        for (int round = 0; round < ROUND_COUNT; round++) {
-            runRound();
+        for (int phase = 0; phase < PHASE_COUNT; phase++) {
+            runPhase();
         }
         trafficEnabled = false;
         waitUntil(
@@ -61,13 +61,13 @@ final class FaultSimulation {
         return simulation;
     }
 
-    private void runRound() {
+    private void runPhase() {
         SimulatedMachine faultTarget = cluster.getMachine(drawNodeId());
         SimulatedDisk.Backup backup = faultTarget.getDisk().createBackup();
         scenario.restartNode(faultTarget.getId());
         simulation.runFor(SECOND);
-        int diskFaultStep = random.nextInt(FAULTS_PER_ROUND * 4 / 3);
-        for (int step = 0; step < FAULTS_PER_ROUND; step++) {
+        int diskFaultStep = random.nextInt(FAULTS_PER_PHASE * 4 / 3);
+        for (int step = 0; step < FAULTS_PER_PHASE; step++) {
             if (step == diskFaultStep) {
                 injectDiskFault(faultTarget, backup);
             }

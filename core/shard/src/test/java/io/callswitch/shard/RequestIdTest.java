@@ -294,7 +294,7 @@ class RequestIdTest {
         String callId = cluster.createCallIn(0).getCallId();
         var updates = Stream.generate(cluster::createUpdate).limit(1000).toList();
         List<Long> expectedSequences = LongStream.range(2, 1002).boxed().toList();
-        for (int round = 0; round < 2; round++) {
+        for (int iteration = 0; iteration < 2; iteration++) {
             var responses = updates.stream()
                     .map(update -> cluster.sendCommand(callId, update))
                     .toList();

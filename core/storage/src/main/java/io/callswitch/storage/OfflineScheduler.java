@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** Runs tasks and workers on the calling thread. Time stands still, and a timer fires once nothing else is left. */
+/** Runs tasks and workers on the calling thread. The clock is constant, and a timer fires once no other task is queued. */
 final class OfflineScheduler implements Scheduler, Worker {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> timers = new ArrayDeque<>();

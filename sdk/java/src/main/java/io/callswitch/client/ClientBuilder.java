@@ -83,7 +83,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Sets how long a node may stay silent before the client tries another. The default is 400 ms. */
+    /** Sets how long a node may stay unresponsive before the client tries another. The default is 400 ms. */
     public ClientBuilder failoverTimeout(Duration timeout) {
         failoverTimeout = requirePositive("failoverTimeout", timeout);
         return this;

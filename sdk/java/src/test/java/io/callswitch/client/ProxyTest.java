@@ -71,7 +71,7 @@ class ProxyTest extends ScriptedCluster {
 
     @ParameterizedTest
     @EnumSource
-    void resumesAfterSilenceAndErrorsOfTheProxy(StreamTransport transport) throws Exception {
+    void resumesAfterTimeoutsAndErrorsOfTheProxy(StreamTransport transport) throws Exception {
         try (var client =
                 configureProxyClient().failoverTimeout(Duration.ofSeconds(2)).build()) {
             client.consumeEvents(Filter.ALL).transport(transport).start(firstEvent::complete);

@@ -130,7 +130,7 @@ class RequestRetryTest extends ScriptedCluster {
 
     @Test
     void closesWithIdlePooledConnections() throws Exception {
-        for (int round = 0; round < 200; round++) {
+        for (int iteration = 0; iteration < 200; iteration++) {
             var client = configureClient().build();
             var call = client.getCall("c1-1");
             Exchange exchange = first.takeRequest();

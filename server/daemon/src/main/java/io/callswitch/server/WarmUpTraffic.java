@@ -16,9 +16,9 @@ import tools.jackson.databind.JsonNode;
 
 /** The calls and consumers of a {@link WarmUp}. */
 final class WarmUpTraffic {
-    private static final int ROUND_COUNT = 8;
-    private static final int CALLS_PER_ROUND = 32;
-    /** On a slow machine, no round starts after this time. */
+    private static final int ITERATION_COUNT = 8;
+    private static final int CALLS_PER_ITERATION = 32;
+    /** On a slow machine, no iteration starts after this time. */
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final List<Map<String, ?>> FILTERS = List.of(
@@ -66,7 +66,9 @@ final class WarmUpTraffic {
 
     void sendTraffic(boolean withConsumers) {
         long startNanos = System.nanoTime();
-        for (int round = 0; round < ROUND_COUNT && System.nanoTime() - startNanos < TIMEOUT_NANOS; round++) {
+        for (int iteration = 0;
+                iteration < ITERATION_COUNT && System.nanoTime() - startNanos < TIMEOUT_NANOS;
+                iteration++) {
             // This call's event is also the backlog that makes the first consumers catch up.
             JsonNode call =
                     client.sendRequest("POST", "/v1/calls", completeCommand(Map.of("type", "originate", "to", "100")));
@@ -78,7 +80,7 @@ final class WarmUpTraffic {
         }
     }
 
-    /** Each stream supersedes that of the previous round, and catches up on the events that it left unacknowledged. */
+    /** Each stream supersedes that of the previous iteration, and catches up on the events that it left unacknowledged. */
     private void startConsumers() {
         for (int index = 0; index < 2 * FILTERS.size(); index++) {
             String path = "/v1/subscriptions/consumer-" + index;
@@ -98,7 +100,7 @@ final class WarmUpTraffic {
 
     private void runCalls() {
         List<Call> calls = sendAll(
-                Collections.nCopies(CALLS_PER_ROUND, CREATION),
+                Collections.nCopies(CALLS_PER_ITERATION, CREATION),
                 creation -> sendMessage(Map.of("command", completeCommand(creation))));
         for (var command : COMMANDS) {
             sendAll(calls, call -> sendCommand(call, command.apply(call.legId())));

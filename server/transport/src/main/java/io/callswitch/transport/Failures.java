@@ -4,7 +4,7 @@ package io.callswitch.transport;
 public final class Failures {
     private Failures() {}
 
-    /** Returns the innermost cause's message. The TLS engine wraps a certificate's fault in a message that says nothing. */
+    /** Returns the innermost cause's message. The TLS engine wraps a certificate's fault in a generic message. */
     public static String getRootCauseMessage(Throwable failure) {
         Throwable cause = failure.getCause();
         return cause == null || cause.getMessage() == null

@@ -68,15 +68,17 @@ final class FaultInjector {
         }
     }
 
-    /** Runs rounds of all {@code faults}, each in a random order, until {@code endMicros}. */
+    /** Repeats all {@code faults}, each time in a random order, until {@code endMicros}. */
     void repeatFaults(List<Fault> faults, long seed, long endMicros) {
         var random = new Random(seed);
-        var round = new ArrayList<>(faults);
-        for (int index = 0; !round.isEmpty() && clock.getMicros() < endMicros; index = (index + 1) % round.size()) {
+        var shuffledFaults = new ArrayList<>(faults);
+        for (int index = 0;
+                !shuffledFaults.isEmpty() && clock.getMicros() < endMicros;
+                index = (index + 1) % shuffledFaults.size()) {
             if (index == 0) {
-                Collections.shuffle(round, random);
+                Collections.shuffle(shuffledFaults, random);
             }
-            runFault(round.get(index));
+            runFault(shuffledFaults.get(index));
         }
     }
 

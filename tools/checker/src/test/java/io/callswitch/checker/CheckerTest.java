@@ -29,7 +29,7 @@ class CheckerTest {
     }
 
     @Test
-    void reportsWhenRunHasSettled() {
+    void reportsWhenAllEventsAreDelivered() {
         var checker = new Checker(CheckerSettings.createDefault());
         ConsumerRecorder fast = checker.addConsumer("fast", EventFilter.ALL, 0);
         ConsumerRecorder slow = checker.addConsumer("slow", EventFilter.ALL, 0);

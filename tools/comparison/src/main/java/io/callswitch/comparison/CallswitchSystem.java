@@ -37,7 +37,7 @@ record CallswitchSystem(List<String> launcherCommand, int basePort) implements S
                 "--workload=" + workloadFile,
                 "--scale=" + plan.scale(),
                 "--duration=" + plan.durationSeconds(),
-                "--seed=" + plan.round(),
+                "--seed=" + plan.repetition(),
                 "--base-port=" + basePort,
                 "--data-dir=" + directory.resolve("cluster"),
                 "--json=" + resultFile));

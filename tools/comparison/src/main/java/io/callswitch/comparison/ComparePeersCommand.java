@@ -49,8 +49,11 @@ final class ComparePeersCommand implements Callable<Integer> {
             description = "A file that adds to or overrides tools/comparison/tunings.yaml.")
     private List<Path> tuningsFiles = new ArrayList<>();
 
-    @Option(names = "--rounds", paramLabel = "N", description = "The number of measurements of each system.")
-    private int roundCount = 3;
+    @Option(
+            names = {"--repetitions", "--rounds"},
+            paramLabel = "N",
+            description = "The number of measurements of each system.")
+    private int repetitionCount = 3;
 
     @Option(names = "--scale", paramLabel = "F", description = "Multiplies the load. The rate search starts here.")
     private double scale = 1;
@@ -80,7 +83,7 @@ final class ComparePeersCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         BenchCommand.refuseParentOptions(spec);
-        checkRange("--rounds", roundCount, 1, 100);
+        checkRange("--repetitions", repetitionCount, 1, 100);
         checkRange("--scale", scale, RateSearch.MIN_SCALE, RateSearch.MAX_SCALE);
         checkRange("--warm-up", warmUpSeconds, 1, 600);
         checkRange("--duration", durationSeconds, 1, 600);
@@ -98,8 +101,8 @@ final class ComparePeersCommand implements Callable<Integer> {
             report.addRun(run);
             output.writeJson(report.formatJson());
         });
-        for (int round = 1; round <= roundCount; round++) {
-            comparison.runRound(new RunPlan(round, scale, warmUpSeconds, durationSeconds, LeaderFault.NONE));
+        for (int repetition = 1; repetition <= repetitionCount; repetition++) {
+            comparison.runRepetition(new RunPlan(repetition, scale, warmUpSeconds, durationSeconds, LeaderFault.NONE));
         }
         spec.commandLine().getOut().printf("%s", report.formatTable());
         return report.hasFailure() ? 1 : 0;

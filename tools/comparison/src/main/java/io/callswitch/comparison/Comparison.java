@@ -20,7 +20,7 @@ final class Comparison {
         this.listener = listener;
     }
 
-    void runRound(RunPlan plan) {
+    void runRepetition(RunPlan plan) {
         for (SystemUnderTest system : systems) {
             switch (mode) {
                 case LATENCY -> runSystem(system, plan);

@@ -43,7 +43,7 @@ final class PeerRun {
         eventsPerSecond = workload.phases().getFirst().eventsPerSecond() * plan.scale();
         int keyCount = (int) Math.round(workload.liveCalls() * plan.scale());
         publisher = new Publisher(
-                broker, new EventFactory(workload, keyCount, shape.meanEventBytes(), plan.round()), clock);
+                broker, new EventFactory(workload, keyCount, shape.meanEventBytes(), plan.repetition()), clock);
         receivers = Stream.generate(() -> new CheckedReceiver(keyCount, clock))
                 .limit(shape.deliveriesPerEvent())
                 .toList();
@@ -56,7 +56,7 @@ final class PeerRun {
         long startMicros = clock.getMicros();
         long measurementStartMicros = startMicros + RunClock.toMicros(plan.warmUpSeconds());
         long endMicros = measurementStartMicros + RunClock.toMicros(plan.durationSeconds());
-        var arrivals = new Arrivals(eventsPerSecond, startMicros, endMicros, plan.round());
+        var arrivals = new Arrivals(eventsPerSecond, startMicros, endMicros, plan.repetition());
         List<FutureTask<Boolean>> publications = IntStream.range(0, broker.getProducerCount())
                 .mapToObj(index -> new FutureTask<>(() -> publisher.publishEvents(arrivals, index), true))
                 .toList();

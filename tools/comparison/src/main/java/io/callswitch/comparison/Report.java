@@ -19,7 +19,7 @@ final class Report {
     private final Mode mode;
     private final List<Run> runs = new ArrayList<>();
 
-    /** One figure over the rounds. The median of an even count is the upper of the two middle values. */
+    /** One figure over the repetitions. The median of an even count is the upper of the two middle values. */
     record Spread(double median, double min, double max) {
         static Spread summarize(Collection<Measurement> measurements, ToDoubleFunction<Measurement> figure) {
             double[] values = measurements.stream().mapToDouble(figure).sorted().toArray();
@@ -29,11 +29,11 @@ final class Report {
         }
     }
 
-    /** One system under one fault. {@code roundCount} is the number of rounds that have a result. */
+    /** One system under one fault. {@code repetitionCount} is the number of repetitions that have a result. */
     record Row(
             String system,
             LeaderFault fault,
-            int roundCount,
+            int repetitionCount,
             Spread eventsPerSecond,
             Spread deliveriesPerSecond,
             Spread meanEventBytes,
@@ -68,8 +68,8 @@ final class Report {
         RunPlan plan = run.plan();
         String label = String.format(
                 Locale.ROOT,
-                "Round %d, %s, scale %.2f, fault %s: ",
-                plan.round(),
+                "Repetition %d, %s, scale %.2f, fault %s: ",
+                plan.repetition(),
                 run.system(),
                 plan.scale(),
                 plan.fault().getName());
@@ -100,7 +100,7 @@ final class Report {
                 ROW_FORMAT,
                 "System",
                 "Fault",
-                "Rounds",
+                "Repetitions",
                 "Events/s",
                 "Deliveries/s",
                 "Bytes",
@@ -113,7 +113,7 @@ final class Report {
                 "Undelivered",
                 "Violations");
         for (Row row : listRows()) {
-            if (row.roundCount() == 0) {
+            if (row.repetitionCount() == 0) {
                 text.format("%-26s %-5s no result%n", row.system(), row.fault().getName());
                 continue;
             }
@@ -122,7 +122,7 @@ final class Report {
                     ROW_FORMAT,
                     row.system(),
                     row.fault().getName(),
-                    row.roundCount(),
+                    row.repetitionCount(),
                     String.format(Locale.ROOT, "%.0f (%.0f-%.0f)", rate.median(), rate.min(), rate.max()),
                     Math.round(row.deliveriesPerSecond().median()),
                     Math.round(row.meanEventBytes().median()),
@@ -150,13 +150,13 @@ final class Report {
 
     private Row summarizeRuns(List<Run> systemRuns) {
         // Each sustained probe of a rate search has a higher scale than the previous one, so the last is the result.
-        Map<Integer, Measurement> resultsByRound = new LinkedHashMap<>();
+        Map<Integer, Measurement> resultsByRepetition = new LinkedHashMap<>();
         for (Run run : systemRuns) {
             if (run.measurement() != null && (mode != Mode.RATE || run.sustainsRate())) {
-                resultsByRound.put(run.plan().round(), run.measurement());
+                resultsByRepetition.put(run.plan().repetition(), run.measurement());
             }
         }
-        Collection<Measurement> results = resultsByRound.values();
+        Collection<Measurement> results = resultsByRepetition.values();
         return new Row(
                 systemRuns.getFirst().system(),
                 systemRuns.getFirst().plan().fault(),

@@ -51,20 +51,20 @@ class ComparePeersCommandTest {
     @ParameterizedTest
     @CsvSource({
         "--systems=redis, 1, The tuning redis is not one of",
-        "--rounds=0, 1, --rounds must be from 1 to 100",
+        "--repetitions=0, 1, --repetitions must be from 1 to 100",
         "--scale=NaN, 1, --scale must be from",
         "--tunings=absent.yaml, 2, Cannot read absent.yaml",
         "--json=absent/result.json, 1, Cannot write absent/result.json"
     })
     void refusesInvalidOptionBeforeAnyRun(String option, int expectedStatus, String expectedMessage) {
         assertThat(runCommand(option)).isEqualTo(expectedStatus);
-        assertThat(output.toString()).contains(expectedMessage).doesNotContain("Round 1");
+        assertThat(output.toString()).contains(expectedMessage).doesNotContain("Repetition 1");
     }
 
     @Test
     void failsIfPortIsInUse() throws IOException {
         try (var socket = new ServerSocket(ports.getBasePort() + 2, 1, InetAddress.getLoopbackAddress())) {
-            assertThat(runCommand("--systems=kafka-synced", "--rounds=1")).isOne();
+            assertThat(runCommand("--systems=kafka-synced", "--repetitions=1")).isOne();
             assertThat(output.toString()).contains("Cannot listen on port " + socket.getLocalPort(), "no result");
         }
     }
@@ -73,7 +73,7 @@ class ComparePeersCommandTest {
         Path jsonFile = directory.resolve("result.json");
         int status = runCommand(
                 "--systems=" + systems,
-                "--rounds=1",
+                "--repetitions=1",
                 "--scale=0.01",
                 "--warm-up=3",
                 "--duration=4",

@@ -52,7 +52,8 @@ class ComparisonTest {
     void reportsMedianAndRangeForEachFault() {
         var system = new FakeSystem(
                 "peer",
-                (plan, _) -> createMeasurement(plan, plan.round() * (plan.fault() == LeaderFault.KILL ? 1 : 10), 0));
+                (plan, _) ->
+                        createMeasurement(plan, plan.repetition() * (plan.fault() == LeaderFault.KILL ? 1 : 10), 0));
 
         assertThat(runComparison(Mode.FAILOVER, system).formatTable())
                 .containsPattern("peer +kill +3 .* 2\\.0 \\(1\\.0-3\\.0\\)")
@@ -65,7 +66,8 @@ class ComparisonTest {
         runComparison(
                 Mode.LATENCY,
                 new FakeSystem(
-                        CallswitchSystem.NAME, (plan, _) -> createMeasurement(plan, plan.round() == 1 ? 900 : 5, 0)),
+                        CallswitchSystem.NAME,
+                        (plan, _) -> createMeasurement(plan, plan.repetition() == 1 ? 900 : 5, 0)),
                 new FakeSystem("peer", (plan, shape) -> {
                     shapes.add(shape);
                     return createMeasurement(plan, 5, 0);
@@ -101,8 +103,8 @@ class ComparisonTest {
     private static Report runComparison(Mode mode, SystemUnderTest... systems) {
         var report = new Report(mode);
         var comparison = new Comparison(mode, List.of(systems), report::addRun);
-        for (int round = 1; round <= 3; round++) {
-            comparison.runRound(new RunPlan(round, 1, 1, 1, LeaderFault.NONE));
+        for (int repetition = 1; repetition <= 3; repetition++) {
+            comparison.runRepetition(new RunPlan(repetition, 1, 1, 1, LeaderFault.NONE));
         }
         return report;
     }

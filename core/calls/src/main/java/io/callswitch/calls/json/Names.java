@@ -59,7 +59,7 @@ final class Names {
         return hasOnly(number, 0, '!', '~') && Character.isLetter(number.charAt(0));
     }
 
-    /** Spares the usual value the regular expressions. */
+    /** Fast path: a typical value needs no regular expression. */
     private static boolean hasOnly(String text, int startIndex, char lowest, char highest) {
         int index = startIndex;
         while (index < text.length() && text.charAt(index) >= lowest && text.charAt(index) <= highest) {

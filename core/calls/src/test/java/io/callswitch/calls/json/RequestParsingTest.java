@@ -114,7 +114,7 @@ class RequestParsingTest {
                 {"type":"originate","to":"1","ring_timeout_ms":5,"attributes":{"é":[1e3,{"b":"\\u00e9"}]}}""".getBytes(StandardCharsets.UTF_8);
         var random = new SplittableRandom(1);
         int acceptedCount = 0;
-        for (int round = 0; round < 30_000; round++) {
+        for (int iteration = 0; iteration < 30_000; iteration++) {
             byte[] body = original.clone();
             for (int count = random.nextInt(1, 4); count > 0; count--) {
                 body[random.nextInt(body.length)] = (byte) random.nextInt(256);

@@ -52,21 +52,22 @@ final class RecoveryPlanner {
         List<RecoveryPlan.LostGroup> groups = candidates.stream()
                 .flatMap(placement -> planner.planGroup(placement).stream())
                 .toList();
-        List<String> silentNodeIds = topology.getMembersList().stream()
+        List<String> unresponsiveNodeIds = topology.getMembersList().stream()
                 .map(Topologies::getId)
-                .filter(planner::isSilent)
+                .filter(planner::isUnresponsive)
                 .toList();
         return new RecoveryPlan(
                 groups,
                 findNodeIds(reports, StorageReport::getUnconfirmedCopy),
-                candidates.isEmpty() || silentNodeIds.isEmpty()
+                candidates.isEmpty() || unresponsiveNodeIds.isEmpty()
                         ? List.of()
                         : List.of(
                                 ("%s did not answer. Start every node first, with an empty data directory if its disk is lost."
                                                 + " %d groups are left out, because they may still have a majority of their disks;"
-                                                + " of a recovered group, whatever a silent node holds is discarded.")
+                                                + " of a recovered group, whatever an unresponsive node holds is discarded.")
                                         .formatted(
-                                                String.join(", ", silentNodeIds), candidates.size() - groups.size())));
+                                                String.join(", ", unresponsiveNodeIds),
+                                                candidates.size() - groups.size())));
     }
 
     static List<String> findNodeIds(Map<String, NodeReport> reports, Predicate<StorageReport> condition) {
@@ -89,8 +90,9 @@ final class RecoveryPlanner {
                 .max(PROGRESS_ORDER)
                 .map(survivor -> survivor.replica().getVotersList());
         List<String> lostNodeIds = voters.map(members -> findMajority(members, this::isLost))
-                .orElseGet(() -> hasSilentHolder(groupId) ? List.of() : placement.getVoterIdsList());
-        // Even a forced recovery hears from a voter of every majority, so that it discards no more than it must.
+                .orElseGet(() -> hasUnresponsiveHolder(groupId) ? List.of() : placement.getVoterIdsList());
+        // A forced recovery also needs a report from a voter of every majority, which limits the entries that it
+        // discards.
         if (lostNodeIds.isEmpty()
                 && (!forced || findMajority(voters.orElse(List.of()), _ -> true).isEmpty())) {
             return Optional.empty();
@@ -117,10 +119,10 @@ final class RecoveryPlanner {
         return forced ? RecoveryCause.FORCED : RecoveryCause.LOST_DISKS;
     }
 
-    /** Returns the voters that are not silent and meet {@code condition}, or none if the others are still a majority. */
+    /** Returns the voters that are not unresponsive and meet {@code condition}, or none if the others are still a majority. */
     private List<String> findMajority(List<GroupMember> voters, Predicate<GroupMember> condition) {
         List<String> nodeIds = voters.stream()
-                .filter(voter -> !isSilent(voter.getNodeId()) && condition.test(voter))
+                .filter(voter -> !isUnresponsive(voter.getNodeId()) && condition.test(voter))
                 .map(GroupMember::getNodeId)
                 .sorted()
                 .toList();
@@ -133,13 +135,13 @@ final class RecoveryPlanner {
     }
 
     /** The placement may be ahead of the members, so any node with a suitable role may hold a replica. */
-    private boolean hasSilentHolder(int groupId) {
+    private boolean hasUnresponsiveHolder(int groupId) {
         return topology.getMembersList().stream()
                 .anyMatch(member -> Topologies.hasRole(member, Topologies.getVoterRole(groupId))
-                        && isSilent(Topologies.getId(member)));
+                        && isUnresponsive(Topologies.getId(member)));
     }
 
-    private boolean isSilent(String nodeId) {
+    private boolean isUnresponsive(String nodeId) {
         Member member = reports.containsKey(nodeId) ? null : Topologies.findMember(topology, nodeId);
         return member != null && !member.getRemoving();
     }

@@ -51,7 +51,7 @@ final class CallCheckpoints {
 
     /**
      * Returns the checkpoint up to which segments were being deleted when a crash left {@code firstOffset} as the oldest, or
-     * else 0. The sign is an earlier file, because those are deleted last.
+     * else 0. An earlier checkpoint file indicates that, because checkpoints are deleted last.
      */
     long findInterruptedDeletionEnd(long firstOffset) {
         Long ceiling = sizesByOffset.ceilingKey(firstOffset);

@@ -170,7 +170,7 @@ public final class SegmentLog {
     /** Expires the events through {@code offset}. A segment is deleted once a checkpoint at or after its end has expired too. */
     public void removeThrough(long offset) {
         run.setFloorOffset(offset);
-        // Without this, the expired events of a quiet feed would stay in the active segment indefinitely.
+        // Without this, the expired events of an idle feed would stay in the active segment indefinitely.
         if (Math.min(offset, getLastOffset()) >= run.getActive().getFirstOffset()) {
             run.startNextSegment();
         }

@@ -46,7 +46,7 @@ public final class Sequencer {
         if (entry.hasRemoteSource() || holdback.holdsCallOfShard(entry.getShard()) || lostSources.hasTruncations()) {
             var events = new EventBatch(
                     0, entry.getEventCount(), entry.getEventArray(), entry.getEventsStart(), entry.getEventsEnd());
-            // The live calls bound the events of a gap, and held joins may be waiting for them.
+            // A gap entry has at most one event per live call, and held joins may be waiting for it.
             EventHeader refusedEvent =
                     gap == null && getHeldBytes() >= maxHoldbackBytes ? findEventToHold(events) : null;
             if (refusedEvent != null) {

@@ -265,7 +265,7 @@ public final class EventStore {
         return contiguousOffset;
     }
 
-    /** Gives up the events of the first gap, and with them all earlier ones. */
+    /** Expires the events of the first gap, and all earlier ones. */
     void abandonGap(Runnable callback) {
         long lastLostOffset = cache.findGapEnd(contiguousOffset, endOffset);
         update(log -> log.abandonThrough(lastLostOffset), callback);

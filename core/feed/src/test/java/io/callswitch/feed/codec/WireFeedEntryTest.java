@@ -106,7 +106,7 @@ class WireFeedEntryTest {
         assertThat(decodeEvents(payload)).isEqualTo(script.getEvents());
 
         int rejectedCount = 0;
-        for (int round = 0; round < 20_000; round++) {
+        for (int iteration = 0; iteration < 20_000; iteration++) {
             byte[] mutated = payload.toByteArray();
             for (int count = random.nextInt(1, 4); count > 0; count--) {
                 mutated[random.nextInt(mutated.length)] = (byte) random.nextInt();

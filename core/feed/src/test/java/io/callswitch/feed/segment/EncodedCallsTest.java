@@ -37,7 +37,7 @@ class EncodedCallsTest {
     void keepsEverySnapshotEqualToEagerlyAppliedEventsWhileLaterOnesArrive() {
         List<List<LiveCall>> actualSnapshots = new ArrayList<>();
         List<List<LiveCall>> expectedSnapshots = new ArrayList<>();
-        for (int round = 0; round < 20; round++) {
+        for (int iteration = 0; iteration < 20; iteration++) {
             applyRandomEvents(random.nextInt(4000));
             actualSnapshots.add(actual.findCandidates(Filter.getDefaultInstance(), NO_DESCENDANTS));
             expectedSnapshots.add(expected.copyCalls());

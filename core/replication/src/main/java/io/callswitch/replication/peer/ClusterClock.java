@@ -57,7 +57,7 @@ public final class ClusterClock {
         offsets.clear();
         offsets.add(scheduler.getWallMicros() - scheduler.getMonotonicMicros());
         for (Peer peer : peers.getPeers()) {
-            if (peer.heard) {
+            if (peer.hasRecentHeartbeat) {
                 offsets.add(Math.max(peer.clockSamples.offsetMicros, peer.clockSamples.previousOffsetMicros));
             }
         }

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Node-level heartbeats and failure detection. Voters of a common group exchange a heartbeat on every tick, and all
- * other nodes less often. Each side requests an interval, and both use the shorter one. Silence is counted in local
+ * other nodes less often. Each side requests an interval, and both use the shorter one. Timeouts are counted in local
  * ticks, so a local pause of any length counts as one tick.
  */
 public final class Liveness implements Network.ConnectionListener {
@@ -121,7 +121,7 @@ public final class Liveness implements Network.ConnectionListener {
     public void onDisconnected(String peerId) {
         Peer peer = peers.findPeer(peerId);
         if (peer != null) {
-            markSilent(peer);
+            markUnreachable(peer);
         }
     }
 
@@ -132,14 +132,14 @@ public final class Liveness implements Network.ConnectionListener {
                 peer.extendedTimeoutTicks--;
                 timeoutTicks += TIMEOUT_EXTENSION_TICKS;
             }
-            if (peer.heard && ++peer.silentTicks >= timeoutTicks) {
+            if (peer.hasRecentHeartbeat && ++peer.ticksSinceMessage >= timeoutTicks) {
                 timeoutCount++;
                 LOGGER.warn(
                         "{} has received no heartbeat from {} for {} ticks",
                         localNodeId,
                         peer.getNodeId(),
                         timeoutTicks);
-                markSilent(peer);
+                markUnreachable(peer);
             }
             if (peer.intervalTicks > 0 && --peer.ticksUntilHeartbeat <= 0) {
                 peer.ticksUntilHeartbeat = peer.intervalTicks;
@@ -149,10 +149,10 @@ public final class Liveness implements Network.ConnectionListener {
     }
 
     void onBatchReceived(Peer peer) {
-        if (peer.heard && peer.silentTicks > peer.intervalTicks + 1) {
+        if (peer.hasRecentHeartbeat && peer.ticksSinceMessage > peer.intervalTicks + 1) {
             peer.extendedTimeoutTicks = EXTENSION_DURATION_TICKS;
         }
-        peer.silentTicks = 0;
+        peer.ticksSinceMessage = 0;
     }
 
     Heartbeat.Builder createHeartbeat(Peer peer) {
@@ -160,7 +160,7 @@ public final class Liveness implements Network.ConnectionListener {
         var heartbeat = Heartbeat.newBuilder()
                 .setIncarnation(incarnation)
                 .setSequence(++sequence)
-                .setHeardIncarnation(peer.heard ? peer.incarnation : 0)
+                .setAcknowledgedIncarnation(peer.hasRecentHeartbeat ? peer.incarnation : 0)
                 .setRequestedIntervalTicks(getRequiredIntervalTicks(peer))
                 .setReceivedAnnouncementVersion(peer.announcementVersion)
                 .setReplacementPending(peer.memberStorageIds.size() > currentStorageIdCount);
@@ -170,7 +170,7 @@ public final class Liveness implements Network.ConnectionListener {
         return heartbeat;
     }
 
-    /** Returns whether the heartbeat is the peer's latest and its sender hears this process. */
+    /** Returns whether the heartbeat is the peer's latest and acknowledges this process's {@code incarnation}. */
     boolean handleHeartbeat(Peer peer, long storageId, Heartbeat heartbeat) {
         boolean restarted = heartbeat.getIncarnation() != peer.incarnation;
         if (!restarted && heartbeat.getSequence() <= peer.heartbeatSequence) {
@@ -180,22 +180,22 @@ public final class Liveness implements Network.ConnectionListener {
         if (changed) {
             peer.incarnation = heartbeat.getIncarnation();
             peer.storageId = storageId;
-            peer.heard = false;
+            peer.hasRecentHeartbeat = false;
             peer.reachable = false;
             outbox.discardMessages(peer);
             directory.replaceAnnouncement(peer, Announcement.getDefaultInstance());
         }
-        if (!peer.heard) {
-            peer.silentTicks = 0;
+        if (!peer.hasRecentHeartbeat) {
+            peer.ticksSinceMessage = 0;
             outbox.sendHeartbeat(peer);
         }
-        peer.heard = true;
+        peer.hasRecentHeartbeat = true;
         peer.heartbeatSequence = heartbeat.getSequence();
         peer.started = heartbeat.getStarted();
         peer.requestedIntervalTicks = heartbeat.getRequestedIntervalTicks();
         peer.replacementPending = heartbeat.getReplacementPending();
-        peer.hearsLocalNode = heartbeat.getHeardIncarnation() == incarnation;
-        peer.confirmedAnnouncementVersion = peer.hearsLocalNode ? heartbeat.getReceivedAnnouncementVersion() : 0;
+        peer.acknowledgesLocalNode = heartbeat.getAcknowledgedIncarnation() == incarnation;
+        peer.confirmedAnnouncementVersion = peer.acknowledgesLocalNode ? heartbeat.getReceivedAnnouncementVersion() : 0;
         if (heartbeat.getAnnouncement().getVersion() > peer.announcementVersion) {
             changed |= directory.replaceAnnouncement(peer, heartbeat.getAnnouncement());
         }
@@ -203,11 +203,11 @@ public final class Liveness implements Network.ConnectionListener {
         if (updateReachability(peer) || changed) {
             changeListener.run();
         }
-        return peer.hearsLocalNode;
+        return peer.acknowledgesLocalNode;
     }
 
-    private void markSilent(Peer peer) {
-        peer.heard = false;
+    private void markUnreachable(Peer peer) {
+        peer.hasRecentHeartbeat = false;
         outbox.sendHeartbeat(peer);
         updateInterval(peer);
         if (updateReachability(peer)) {
@@ -217,7 +217,7 @@ public final class Liveness implements Network.ConnectionListener {
 
     /** Returns whether the reachability changed. */
     private boolean updateReachability(Peer peer) {
-        boolean reachable = peer.heard && peer.hearsLocalNode && peer.started;
+        boolean reachable = peer.hasRecentHeartbeat && peer.acknowledgesLocalNode && peer.started;
         if (reachable == peer.reachable) {
             return false;
         }
@@ -238,11 +238,11 @@ public final class Liveness implements Network.ConnectionListener {
 
     private void updateInterval(Peer peer) {
         int required = getRequiredIntervalTicks(peer);
-        int requested = peer.heard ? peer.requestedIntervalTicks : 0;
+        int requested = peer.hasRecentHeartbeat ? peer.requestedIntervalTicks : 0;
         int intervalTicks = required == 0 || requested == 0 ? required + requested : Math.min(required, requested);
         if (intervalTicks != peer.intervalTicks && intervalTicks > 0) {
-            // The peer has not learned the new interval yet, so its silence so far does not count.
-            peer.silentTicks = 0;
+            // The peer has not learned the new interval yet, so its timeout restarts.
+            peer.ticksSinceMessage = 0;
             // The offset spreads the slow heartbeats over the ticks of their interval.
             peer.ticksUntilHeartbeat = 1 + Math.floorMod(peer.getNodeId().hashCode(), intervalTicks);
             outbox.sendHeartbeat(peer);

@@ -18,7 +18,7 @@ public final class Peer {
     long heartbeatSequence;
     int requestedIntervalTicks;
     boolean started;
-    boolean hearsLocalNode;
+    boolean acknowledgesLocalNode;
     boolean replacementPending;
     long announcementVersion;
     long confirmedAnnouncementVersion;
@@ -33,10 +33,10 @@ public final class Peer {
     final LongSet memberStorageIds = new LongArraySet();
 
     // Failure detection.
-    boolean heard;
+    boolean hasRecentHeartbeat;
     boolean reachable;
     int intervalTicks;
-    int silentTicks;
+    int ticksSinceMessage;
     int extendedTimeoutTicks;
     int ticksUntilHeartbeat;
     int sessionNumber;
@@ -59,7 +59,7 @@ public final class Peer {
         return storageId;
     }
 
-    /** Returns whether the peer has opened its groups, and it and this node hear each other. */
+    /** Returns whether the peer has opened its groups, and heartbeats arrive in both directions. */
     public boolean isReachable() {
         return reachable;
     }

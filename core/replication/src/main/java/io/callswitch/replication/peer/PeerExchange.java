@@ -121,7 +121,8 @@ public final class PeerExchange {
             batch.setHeartbeat(liveness.createHeartbeat(peer)
                     .setStarted(isStarted())
                     .setUnconfirmedCopy(recovery.isUnconfirmedCopy())
-                    .addAllCommittedVoters(peer.heard && !peer.started ? listener.getCommittedVoters() : List.of())
+                    .addAllCommittedVoters(
+                            peer.hasRecentHeartbeat && !peer.started ? listener.getCommittedVoters() : List.of())
                     .setWallMicros(environment.scheduler().getWallMicros())
                     .setWitnessedPosition(witnessedPositions.getPosition(peer.storageId)));
         }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The other nodes that this one has heard of. */
+/** The other nodes that are known to this one. */
 public final class PeerTable {
     private final Map<String, Peer> peersById = new HashMap<>();
     private List<Peer> peers = List.of();

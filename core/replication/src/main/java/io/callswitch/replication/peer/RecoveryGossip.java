@@ -15,7 +15,7 @@ public interface RecoveryGossip {
     boolean isUnconfirmedCopy();
 
     /**
-     * Takes the evidence of an unconfirmed copy that the local disk was rolled back.
+     * Handles a report that the local disk was rolled back, from a peer whose directory is an unconfirmed copy.
      *
      * @return whether the local directory is a copy too, and so keeps its data for a recovery
      */

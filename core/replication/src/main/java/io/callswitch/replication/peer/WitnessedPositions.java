@@ -50,7 +50,7 @@ final class WitnessedPositions {
         Slot slot = getSlot(storageId);
         long addedBoots = position.getBootCount() - slot.position.getBootCount();
         long addedBatches = position.getBatchNumber() - slot.position.getBatchNumber();
-        // If either part is lower, the message was delayed or the disk was rolled back, and the evidence must stay.
+        // If either part is lower, the message was delayed or the disk was rolled back, so the higher position is kept.
         if (addedBoots >= 0 && addedBatches >= 0 && addedBoots + addedBatches > 0) {
             slot.position = position;
             saveSlot(slot);

@@ -65,7 +65,7 @@ final class SnapshotSender {
         }
     }
 
-    /** Asks a silent receiver for its offset with an empty chunk. Returns false once the transfer has timed out. */
+    /** Asks an unresponsive receiver for its offset with an empty chunk. Returns false once the transfer has timed out. */
     boolean onTick() {
         if (content != null && ++stalledTicks % PROBE_TICKS == 0) {
             probing = true;

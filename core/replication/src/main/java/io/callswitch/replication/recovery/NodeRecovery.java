@@ -45,7 +45,7 @@ public final class NodeRecovery implements GroupRecovery {
         for (int groupId : ReplicaHost.getStoredGroupIds(storage)) {
             var log = new RaftLog(groupId, storage.openGroup(groupId));
             boolean superseded = !state.isCurrent(groupId, log.getTerm());
-            // Entries that one recovery has given up must not return with the next.
+            // Entries that one recovery has discarded must not be restored by the next one.
             if (!superseded || log.getCommitIndex() <= state.getSeed(groupId).getCommitIndex()) {
                 report.addReplicas(StoredReplica.newBuilder()
                         .setGroupId(groupId)

@@ -27,10 +27,10 @@ final class LearnerRoute {
     private @Nullable Replicator relay;
     private long previousMatchIndex;
     private long previousRelayMatchIndex;
-    private boolean relaySilent;
+    private boolean relayStalled;
     private int behindTicks;
     private int stalledTicks;
-    private int silentTicks;
+    private int relayStalledTicks;
     private int ticksSinceFailure;
 
     LearnerRoute(NodeContext node, Replicator learner) {
@@ -48,7 +48,7 @@ final class LearnerRoute {
     }
 
     void onRelaySilent() {
-        relaySilent = true;
+        relayStalled = true;
     }
 
     boolean hasFailedWith(@Nullable Replicator candidate) {
@@ -80,7 +80,7 @@ final class LearnerRoute {
         if (stalledTicks < STALL_TICKS && behindTicks < CATCH_UP_TICKS) {
             return false;
         }
-        boolean cutOff = silentTicks >= STALL_TICKS - 1;
+        boolean cutOff = relayStalledTicks >= STALL_TICKS - 1;
         boolean voterBehind = relayBehind && voters.contains(relay);
         resetTicks();
         if (relay == null || !(voterBehind || cutOff)) {
@@ -97,13 +97,13 @@ final class LearnerRoute {
         previousMatchIndex = learner.getMatchIndex();
         behindTicks = behind ? behindTicks + 1 : 0;
         stalledTicks = behind && stalled ? stalledTicks + 1 : 0;
-        silentTicks = behind && stalled && relaySilent ? silentTicks + 1 : 0;
-        relaySilent = false;
+        relayStalledTicks = behind && stalled && relayStalled ? relayStalledTicks + 1 : 0;
+        relayStalled = false;
     }
 
     private void resetTicks() {
         behindTicks = 0;
         stalledTicks = 0;
-        silentTicks = 0;
+        relayStalledTicks = 0;
     }
 }

@@ -83,7 +83,8 @@ final class JoinParticipant {
         tasks.submitTask(() -> {
             releaseLock(decision.getTransaction(), decision.getSuccessorId());
             proposer.runAfterProposals(applied -> {
-                // A missing lock proves nothing, because a deposed owner may not have seen it. A closed call does.
+                // Only a closed call proves that the commit was applied. A lock may be missing because this owner is
+                // deposed.
                 long number = CallIds.parseCallNumber(decision.getSourceId());
                 if (applied
                         && number <= state.getCalls().getLastCallNumber()

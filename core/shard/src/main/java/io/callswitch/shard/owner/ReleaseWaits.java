@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Delays a task that would release a leg, or change its bill, while an earlier signal may still be on its way, as after an
+ * Delays a task that would release a leg, or change its bill, while an earlier signal may still be in transit, as after an
  * outage. If the trunk is unreachable or does not deliver in time, the task runs and the bill is an estimate.
  */
 final class ReleaseWaits {

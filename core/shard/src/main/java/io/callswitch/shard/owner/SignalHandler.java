@@ -29,7 +29,7 @@ final class SignalHandler {
     private final ReleaseWaits releaseWaits;
     private final Quotas quotas;
 
-    /** Signals that overtook an earlier one, which is usually on its way from the leg's previous call. */
+    /** Signals that overtook an earlier one, which is usually being forwarded from the leg's previous call. */
     private final Map<String, List<HeldSignal>> heldSignalsByLeg = new LinkedHashMap<>();
 
     private int heldSignalCount;

@@ -19,7 +19,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
-/** Keeps the trunks in step with a shard's applied legs: sends directives until acknowledged, and ends lost legs. */
+/** Synchronizes the trunks with a shard's applied legs: sends directives until acknowledged, and ends lost legs. */
 public final class TrunkLegs implements DirectiveBatches.Sender {
     /** The number of ticks over which a new owner repeats the older directives. */
     private static final int TAKEOVER_TICK_COUNT = 20;

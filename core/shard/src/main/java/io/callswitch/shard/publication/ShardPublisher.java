@@ -90,7 +90,7 @@ public final class ShardPublisher {
             backlog.advancePublishedIndex(progress.getCommittedIndex());
             progressAtMicros = nowMicros;
         }
-        // Each range in flight after a lost one draws the same request.
+        // Each range in flight after a lost one causes the same resend request.
         boolean repeated =
                 progress.getResendAfterIndex() == rewoundIndex && nowMicros - rewoundAtMicros < timeoutMicros;
         if (progress.hasResendAfterIndex() && !repeated) {

@@ -71,7 +71,7 @@ public record NewOutcome(
         return kind == Kind.CREATION || idTimeMicros == RequestIds.NO_TIME ? 0 : idTimeMicros / 1000;
     }
 
-    /** What a command came to. */
+    /** Whether a command created a call, succeeded or was rejected. */
     public enum Kind {
         CREATION,
         SUCCESS,

@@ -18,15 +18,15 @@ final class Trunk {
     final String peerId;
 
     /** The time online since the last message from the trunk, direct or relayed, or else since its first directive. */
-    long silentMicros;
+    long inactiveMicros;
 
     /** The time since the last direct message. */
-    long linkSilentMicros = LINK_TIMEOUT_MICROS;
+    long linkInactiveMicros = LINK_TIMEOUT_MICROS;
 
-    /** The time online without contact before {@link #silentMicros} started, or -1 once the trunk has sent a message. */
-    long initialSilentMicros;
+    /** The time online without contact before {@link #inactiveMicros} started, or -1 once the trunk has sent a message. */
+    long initialInactiveMicros;
 
-    /** The number of timeouts that have ended legs during the current silence. */
+    /** The number of timeouts that have ended legs since the last {@code resetInactivity}. */
     int timeoutCount;
 
     /** The last node that relayed a heartbeat. */
@@ -47,27 +47,27 @@ final class Trunk {
     /** The monotonic time after which no directive can have reached a process before {@link #instanceId}. */
     long previousContactEndMicros;
 
-    Trunk(String name, long initialSilentMicros) {
+    Trunk(String name, long initialInactiveMicros) {
         this.name = name;
         this.peerId = Trunks.toPeerId(name);
-        this.initialSilentMicros = initialSilentMicros;
+        this.initialInactiveMicros = initialInactiveMicros;
     }
 
     boolean isLinked() {
-        return linkSilentMicros < LINK_TIMEOUT_MICROS;
+        return linkInactiveMicros < LINK_TIMEOUT_MICROS;
     }
 
     boolean hasSentMessage() {
-        return initialSilentMicros < 0;
+        return initialInactiveMicros < 0;
     }
 
     boolean isReachable() {
-        return initialSilentMicros + silentMicros < TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS;
+        return initialInactiveMicros + inactiveMicros < TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS;
     }
 
     /** Returns the time since a directive could last reach the trunk, which is negative while one still can. */
     long getMicrosSinceContact() {
-        return silentMicros + (hasSentMessage() ? -TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS : initialSilentMicros);
+        return inactiveMicros + (hasSentMessage() ? -TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS : initialInactiveMicros);
     }
 
     /** Records a message at the monotonic time {@code nowMicros}. {@code senderInstanceId} is 0 if it has no heartbeat. */
@@ -76,13 +76,13 @@ final class Trunk {
             instanceId = senderInstanceId;
             previousContactEndMicros = nowMicros - getMicrosSinceContact();
         }
-        initialSilentMicros = -1;
-        resetSilence();
+        initialInactiveMicros = -1;
+        resetInactivity();
     }
 
-    void resetSilence() {
-        initialSilentMicros = Math.min(0, initialSilentMicros);
-        silentMicros = 0;
+    void resetInactivity() {
+        initialInactiveMicros = Math.min(0, initialInactiveMicros);
+        inactiveMicros = 0;
         timeoutCount = 0;
     }
 

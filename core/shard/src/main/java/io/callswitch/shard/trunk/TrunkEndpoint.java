@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class TrunkEndpoint {
     public static final Channel<TrunkMessage> CHANNEL = new Channel<>(Channel.Id.TRUNK, TrunkMessage.parser());
 
-    /** The link's timeout, plus the time to find a relay. A trunk that is silent for longer gets no directives. */
+    /** The link's timeout, plus the time to find a relay. A trunk that sends nothing for longer gets no directives. */
     public static final long REACHABILITY_TIMEOUT_MICROS = 3_500_000;
 
     /** A node asks every other about each trunk from which it has had no message, and searches all calls at its timeout. */
@@ -47,7 +47,7 @@ public final class TrunkEndpoint {
 
     private static final long PROGRESS_INTERVAL_MICROS = 200_000;
 
-    /** A ringing phone may have been answered during a cut, so its call waits for this many trunk timeouts. */
+    /** A ringing phone may have been answered during a partition, so its call waits for this many trunk timeouts. */
     private static final int UNANSWERED_TIMEOUT_COUNT = 3;
 
     private final String nodeId;
@@ -62,11 +62,11 @@ public final class TrunkEndpoint {
     private final Outbox<TrunkMessage.Builder> outbox;
     private final CycleEndTask announceTask;
 
-    /** The trunks that have been heard from or have had a directive, until they time out. */
+    /** The trunks that have sent a message or have had a directive, until they time out. */
     private final Map<String, Trunk> trunks = new LinkedHashMap<>();
 
     /** The time online since this node could last reach a trunk that is not in {@link #trunks}. */
-    private long otherTrunksSilentMicros;
+    private long untrackedInactiveMicros;
 
     private long progressRequestAgeMicros;
     private long timeoutCount;
@@ -112,7 +112,8 @@ public final class TrunkEndpoint {
         });
         environment
                 .metrics()
-                .registerCounter("trunk_timeouts", "Trunks that stayed silent past their timeout.", () -> timeoutCount);
+                .registerCounter(
+                        "trunk_timeouts", "Trunks that sent no message within their timeout.", () -> timeoutCount);
         environment
                 .metrics()
                 .registerCounter(
@@ -222,23 +223,23 @@ public final class TrunkEndpoint {
         announceTask.requestRun();
     }
 
-    /** Runs once a tick. Silence is counted in ticks while online, so that this node's own pause or isolation ends no leg. */
+    /** Runs once a tick. Inactivity is counted in ticks while online, so that this node's own pause or isolation ends no leg. */
     public void checkTimeouts() {
         batches.checkTimeouts();
-        otherTrunksSilentMicros = cluster.isOnline() ? otherTrunksSilentMicros + settings.tickMicros() : 0;
+        untrackedInactiveMicros = cluster.isOnline() ? untrackedInactiveMicros + settings.tickMicros() : 0;
         progressRequestAgeMicros = (progressRequestAgeMicros + settings.tickMicros()) % PROGRESS_INTERVAL_MICROS;
         for (Trunk trunk : List.copyOf(trunks.values())) {
             if (progressRequestAgeMicros < settings.tickMicros()) {
                 requestProgress(trunk.name, ProgressRequest.newBuilder());
             }
             if (cluster.isOnline()) {
-                trunk.silentMicros += settings.tickMicros();
+                trunk.inactiveMicros += settings.tickMicros();
                 endLegsIfTimedOut(trunk);
             } else {
-                trunk.resetSilence();
+                trunk.resetInactivity();
             }
-            trunk.linkSilentMicros += settings.tickMicros();
-            if (!trunk.isLinked() && trunk.linkSilentMicros % settings.resendMicros() < settings.tickMicros()) {
+            trunk.linkInactiveMicros += settings.tickMicros();
+            if (!trunk.isLinked() && trunk.linkInactiveMicros % settings.resendMicros() < settings.tickMicros()) {
                 requestHeartbeat(trunk);
             }
         }
@@ -247,7 +248,7 @@ public final class TrunkEndpoint {
     private void endLegsIfTimedOut(Trunk trunk) {
         int nextCount = trunk.timeoutCount + 1;
         boolean last = nextCount == UNANSWERED_TIMEOUT_COUNT;
-        if (trunk.silentMicros <= nextCount * cluster.getSettings().getValue(ClusterSetting.TRUNK_TIMEOUT)
+        if (trunk.inactiveMicros <= nextCount * cluster.getSettings().getValue(ClusterSetting.TRUNK_TIMEOUT)
                 || !owners.endLegs(trunk.name, last)) {
             return;
         }
@@ -255,7 +256,7 @@ public final class TrunkEndpoint {
         timeoutCount += nextCount == 1 ? 1 : 0;
         if (last) {
             trunks.remove(trunk.name);
-            otherTrunksSilentMicros = Math.clamp(trunk.getMicrosSinceContact(), 0, otherTrunksSilentMicros);
+            untrackedInactiveMicros = Math.clamp(trunk.getMicrosSinceContact(), 0, untrackedInactiveMicros);
         }
     }
 
@@ -300,7 +301,7 @@ public final class TrunkEndpoint {
         }
         Trunk trunk = getTrunk(Trunks.toTrunkName(senderId));
         trunk.recordMessage(message.getHeartbeat().getInstanceId(), scheduler.getMonotonicMicros());
-        trunk.linkSilentMicros = 0;
+        trunk.linkInactiveMicros = 0;
         message.getProgressReportsList().forEach(report -> handleReport(trunk, report));
         for (Signal signal : message.getSignalsList()) {
             signals.handleSignal(trunk.name, trunk.peerId, signal);
@@ -358,7 +359,7 @@ public final class TrunkEndpoint {
     }
 
     private Trunk getTrunk(String name) {
-        return trunks.computeIfAbsent(name, _ -> new Trunk(name, otherTrunksSilentMicros));
+        return trunks.computeIfAbsent(name, _ -> new Trunk(name, untrackedInactiveMicros));
     }
 
     /** The node's shard owners. */

@@ -18,8 +18,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The consumers of one client; internal to the SDK. A silent stream may have an idle filter or a paused gateway, so one
- * liveness probe for each silent gateway tells them apart for all of its streams.
+ * The consumers of one client; internal to the SDK. A stream is idle if its filter matches nothing or its gateway is paused, so one
+ * liveness probe for each idle gateway distinguishes the cases for all of its streams.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and a probe cannot fail.
 public final class Consumers {
@@ -62,7 +62,7 @@ public final class Consumers {
         consumer.start();
         if (!monitoring && gateways.endpoints().size() > 1) {
             monitoring = true;
-            gateways.endpoints().forEach(gateway -> scheduleSilenceCheck(gateway, System.nanoTime()));
+            gateways.endpoints().forEach(gateway -> scheduleLivenessCheck(gateway, System.nanoTime()));
         }
         return consumer;
     }
@@ -79,23 +79,23 @@ public final class Consumers {
         return new EndpointGroup(gateways.endpoints(), () -> index);
     }
 
-    private void scheduleSilenceCheck(Endpoint gateway, long startNanos) {
+    private void scheduleLivenessCheck(Endpoint gateway, long startNanos) {
         if (!closed) {
             requests.getEventLoop()
                     .schedule(
-                            () -> checkSilence(gateway, startNanos),
+                            () -> checkLiveness(gateway, startNanos),
                             startNanos + policy.hedgeDelay().toNanos() / 2 - System.nanoTime(),
                             TimeUnit.NANOSECONDS);
         }
     }
 
-    private void checkSilence(Endpoint gateway, long startNanos) {
+    private void checkLiveness(Endpoint gateway, long startNanos) {
         if (gateway.hasProgressedSince(startNanos)) {
-            scheduleSilenceCheck(gateway, gateway.getLastProgressNanos());
+            scheduleLivenessCheck(gateway, gateway.getLastProgressNanos());
             return;
         }
         if (running.stream().noneMatch(consumer -> consumer.usesGateway(gateway))) {
-            scheduleSilenceCheck(gateway, System.nanoTime());
+            scheduleLivenessCheck(gateway, System.nanoTime());
             return;
         }
         Duration probeTimeout = policy.hedgeDelay().multipliedBy(3).dividedBy(4);
@@ -106,7 +106,7 @@ public final class Consumers {
                     running.forEach(consumer -> consumer.failOverFrom(gateway));
                 }
             }
-            scheduleSilenceCheck(gateway, System.nanoTime());
+            scheduleLivenessCheck(gateway, System.nanoTime());
         });
     }
 }

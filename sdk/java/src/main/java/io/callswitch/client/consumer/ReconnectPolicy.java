@@ -42,7 +42,7 @@ final class ReconnectPolicy {
         this.failoverTimeoutMillis = failoverTimeout.toMillis();
     }
 
-    /** With several URLs a liveness probe detects a silent gateway. Through a single one, it could reach another gateway. */
+    /** With several URLs a liveness probe detects an unresponsive gateway. Through a single one, it could reach another gateway. */
     long getIdleTimeoutMillis() {
         return gateways.hasSingleUrl()
                 ? Math.min(IDLE_TIMEOUT_MILLIS, SINGLE_URL_HEARTBEAT_MILLIS + failoverTimeoutMillis * 7 / 4)

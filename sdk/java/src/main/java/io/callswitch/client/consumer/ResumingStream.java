@@ -43,7 +43,7 @@ final class ResumingStream implements MessageConnection.Listener {
     private boolean ready;
     private boolean reading = true;
     private boolean readSinceIdleCheck;
-    private int silentCheckCount;
+    private int idleCheckCount;
     private long consumerEpoch;
     // The position of this connection. It is below receivedOffset while the gateway resends unhandled events.
     private long connectionOffset;
@@ -263,8 +263,8 @@ final class ResumingStream implements MessageConnection.Listener {
     }
 
     private void checkIdleness() {
-        silentCheckCount = reading && !readSinceIdleCheck ? silentCheckCount + 1 : 0;
-        if (silentCheckCount >= policy.getIdleCheckCount()) {
+        idleCheckCount = reading && !readSinceIdleCheck ? idleCheckCount + 1 : 0;
+        if (idleCheckCount >= policy.getIdleCheckCount()) {
             abortConnection("sent no heartbeat in " + policy.getIdleTimeoutMillis() + " ms");
         } else if (reading && failback.recordCheck(Objects.requireNonNull(gateway))) {
             returnToInitialGateway();

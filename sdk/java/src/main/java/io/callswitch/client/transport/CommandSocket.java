@@ -26,7 +26,7 @@ final class CommandSocket implements MessageConnection.Listener {
     private @Nullable WebSocketConnection connection;
     private long lastId;
     private boolean awaitingMessage;
-    private long silenceStartNanos;
+    private long waitStartNanos;
 
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
     private record Pending(Attempt attempt, byte[] message) {}
@@ -45,7 +45,7 @@ final class CommandSocket implements MessageConnection.Listener {
         attempt.setCleanup(() -> pendingById.remove(id));
         if (!awaitingMessage) {
             awaitingMessage = true;
-            silenceStartNanos = System.nanoTime();
+            waitStartNanos = System.nanoTime();
         }
         if (connection == null) {
             connection = new WebSocketConnection(connector, endpoint, PATH, this);
@@ -56,13 +56,13 @@ final class CommandSocket implements MessageConnection.Listener {
     }
 
     /** Returns whether this connection has answered nothing for {@code durationNanos} since it got a request. */
-    boolean hasBeenSilentFor(long durationNanos) {
-        return awaitingMessage && System.nanoTime() - silenceStartNanos > durationNanos;
+    boolean hasBeenUnresponsiveFor(long durationNanos) {
+        return awaitingMessage && System.nanoTime() - waitStartNanos > durationNanos;
     }
 
     /** Disconnects if the node has long answered nothing on this connection. */
     void disconnectIfHalfOpen() {
-        if (hasBeenSilentFor(HALF_OPEN_TIMEOUT_NANOS)) {
+        if (hasBeenUnresponsiveFor(HALF_OPEN_TIMEOUT_NANOS)) {
             disconnect();
         }
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record EndpointGroup(List<Endpoint> endpoints, IntSupplier selector) {
     /**
-     * A single URL may be a load balancer's, which sends some attempts to a silent node. Only another attempt can reach
+     * A single URL may be a load balancer's, which sends some attempts to an unresponsive node. Only another attempt can reach
      * a different node, so this many attempts run before their timeout grows.
      */
     public static final int SHORT_ATTEMPT_COUNT = 6;

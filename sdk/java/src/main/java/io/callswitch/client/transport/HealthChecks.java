@@ -19,14 +19,14 @@ final class HealthChecks {
     private final EventLoop loop;
     // Probes have their own connections, so that they never wait behind requests.
     private final HttpConnections connections;
-    private final Consumer<Endpoint> onSilentRecovery;
+    private final Consumer<Endpoint> onReadyWithoutResponses;
     private boolean closed;
 
-    /** {@code onSilentRecovery} gets a node that is ready but answered no request meanwhile, as over a half-open socket. */
-    HealthChecks(EventLoop loop, Connector connector, Consumer<Endpoint> onSilentRecovery) {
+    /** {@code onReadyWithoutResponses} gets a node that is ready but answered no request meanwhile, as over a half-open socket. */
+    HealthChecks(EventLoop loop, Connector connector, Consumer<Endpoint> onReadyWithoutResponses) {
         this.loop = loop;
         this.connections = new HttpConnections(loop, connector);
-        this.onSilentRecovery = onSilentRecovery;
+        this.onReadyWithoutResponses = onReadyWithoutResponses;
     }
 
     /** Reports a failed attempt. A node that made progress after {@code startNanos} is not the cause. */
@@ -94,7 +94,7 @@ final class HealthChecks {
                 return;
             }
             if (!endpoint.hasProgressedSince(failureNanos)) {
-                onSilentRecovery.accept(endpoint);
+                onReadyWithoutResponses.accept(endpoint);
             }
             endpoint.setHealthy(true);
         });

@@ -60,15 +60,15 @@ public final class Requests {
     /**
      * Sends {@code envelope} over a command WebSocket, and returns the body of the successful reply. An attempt posts
      * the envelope's property {@code kind} to {@code httpPath} instead if its URL does not support WebSocket, or if that is the only URL and its
-     * socket is silent, since a load balancer can send a new request to another node.
+     * socket is unresponsive, since a load balancer can send a new request to another node.
      */
     public CompletableFuture<JsonNode> sendPipelined(
             EndpointGroup group, RetryPolicy policy, byte[] envelope, Supplier<String> httpPath, String kind) {
         return submit(group, policy, attempt -> {
             CommandSocket socket = getCommandSocket(attempt.endpoint);
-            boolean silent = group.hasSingleUrl()
-                    && socket.hasBeenSilentFor(policy.hedgeDelay().toNanos() * 3 / 4);
-            if (attempt.endpoint.supportsWebSocket() && !silent) {
+            boolean unresponsive = group.hasSingleUrl()
+                    && socket.hasBeenUnresponsiveFor(policy.hedgeDelay().toNanos() * 3 / 4);
+            if (attempt.endpoint.supportsWebSocket() && !unresponsive) {
                 socket.sendRequest(attempt, envelope);
             } else {
                 connections.sendRequest(attempt, HttpMethod.POST, httpPath.get(), extractProperty(envelope, kind));

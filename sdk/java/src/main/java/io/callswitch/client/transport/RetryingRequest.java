@@ -76,15 +76,15 @@ final class RetryingRequest {
      */
     private void hedgeAttempt(Attempt attempt, int deferralCount) {
         Endpoint endpoint = attempt.endpoint;
-        long silenceStartNanos = System.nanoTime() - hedgeDelayNanos / 2;
+        long waitStartNanos = System.nanoTime() - hedgeDelayNanos / 2;
         boolean isSlow = group.hasSingleUrl()
-                ? endpoint.hasRespondedSlowlySince(silenceStartNanos)
-                : endpoint.hasProgressedSince(silenceStartNanos);
+                ? endpoint.hasRespondedSlowlySince(waitStartNanos)
+                : endpoint.hasProgressedSince(waitStartNanos);
         if (isSlow && deferralCount < MAX_HEDGE_DEFERRALS) {
             setTimer(hedgeDelayNanos, () -> hedgeAttempt(attempt, deferralCount + 1));
             return;
         }
-        context.healthChecks().reportFailure(endpoint, silenceStartNanos);
+        context.healthChecks().reportFailure(endpoint, waitStartNanos);
         endpoint.getAddresses().reportFailure(attempt.startNanos);
         if (isSlow || !group.hasSingleUrl() || attemptCount >= EndpointGroup.SHORT_ATTEMPT_COUNT) {
             hedgeDelayNanos *= 2;

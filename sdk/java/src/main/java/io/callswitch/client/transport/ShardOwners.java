@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
  * a node forwards what it does not own, so an outdated or proxied answer costs only that hop. Thread-safe.
  */
 public final class ShardOwners {
-    /** Keeps the refreshes of a quiet client to a tenth of its requests. */
+    /** Keeps the refreshes of a low-rate client to a tenth of its requests. */
     private static final int REQUESTS_PER_REFRESHED_URL = 10;
 
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);

@@ -19,7 +19,7 @@ class ReconnectPolicyTest {
             new ReconnectPolicy(EndpointGroup.createUniform(List.of(proxy)), Duration.ofMillis(400));
 
     @Test
-    void startsFiveAttemptsWithinThreeSecondsOfSilenceAndThenWaitsLonger() {
+    void startsFiveAttemptsWithinThreeSecondsWithoutResponseAndThenWaitsLonger() {
         CallswitchException failure = Responses.createConnectionError(proxy, false, null);
         policy.recordReady();
         long elapsedMillis = policy.getIdleTimeoutMillis() + policy.getIdleTimeoutMillis() / policy.getIdleCheckCount();

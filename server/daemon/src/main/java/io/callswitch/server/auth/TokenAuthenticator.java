@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Turns tokens into principals, and tells open streams when their token is revoked. Thread-safe. */
+/** Resolves tokens to principals, and notifies open streams when their token is revoked. Thread-safe. */
 public final class TokenAuthenticator {
     private static final String BEARER_PREFIX = "Bearer ";
 

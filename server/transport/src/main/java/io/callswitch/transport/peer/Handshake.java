@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Mutual authentication by a shared secret. The sides exchange hellos and then proofs, the dialer first, so a listener
- * signs nothing for a stranger. A proof covers both nonces and the signer's side, so it cannot be replayed or reflected.
+ * sends its proof only to an authenticated dialer. A proof covers both nonces and the signer's side, so it cannot be replayed or reflected.
  */
 final class Handshake {
     static final int PROTOCOL_VERSION = 2;

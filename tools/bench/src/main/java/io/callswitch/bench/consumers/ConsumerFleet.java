@@ -271,12 +271,13 @@ public final class ConsumerFleet implements AutoCloseable {
         var recorder = checker.addConsumer(specification.name(), eventFilter, afterOffset);
         consumers.add(new CheckedConsumer(
                 specification.name(), specification.groupName(), recorder, clock, builder, event -> {
-                    long stamp = clock.getStamps().findStamp(event.getBytes());
+                    long actionTag = clock.getTagCodec().findTag(event.getBytes());
                     // One timestamp for all statistics, which excludes the time that they take to parse the event.
                     long receivedMicros = clock.getMicros();
-                    thread.statistics().recordDelivery(statistics, specification.live(), stamp, receivedMicros, clock);
+                    thread.statistics()
+                            .recordDelivery(statistics, specification.live(), actionTag, receivedMicros, clock);
                     if (index == 0) {
-                        observer.recordEvent(event, stamp, receivedMicros);
+                        observer.recordEvent(event, actionTag, receivedMicros);
                     }
                 }));
         return consumers.getLast().consumer;

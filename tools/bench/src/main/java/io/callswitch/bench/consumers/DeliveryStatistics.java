@@ -1,8 +1,8 @@
 package io.callswitch.bench.consumers;
 
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.measurement.RunClock;
-import io.callswitch.bench.measurement.Stamps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,12 +52,12 @@ public final class DeliveryStatistics {
         return group;
     }
 
-    void recordDelivery(Group group, boolean live, long stamp, long nowMicros, RunClock clock) {
+    void recordDelivery(Group group, boolean live, long actionTag, long nowMicros, RunClock clock) {
         if (clock.isMeasured(nowMicros)) {
             group.deliveryCount++;
         }
-        long scheduledMicros = Stamps.getScheduledMicros(stamp);
-        if (stamp == Stamps.ABSENT || scheduledMicros > nowMicros) {
+        long scheduledMicros = ActionTagCodec.getScheduledMicros(actionTag);
+        if (actionTag == ActionTagCodec.ABSENT || scheduledMicros > nowMicros) {
             return;
         }
         long latencyMicros = nowMicros - scheduledMicros;
@@ -67,7 +67,7 @@ public final class DeliveryStatistics {
         }
         if (clock.isMeasured(scheduledMicros)) {
             group.latencies.recordValue(latencyMicros);
-            if (Stamps.isTransfer(stamp)) {
+            if (ActionTagCodec.isTransfer(actionTag)) {
                 group.transferLatencies.recordValue(latencyMicros);
             }
         }

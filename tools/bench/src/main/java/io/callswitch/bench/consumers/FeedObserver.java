@@ -1,7 +1,7 @@
 package io.callswitch.bench.consumers;
 
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.RunClock;
-import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.client.model.Event;
 import io.callswitch.protocol.CallIds;
 import java.nio.charset.StandardCharsets;
@@ -30,13 +30,13 @@ final class FeedObserver {
         this.otherCallsStalls = otherCallsStalls;
     }
 
-    void recordEvent(Event event, long stamp, long receivedMicros) {
+    void recordEvent(Event event, long actionTag, long receivedMicros) {
         eventCount++;
         eventBytes += event.getBytes().length;
-        boolean transfer = stamp != Stamps.ABSENT && Stamps.isTransfer(stamp);
-        if (stamp != Stamps.ABSENT) {
+        boolean transfer = actionTag != ActionTagCodec.ABSENT && ActionTagCodec.isTransfer(actionTag);
+        if (actionTag != ActionTagCodec.ABSENT) {
             actionCount++;
-            if (clock.isMeasured(Stamps.getScheduledMicros(stamp))) {
+            if (clock.isMeasured(ActionTagCodec.getScheduledMicros(actionTag))) {
                 finishedMeasuredActionCount++;
                 finishedMeasuredTransferCount += transfer ? 1 : 0;
             }
@@ -46,8 +46,8 @@ final class FeedObserver {
             recordCallEvent(event, transfer);
             otherCallsStalls.recordCallEvent(event, receivedMicros);
         }
-        if (stamp != Stamps.ABSENT) {
-            otherCallsStalls.recordAction(event, stamp, receivedMicros);
+        if (actionTag != ActionTagCodec.ABSENT) {
+            otherCallsStalls.recordAction(event, actionTag, receivedMicros);
         }
     }
 

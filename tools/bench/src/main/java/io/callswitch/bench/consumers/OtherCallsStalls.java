@@ -1,7 +1,7 @@
 package io.callswitch.bench.consumers;
 
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.RunClock;
-import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.model.EventType;
 import io.callswitch.protocol.CallIds;
@@ -54,8 +54,8 @@ final class OtherCallsStalls {
     }
 
     /** Parses {@code event} only if its latency can raise a stall. */
-    void recordAction(Event event, long stamp, long nowMicros) {
-        long scheduledMicros = Stamps.getScheduledMicros(stamp);
+    void recordAction(Event event, long actionTag, long nowMicros) {
+        long scheduledMicros = ActionTagCodec.getScheduledMicros(actionTag);
         long latencyMicros = nowMicros - scheduledMicros;
         Second second = getSecond(RunClock.toSecondIndex(scheduledMicros));
         if (latencyMicros <= second.minStallMicros) {
@@ -64,7 +64,7 @@ final class OtherCallsStalls {
         Set<String> involvedIds = findInvolvedNodes(event.getCallId(), scheduledMicros);
         involvedIds.add(event.getOwner());
         for (int index = 0; index < nodeIds.size(); index++) {
-            if (index != Stamps.getEntryNodeIndex(stamp) && !involvedIds.contains(nodeIds.get(index))) {
+            if (index != ActionTagCodec.getEntryNodeIndex(actionTag) && !involvedIds.contains(nodeIds.get(index))) {
                 second.stallMicrosByNode[index] = Math.max(second.stallMicrosByNode[index], latencyMicros);
             }
         }

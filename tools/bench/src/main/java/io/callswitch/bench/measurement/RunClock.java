@@ -12,7 +12,7 @@ public final class RunClock {
     public static final long MICROS_PER_SECOND = 1_000_000;
 
     private final long startNanos;
-    private final Stamps stamps = new Stamps((char) new SecureRandom().nextInt());
+    private final ActionTagCodec tagCodec = new ActionTagCodec((char) new SecureRandom().nextInt());
     private volatile long measurementStartMicros = Long.MAX_VALUE;
     private volatile long measurementEndMicros = Long.MAX_VALUE;
 
@@ -38,8 +38,8 @@ public final class RunClock {
         return (System.nanoTime() - startNanos) / 1_000;
     }
 
-    public Stamps getStamps() {
-        return stamps;
+    public ActionTagCodec getTagCodec() {
+        return tagCodec;
     }
 
     public void startMeasurement() {

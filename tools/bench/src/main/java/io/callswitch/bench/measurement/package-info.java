@@ -1,4 +1,4 @@
-/** The clock, stamps and histograms that latency is measured with. */
+/** The clock, action tags and histograms that latency is measured with. */
 @NullMarked
 package io.callswitch.bench.measurement;
 

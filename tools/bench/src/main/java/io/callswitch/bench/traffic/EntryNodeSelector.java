@@ -1,14 +1,14 @@
 package io.callswitch.bench.traffic;
 
-import io.callswitch.bench.measurement.Stamps;
+import io.callswitch.bench.measurement.ActionTagCodec;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 
-/** Selects the node of each attempt of a client. A command's first node is drawn in advance, for its stamp. */
+/** Selects the node of each attempt of a client. A command's first node is drawn in advance, for its action tag. */
 final class EntryNodeSelector implements IntSupplier {
     private final WeightedChoice nodes;
     private final RandomGenerator random;
-    private int reservedIndex = Stamps.NO_ENTRY_NODE;
+    private int reservedIndex = ActionTagCodec.NO_ENTRY_NODE;
 
     EntryNodeSelector(WeightedChoice nodes, RandomGenerator random) {
         this.nodes = nodes;
@@ -17,7 +17,7 @@ final class EntryNodeSelector implements IntSupplier {
 
     /** Returns the index that the next attempt will use. */
     int reserveIndex() {
-        if (reservedIndex == Stamps.NO_ENTRY_NODE) {
+        if (reservedIndex == ActionTagCodec.NO_ENTRY_NODE) {
             reservedIndex = nodes.drawIndex(random);
         }
         return reservedIndex;
@@ -26,7 +26,7 @@ final class EntryNodeSelector implements IntSupplier {
     @Override
     public int getAsInt() {
         int index = reserveIndex();
-        reservedIndex = Stamps.NO_ENTRY_NODE;
+        reservedIndex = ActionTagCodec.NO_ENTRY_NODE;
         return index;
     }
 }

@@ -1,6 +1,6 @@
 package io.callswitch.bench.traffic;
 
-import io.callswitch.bench.measurement.Stamps;
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.workload.Workload;
 import java.util.SplittableRandom;
 
@@ -54,14 +54,14 @@ public final class RandomValues {
         return Integer.toString(random.nextInt(10));
     }
 
-    /** Draws an action's application data, less the bytes of its stamp. */
+    /** Draws an action's application data, less the bytes of its action tag. */
     String drawPayload() {
         Workload.Payload payload = plan.workload().payload();
         int length = Math.clamp(
                         Math.round(drawLognormal(payload.meanBytes(), payload.sigma())),
-                        Stamps.LENGTH + 1,
+                        ActionTagCodec.LENGTH + 1,
                         payload.maxBytes())
-                - Stamps.LENGTH;
+                - ActionTagCodec.LENGTH;
         return drawText(length);
     }
 

@@ -1,7 +1,7 @@
 package io.callswitch.bench.traffic;
 
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.RunClock;
-import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.bench.workload.Step;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
@@ -63,8 +63,9 @@ record StepRunner(
             String callId = step.createsCall()
                     ? null
                     : variables.resolveTemplate(step.call()).toString();
-            int entryNodeIndex =
-                    callId != null && commands.knowsOwner(callId) ? Stamps.NO_ENTRY_NODE : entryNodes.reserveIndex();
+            int entryNodeIndex = callId != null && commands.knowsOwner(callId)
+                    ? ActionTagCodec.NO_ENTRY_NODE
+                    : entryNodes.reserveIndex();
             command = command.withUserData(startAction(step.getType().equals("attended_transfer"), entryNodeIndex));
             commands.sendCommand(
                     callId,
@@ -128,7 +129,8 @@ record StepRunner(
 
         private void sendSignal(Signal.Builder signal) {
             if (phones.hasDirectiveFor(signal)) {
-                phones.sendSignal(signal.setUserData(startAction(false, Stamps.NO_ENTRY_NODE)), this::finishStep);
+                phones.sendSignal(
+                        signal.setUserData(startAction(false, ActionTagCodec.NO_ENTRY_NODE)), this::finishStep);
                 return;
             }
             phones.runAfterNextDirective(signal.getLegId(), () -> {
@@ -143,7 +145,7 @@ record StepRunner(
                 statistics.recordAction(clock.getMicros() - scheduledMicros, transfer);
             }
             return variables.takeUnusedPayload()
-                    + clock.getStamps().formatStamp(scheduledMicros, transfer, entryNodeIndex);
+                    + clock.getTagCodec().formatTag(scheduledMicros, transfer, entryNodeIndex);
         }
 
         private void finishStep() {

@@ -3,15 +3,15 @@ package io.callswitch.bench.consumers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.RunClock;
-import io.callswitch.bench.measurement.Stamps;
 import io.callswitch.client.model.Event;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class OtherCallsStallsTest {
-    private static final Stamps STAMPS = new Stamps('a');
+    private static final ActionTagCodec TAG_CODEC = new ActionTagCodec('a');
 
     private final OtherCallsStalls stalls = new OtherCallsStalls(List.of("a", "b", "c"));
 
@@ -24,7 +24,7 @@ class OtherCallsStallsTest {
     @Test
     void excludesOwnerAndEntryNodeOfEachAction() {
         recordAction(1, "c1-1", "a", 2, 700);
-        recordAction(1, "c2-1", "b", Stamps.NO_ENTRY_NODE, 20);
+        recordAction(1, "c2-1", "b", ActionTagCodec.NO_ENTRY_NODE, 20);
         recordAction(2, "c2-1", "b", 0, 30);
 
         assertThat(stalls.getStalls(1, 1).values()).containsExactly(20.0, 700.0, 20.0);
@@ -33,10 +33,10 @@ class OtherCallsStallsTest {
 
     @Test
     void excludesPreviousOwnerForThirtySeconds() {
-        recordAction(0, "c1-1", "b", Stamps.NO_ENTRY_NODE, 700);
+        recordAction(0, "c1-1", "b", ActionTagCodec.NO_ENTRY_NODE, 700);
         recordCreation("c1-2", "b");
-        recordAction(29, "c1-1", "b", Stamps.NO_ENTRY_NODE, 20);
-        recordAction(31, "c1-1", "b", Stamps.NO_ENTRY_NODE, 10);
+        recordAction(29, "c1-1", "b", ActionTagCodec.NO_ENTRY_NODE, 20);
+        recordAction(31, "c1-1", "b", ActionTagCodec.NO_ENTRY_NODE, 10);
 
         assertThat(stalls.getStalls(0, 31).values()).containsExactly(10.0, 0.0, 700.0);
     }
@@ -46,7 +46,7 @@ class OtherCallsStallsTest {
         stalls.recordCallEvent(parseEvent("""
                 'call_id':'c2-2','owner':'b','type':'call.joined','data':{'targets':[{'call_id':'c2-2','leg_ids':[]}],
                 'sources':[{'call_id':'c2-1','last_sequence':1},{'call_id':'c1-1','last_sequence':1}]}"""), 0);
-        recordAction(1, "c2-2", "b", Stamps.NO_ENTRY_NODE, 700);
+        recordAction(1, "c2-2", "b", ActionTagCodec.NO_ENTRY_NODE, 700);
 
         assertThat(stalls.getStalls(1, 1).values()).containsExactly(0.0, 0.0, 700.0);
     }
@@ -59,8 +59,8 @@ class OtherCallsStallsTest {
     private void recordAction(int second, String callId, String owner, int entryNodeIndex, long latencyMillis) {
         long scheduledMicros = RunClock.toMicros(second);
         Event event = parseEvent("'call_id':'%s','owner':'%s','data':{'user_data':'%s'}"
-                .formatted(callId, owner, STAMPS.formatStamp(scheduledMicros, false, entryNodeIndex)));
-        stalls.recordAction(event, STAMPS.findStamp(event.getBytes()), scheduledMicros + latencyMillis * 1_000);
+                .formatted(callId, owner, TAG_CODEC.formatTag(scheduledMicros, false, entryNodeIndex)));
+        stalls.recordAction(event, TAG_CODEC.findTag(event.getBytes()), scheduledMicros + latencyMillis * 1_000);
     }
 
     private static Event parseEvent(String fields) {

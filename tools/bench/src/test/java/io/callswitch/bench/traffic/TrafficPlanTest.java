@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.callswitch.bench.measurement.Stamps;
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.workload.Phase;
 import io.callswitch.bench.workload.Step;
 import io.callswitch.bench.workload.Workloads;
@@ -46,7 +46,7 @@ class TrafficPlanTest {
     void drawsPayloadsWithTheStatedMeanAndALongTail() {
         var values =
                 new RandomValues(new TrafficPlan(Workloads.loadWorkload("steady"), 1, 3, 60), new SplittableRandom(1));
-        var sizes = DoubleStream.generate(() -> values.drawPayload().length() + Stamps.LENGTH)
+        var sizes = DoubleStream.generate(() -> values.drawPayload().length() + ActionTagCodec.LENGTH)
                 .limit(100_000)
                 .summaryStatistics();
 

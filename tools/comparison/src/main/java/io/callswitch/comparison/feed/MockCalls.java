@@ -1,6 +1,6 @@
 package io.callswitch.comparison.feed;
 
-import io.callswitch.bench.measurement.Stamps;
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.traffic.RandomValues;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.Workload;
@@ -168,7 +168,8 @@ final class MockCalls {
 
     private void appendEvent(Call call, Event.Builder event) {
         event.setUserData(event.getUserData()
-                + OrderChecker.STAMPS.formatStamp(scheduledMicros, /* transfer= */ false, Stamps.NO_ENTRY_NODE));
+                + OrderChecker.TAG_CODEC.formatTag(
+                        scheduledMicros, /* transfer= */ false, ActionTagCodec.NO_ENTRY_NODE));
         call.lastEventIndex = publishers
                 .get(call.shardIndex / SHARDS_PER_PUBLISHER)
                 .appendEvent(firstShard + call.shardIndex, event.build());
@@ -176,7 +177,7 @@ final class MockCalls {
     }
 
     private String drawText() {
-        long length = Math.round(values.drawLognormal(payload.meanBytes(), payload.sigma())) - Stamps.LENGTH;
+        long length = Math.round(values.drawLognormal(payload.meanBytes(), payload.sigma())) - ActionTagCodec.LENGTH;
         return values.drawText(Math.clamp(length, 1, payload.maxBytes()));
     }
 

@@ -2,7 +2,7 @@ package io.callswitch.comparison.feed;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.callswitch.bench.measurement.Stamps;
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.client.model.Event;
 import io.callswitch.protocol.CallIds;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -11,7 +11,7 @@ import org.HdrHistogram.Recorder;
 
 /** Checks that an unfiltered stream has each event once and in causal order, and records its latencies. */
 final class OrderChecker {
-    static final Stamps STAMPS = new Stamps('f');
+    static final ActionTagCodec TAG_CODEC = new ActionTagCodec('f');
 
     private static final long ORIGIN_NANOS = System.nanoTime();
     private static final String CALL_ID_KEY = "\"call_id\":\"";
@@ -49,11 +49,11 @@ final class OrderChecker {
                         lastSequencesByCall.remove(toCallKey(source.callId())));
             }
         }
-        long stamp = STAMPS.findStamp(json);
-        if (stamp == Stamps.ABSENT) {
-            throw new IllegalStateException("The user_data has no stamp in " + event);
+        long actionTag = TAG_CODEC.findTag(json);
+        if (actionTag == ActionTagCodec.ABSENT) {
+            throw new IllegalStateException("The user_data has no action tag in " + event);
         }
-        latencyMicros.recordValue(getClockMicros() - Stamps.getScheduledMicros(stamp));
+        latencyMicros.recordValue(getClockMicros() - ActionTagCodec.getScheduledMicros(actionTag));
         eventCount = event.getOffset() - firstOffset + 1;
     }
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.callswitch.bench.measurement.Stamps;
+import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.client.model.Event;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,7 +55,7 @@ class OrderCheckerTest {
                         sequence,
                         type,
                         dataFields,
-                        OrderChecker.STAMPS.formatStamp(0, /* transfer= */ false, Stamps.NO_ENTRY_NODE));
+                        OrderChecker.TAG_CODEC.formatTag(0, /* transfer= */ false, ActionTagCodec.NO_ENTRY_NODE));
         checker.checkEvent(Event.fromJson(json.getBytes(UTF_8)));
     }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedConsumer {
     private static final long MAX_TICK_MICROS = 400_000;
     private static final long HEARTBEAT_MICROS = 400_000;
-    private static final long SILENCE_TIMEOUT_MICROS = 1_000_000;
+    private static final long IDLE_TIMEOUT_MICROS = 1_000_000;
     private static final long MAX_HALF_OPEN_MICROS = 3_000_000;
 
     private final SimulatedCluster cluster;
@@ -73,7 +73,7 @@ public final class SimulatedConsumer {
     public void stallReading(long durationMicros) {
         if (connection != null) {
             connection.stallUntil(simulation.getNowMicros() + durationMicros);
-            deadlineMicros = simulation.getNowMicros() + durationMicros + SILENCE_TIMEOUT_MICROS;
+            deadlineMicros = simulation.getNowMicros() + durationMicros + IDLE_TIMEOUT_MICROS;
         }
     }
 
@@ -175,7 +175,7 @@ public final class SimulatedConsumer {
     }
 
     private void extendDeadline() {
-        deadlineMicros = simulation.getNowMicros() + SILENCE_TIMEOUT_MICROS;
+        deadlineMicros = simulation.getNowMicros() + IDLE_TIMEOUT_MICROS;
     }
 
     private boolean canExpire() {

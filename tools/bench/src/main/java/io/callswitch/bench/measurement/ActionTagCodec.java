@@ -6,9 +6,9 @@ import java.util.HexFormat;
  * An action's scheduled time, entry node and kind, as the end of its {@code user_data}. That is also the end of its event, so a consumer
  * computes the latency with no JSON parser and no table shared between threads.
  *
- * @param clockId tells this run's stamps from those of other generators on the cluster
+ * @param clockId tells this run's action tags from those of other generators on the cluster
  */
-public record Stamps(char clockId) {
+public record ActionTagCodec(char clockId) {
     public static final long ABSENT = -1;
 
     /** The entry node index of a signal, which a trunk sends directly to the owner. */
@@ -20,16 +20,16 @@ public record Stamps(char clockId) {
     private static final int ENTRY_NODE_BITS = 12;
     private static final int EVENT_SUFFIX_LENGTH = "\"}}".length();
 
-    /** The number of bytes that a stamp adds to {@code user_data}. */
+    /** The number of bytes that an action tag adds to {@code user_data}. */
     public static final int LENGTH = 1 + CLOCK_DIGIT_COUNT + VALUE_DIGIT_COUNT;
 
-    public String formatStamp(long scheduledMicros, boolean transfer, int entryNodeIndex) {
+    public String formatTag(long scheduledMicros, boolean transfer, int entryNodeIndex) {
         long value = ((scheduledMicros << ENTRY_NODE_BITS) + entryNodeIndex + 1) * 2 + (transfer ? 1 : 0);
         return MARKER + HexFormat.of().toHexDigits(clockId) + HexFormat.of().toHexDigits(value, VALUE_DIGIT_COUNT);
     }
 
-    /** Returns this run's stamp in an event's JSON, or {@link #ABSENT}. */
-    public long findStamp(byte[] json) {
+    /** Returns this run's action tag in an event's JSON, or {@link #ABSENT}. */
+    public long findTag(byte[] json) {
         int start = json.length - EVENT_SUFFIX_LENGTH - LENGTH;
         if (start < 0 || json[start] != MARKER || parseDigits(json, start + 1, CLOCK_DIGIT_COUNT) != clockId) {
             return ABSENT;
@@ -37,16 +37,16 @@ public record Stamps(char clockId) {
         return parseDigits(json, start + 1 + CLOCK_DIGIT_COUNT, VALUE_DIGIT_COUNT);
     }
 
-    public static long getScheduledMicros(long stamp) {
-        return (stamp / 2) >> ENTRY_NODE_BITS;
+    public static long getScheduledMicros(long actionTag) {
+        return (actionTag / 2) >> ENTRY_NODE_BITS;
     }
 
-    public static int getEntryNodeIndex(long stamp) {
-        return (int) (stamp / 2 % (1 << ENTRY_NODE_BITS)) - 1;
+    public static int getEntryNodeIndex(long actionTag) {
+        return (int) (actionTag / 2 % (1 << ENTRY_NODE_BITS)) - 1;
     }
 
-    public static boolean isTransfer(long stamp) {
-        return stamp % 2 == 1;
+    public static boolean isTransfer(long actionTag) {
+        return actionTag % 2 == 1;
     }
 
     private static long parseDigits(byte[] json, int start, int digitCount) {
