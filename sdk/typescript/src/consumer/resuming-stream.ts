@@ -60,7 +60,7 @@ export class ResumingStream {
     this.#timeoutMs = idleTimeoutMs ?? DEFAULT_IDLE_TIMEOUT_MS;
   }
 
-  /** Once a connection has proved the URL right, any error from a proxy is temporary, such as a 404 during its reload. */
+  /** Once a connection has validated the URL, any error from a proxy is temporary, such as a 404 during its reload. */
   isTemporary(failure: CallswitchError): boolean {
     return failure.retryable || (this.#hasConnected && failure.code === "invalid_response");
   }

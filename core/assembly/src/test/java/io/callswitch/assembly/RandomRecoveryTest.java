@@ -85,7 +85,7 @@ class RandomRecoveryTest {
     private static void loseAndRecover(TestCluster cluster, TestTraffic traffic, List<String> lostNodeIds) {
         RandomGenerator random = cluster.simulation.getRandom();
         traffic.runActions(200);
-        // Each cut leaves a survivor, the feed, the phones or the other side of a join behind the lost nodes.
+        // Each partition leaves a survivor, the feed, the phones or the other side of a join behind the lost nodes.
         for (SimulatedMachine machine : cluster.simulation.getMachines()) {
             if (!lostNodeIds.contains(machine.getId()) && random.nextBoolean()) {
                 lostNodeIds.forEach(nodeId -> cluster.simulation.getNetwork().blockLink(nodeId, machine.getId()));

@@ -6,7 +6,7 @@ import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.proto.ClusterNode;
 import java.util.List;
 
-/** Stands in for the controller of a cluster with no shards. */
+/** A stub of the controller of a cluster with no shards. */
 final class SettingsView implements ClusterView {
     private ClusterSettings settings = ClusterSettings.DEFAULTS;
     private boolean current = true;

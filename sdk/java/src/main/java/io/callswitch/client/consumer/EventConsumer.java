@@ -144,7 +144,8 @@ public final class EventConsumer implements AutoCloseable {
 
     void failOverFrom(Endpoint gateway) {
         loop.execute(() -> {
-            // A gateway that absorbs a reconnect storm is slow to answer a probe, and leaving it would move the storm.
+            // A gateway that absorbs a reconnect storm is slow to answer a probe, and a failover would only overload
+            // another gateway.
             if (stream.usesGateway(gateway) && (stream.isReady() || stream.isFailingBack())) {
                 stream.abortConnection("failed a liveness probe");
             }

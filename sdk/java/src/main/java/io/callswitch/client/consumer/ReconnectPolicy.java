@@ -88,7 +88,7 @@ final class ReconnectPolicy {
     boolean recordFailure(CallswitchException failure) {
         boolean isCertificateFailure = CertificateFailures.isCertificateFailure(failure);
         boolean isFromProxy = failure.getStatus() != 0 && !failure.getProblem().has("outcome");
-        // A connection has proved the URL and the trust store right, so such failures are faults that get repaired.
+        // An earlier connection has validated the URL and the trust store, so these failures are temporary.
         boolean retryable = certificateFailures.recordFailure(failure)
                 || failure.isRetryable()
                 || (hasConnected && (isCertificateFailure || isFromProxy));

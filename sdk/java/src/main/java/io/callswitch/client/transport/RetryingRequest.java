@@ -144,7 +144,8 @@ final class RetryingRequest {
                 endpoint.recordSlowResponse();
             }
             finish();
-            // A request with several open attempts has wasted work, which must not pay for more.
+            // A request with several open attempts adds no token to the retry budget, since it has already increased
+            // the load.
             if (attempts.size() == 1) {
                 context.budget().recordSuccess();
             }

@@ -118,7 +118,7 @@ public final class SimulatedConsumer {
         }
     }
 
-    /** An unconfirmed seek could move the cursor at any later time, so the consumer gives that subscription up. */
+    /** An unconfirmed seek could move the cursor at any later time, so the consumer abandons that subscription. */
     private void replaceSubscription() {
         if (subscription != null) {
             subscription.deleteSubscription();

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Injects one run's faults. Each run draws only a few fault types, so that those meet each other often and the cluster
+ * Injects one run's faults. Each run draws only a few fault types, so that those overlap often and the cluster
  * is not simply down all the time.
  */
 public final class FaultInjector {
