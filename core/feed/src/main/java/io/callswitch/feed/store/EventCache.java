@@ -2,16 +2,17 @@ package io.callswitch.feed.store;
 
 import io.callswitch.feed.EventBatch;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 
-/** The latest applied batches. They never overlap, but an installed snapshot leaves a gap between two of them. */
+/** The latest applied batches, in offset order. They never overlap, but an installed snapshot leaves a gap between two of them. */
 final class EventCache {
-    private final TreeMap<Long, EventBatch> batchesByLastOffset = new TreeMap<>();
+    private final List<EventBatch> cachedBatches = new ArrayList<>();
     private long byteCount;
 
     void addBatch(EventBatch batch) {
-        batchesByLastOffset.put(batch.getLastOffset(), batch);
+        cachedBatches.add(batch);
         byteCount += batch.countBytes();
     }
 
@@ -21,28 +22,30 @@ final class EventCache {
 
     /** Removes the oldest batches that end at or before {@code writtenOffset}, until {@code maxBytes} remain. */
     void evictBatches(long writtenOffset, long maxBytes) {
-        while (byteCount > maxBytes && batchesByLastOffset.firstKey() <= writtenOffset) {
-            byteCount -= batchesByLastOffset.pollFirstEntry().getValue().countBytes();
+        int evictedCount = 0;
+        while (byteCount > maxBytes && cachedBatches.get(evictedCount).getLastOffset() <= writtenOffset) {
+            byteCount -= cachedBatches.get(evictedCount++).countBytes();
         }
+        cachedBatches.subList(0, evictedCount).clear();
     }
 
     void removeAfter(long offset) {
-        while (!batchesByLastOffset.isEmpty() && batchesByLastOffset.lastKey() > offset) {
-            byteCount -= batchesByLastOffset.pollLastEntry().getValue().countBytes();
+        while (!cachedBatches.isEmpty() && cachedBatches.getLast().getLastOffset() > offset) {
+            byteCount -= cachedBatches.removeLast().countBytes();
         }
     }
 
     /** Returns the offset before the first cached event above {@code offset}, or else {@code endOffset}. */
     long findGapEnd(long offset, long endOffset) {
-        var next = batchesByLastOffset.higherEntry(offset);
-        return next == null ? endOffset : next.getValue().getFirstOffset() - 1;
+        List<EventBatch> later = findBatchesAfter(offset);
+        return later.isEmpty() ? endOffset : later.getFirst().getFirstOffset() - 1;
     }
 
     /** Returns the batches that continue from {@code offset} with no gap. The first may begin earlier. */
     List<EventBatch> getBatchesAfter(long offset) {
         List<EventBatch> batches = new ArrayList<>();
         long lastOffset = offset;
-        for (EventBatch cached : batchesByLastOffset.tailMap(offset, false).values()) {
+        for (EventBatch cached : findBatchesAfter(offset)) {
             if (cached.getFirstOffset() > lastOffset + 1) {
                 break;
             }
@@ -57,7 +60,7 @@ final class EventCache {
         List<EventBatch> parts = new ArrayList<>();
         long lastOffset = afterOffset;
         long remainingBytes = Math.max(1, maxBytes);
-        for (EventBatch cached : batchesByLastOffset.tailMap(afterOffset, false).values()) {
+        for (EventBatch cached : findBatchesAfter(afterOffset)) {
             if (cached.getFirstOffset() > lastOffset + 1 || remainingBytes <= 0) {
                 break;
             }
@@ -67,5 +70,14 @@ final class EventCache {
             remainingBytes -= part.countBytes();
         }
         return EventBatch.concatenateBatches(afterOffset + 1, parts);
+    }
+
+    /** Returns a view of the batches that end above {@code offset}. */
+    private List<EventBatch> findBatchesAfter(long offset) {
+        int index = Collections.binarySearch(
+                cachedBatches,
+                new EventBatch(offset + 1, List.of()),
+                Comparator.comparingLong(EventBatch::getLastOffset));
+        return cachedBatches.subList(index >= 0 ? index + 1 : -index - 1, cachedBatches.size());
     }
 }
