@@ -14,6 +14,7 @@ public final class Append extends MessageView {
     private static final int REWIND_COUNT_OFFSET = HEADER_BYTES + 32;
     private static final int COMMIT_ONLY_FLAG = 1;
     private static final int RELAYED_FLAG = 2;
+    private static final int CONDITIONAL_COMMIT_FLAG = 4;
 
     private final EntryRecord entry = new EntryRecord();
 
@@ -73,6 +74,16 @@ public final class Append extends MessageView {
 
     public Append markCommitOnly() {
         addFlag(COMMIT_ONLY_FLAG);
+        return this;
+    }
+
+    /** Returns whether the entries through the commit index are committed only once the receiver has synced them. */
+    public boolean isCommitConditional() {
+        return hasFlag(CONDITIONAL_COMMIT_FLAG);
+    }
+
+    public Append markCommitConditional() {
+        addFlag(CONDITIONAL_COMMIT_FLAG);
         return this;
     }
 

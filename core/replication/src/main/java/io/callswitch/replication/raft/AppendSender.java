@@ -36,6 +36,11 @@ public final class AppendSender {
         /** Returns the last index that the member may receive. */
         long getSendLimit();
 
+        /** Returns the last index whose commit lacks only the member's own sync, or 0. */
+        default long getConditionalCommitIndex() {
+            return 0;
+        }
+
         default void onAppendAdded(Append append) {}
     }
 
@@ -101,9 +106,23 @@ public final class AppendSender {
     public void flush() {
         sendPendingEntries();
         flushProbe();
-        if (group.needsImmediateCommits() && progress.hasUnsentCommitIndex(log.getCommitIndex())) {
+        if (group.needsImmediateCommits()) {
+            announceCommits();
+        }
+    }
+
+    private void announceCommits() {
+        long commitIndex = log.getCommitIndex();
+        if (progress.hasUnsentCommitIndex(commitIndex) && !progress.willCommitUnaided(commitIndex)) {
             addAppend(node.outbox.getWriter(peer)).markCommitOnly();
-            progress.onSent(0, 0, log.getCommitIndex());
+            progress.onSent(0, 0, commitIndex);
+        }
+        long conditionalIndex = Math.min(source.getConditionalCommitIndex(), progress.getSentIndex());
+        if (conditionalIndex > commitIndex && progress.raiseConditionalCommitIndex(conditionalIndex)) {
+            addAppend(node.outbox.getWriter(peer))
+                    .setCommitIndex(conditionalIndex)
+                    .markCommitOnly()
+                    .markCommitConditional();
         }
     }
 

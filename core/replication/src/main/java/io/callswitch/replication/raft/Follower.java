@@ -43,6 +43,9 @@ final class Follower implements Role {
     /** The index to apply before the replica counts as caught up. */
     private long catchUpIndex = Long.MAX_VALUE;
 
+    /** The last index that the leader has synced while the two were a majority. See {@link Leader}. */
+    private long conditionalCommitIndex;
+
     private long readSequence;
     private @Nullable RefusedPreVote refusedPreVote;
 
@@ -100,6 +103,7 @@ final class Follower implements Role {
     public void handleSync(CompletedSync sync) {
         if (sync instanceof AppendSynced(Follower follower, Peer source, long index) && follower.equals(this)) {
             syncedIndex = index;
+            commitSyncedEntries();
             sendAcknowledgment(source);
         }
     }
@@ -184,13 +188,24 @@ final class Follower implements Role {
 
     private void acceptAppend(Peer source, Append append) {
         long lastIndex = appendEntries(append);
-        log.commitThrough(Math.min(append.getCommitIndex(), lastIndex));
+        if (append.isCommitConditional()) {
+            conditionalCommitIndex = Math.max(conditionalCommitIndex, append.getCommitIndex());
+            commitSyncedEntries();
+        } else {
+            log.commitThrough(Math.min(append.getCommitIndex(), lastIndex));
+        }
         if (log.getCommitIndex() - log.getAppliedIndex() >= getApplyThreshold(lastIndex)) {
             group.requestFlush();
         }
         group.requestTicks();
         if (!append.isCommitOnly()) {
             acknowledgeIndex(source, lastIndex);
+        }
+    }
+
+    private void commitSyncedEntries() {
+        if (log.commitThrough(Math.min(conditionalCommitIndex, syncedIndex))) {
+            group.requestFlush();
         }
     }
 

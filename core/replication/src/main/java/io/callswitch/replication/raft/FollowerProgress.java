@@ -18,6 +18,7 @@ public final class FollowerProgress {
 
     private long windowStartIndex;
     private long sentCommitIndex;
+    private long sentConditionalCommitIndex;
     private long confirmedCommitIndex;
     private long readSequence;
     private long confirmedReadSequence;
@@ -66,6 +67,18 @@ public final class FollowerProgress {
     /** Returns whether a sent entry is committed, and the receiver has not been told. */
     boolean hasUnsentCommitIndex(long commitIndex) {
         return sentCommitIndex < Math.min(commitIndex, sentIndex);
+    }
+
+    /** Returns whether a conditional commit index covers {@code commitIndex}, and the receiver's syncs are at most one entry behind. */
+    boolean willCommitUnaided(long commitIndex) {
+        return commitIndex <= sentConditionalCommitIndex && matchIndex >= commitIndex - 1;
+    }
+
+    /** Returns whether {@code index} is higher than any conditional commit index that was sent. */
+    boolean raiseConditionalCommitIndex(long index) {
+        boolean raised = index > sentConditionalCommitIndex;
+        sentConditionalCommitIndex = Math.max(sentConditionalCommitIndex, index);
+        return raised;
     }
 
     /** Returns whether the receiver has caught up, and has confirmed both indexes and the latest read sequence. */
@@ -120,6 +133,7 @@ public final class FollowerProgress {
 
     private void rewindTo(long index) {
         rewindCount++;
+        sentConditionalCommitIndex = 0;
         sentIndex = index;
         windowBytes = 0;
         windowStartIndex = index;

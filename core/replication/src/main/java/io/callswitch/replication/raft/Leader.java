@@ -17,6 +17,11 @@ import java.util.function.Consumer;
  * The leader counts itself only through {@code syncedIndex}, so it may send an entry before its own sync. An entry of an earlier term
  * is never committed by counting its copies: a candidate whose last entry has a term in between could still win and overwrite it.
  * Once an entry of this term is on a majority, that majority refuses such a candidate, and all earlier entries are committed with it.
+ *
+ * <p><b>Conditional commits.</b> Where the leader and one voter are a majority, that voter can evaluate the same rule a round trip
+ * earlier: the leader tells it {@code syncedIndex}, and it commits the entries that it has synced too. The leader does so only once
+ * {@code firstIndex} and its configuration are committed. A later configuration follows those entries in the log, so it cannot commit
+ * without them.
  */
 final class Leader implements Role {
     private final Replica replica;
@@ -126,6 +131,12 @@ final class Leader implements Role {
                         Math.max(replicator.isRelayed() ? relayedCommitIndex : recentCommitIndex, firstIndex));
     }
 
+    /** Returns the last index that is committed as soon as any one other voter has synced it, or 0. */
+    long getConditionalCommitIndex() {
+        boolean pairIsMajority = replicators.getVoters().size() <= 2 && log.getMembersIndex() <= log.getCommitIndex();
+        return pairIsMajority && established ? syncedIndex : 0;
+    }
+
     long getReleasedIndex() {
         return releasedIndex;
     }
@@ -169,6 +180,9 @@ final class Leader implements Role {
             syncedIndex = index;
             if (index > log.getCommitIndex()) {
                 advanceCommitIndex();
+                if (group.needsImmediateCommits()) {
+                    group.requestFlush();
+                }
             }
         }
     }

@@ -162,6 +162,11 @@ public final class Replicator implements AppendSender.Source {
         return voter ? leader.getReleasedIndex() : group.getLog().getCommitIndex();
     }
 
+    @Override
+    public long getConditionalCommitIndex() {
+        return voter ? leader.getConditionalCommitIndex() : 0;
+    }
+
     private void stopSnapshot() {
         if (snapshotSender != null) {
             snapshotSender.stop();
