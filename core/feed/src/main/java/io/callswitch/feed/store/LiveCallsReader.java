@@ -37,6 +37,9 @@ final class LiveCallsReader {
     /** Up to 10,000 events/s, following the feed costs a few percent of a core. See journal/event-store.md. */
     private static final long MAX_UNQUERIED_EVENTS_PER_TICK = 20_000;
 
+    /** An overload also lowers the rate, and must not start a replay. */
+    private static final int TICKS_AFTER_PEAK = 10;
+
     /** A replay that nothing waits for uses at most a third of a core, so that it does not delay delivery. */
     private static final int PAUSE_TO_STEP_RATIO = 2;
 
@@ -67,6 +70,7 @@ final class LiveCallsReader {
     private boolean checkpointRanLast;
     private long checkpointCount;
     private long previousTickOffset;
+    private int remainingPeakTickCount;
 
     LiveCallsReader(Environment environment, EventStore store, boolean servesSnapshots) {
         this.store = store;
@@ -117,12 +121,15 @@ final class LiveCallsReader {
     }
 
     private void followFeedIfRateLow() {
-        boolean rateLow = store.getWrittenOffset() - previousTickOffset <= MAX_UNQUERIED_EVENTS_PER_TICK;
+        boolean rateHigh = store.getWrittenOffset() - previousTickOffset > MAX_UNQUERIED_EVENTS_PER_TICK;
+        // The first tick counts all stored events.
+        remainingPeakTickCount =
+                rateHigh && previousTickOffset > 0 ? TICKS_AFTER_PEAK : Math.max(0, remainingPeakTickCount - 1);
         previousTickOffset = store.getWrittenOffset();
         if (running || queried) {
             return;
         }
-        if (servesSnapshots && rateLow) {
+        if (servesSnapshots && !rateHigh && remainingPeakTickCount == 0) {
             followFeed();
         } else if (!servesSnapshots && position != null) {
             position = null;
