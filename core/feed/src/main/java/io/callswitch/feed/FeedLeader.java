@@ -81,7 +81,7 @@ final class FeedLeader {
             }
         }
         if (hasAcceptedEntry) {
-            proposer.finishPublication(senderId);
+            proposer.finishPublication(senderId, message.getRoundIntervalMicros());
         }
         if (message.getReconciliationNeeded()) {
             reconciliation.requestStart();

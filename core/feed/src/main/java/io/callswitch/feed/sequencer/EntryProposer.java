@@ -81,8 +81,8 @@ public final class EntryProposer {
         openEntry.addShardEntry(entry);
     }
 
-    public void finishPublication(String senderId) {
-        gatherer.onPublication(senderId);
+    public void finishPublication(String senderId, long senderRoundMicros) {
+        gatherer.onPublication(senderId, senderRoundMicros);
         proposal.requestRun();
     }
 

@@ -15,10 +15,13 @@ final class RoundGatherer {
 
     private final Scheduler scheduler;
     private final Runnable timeoutHandler;
-    private final long roundMicros;
+    private final long minRoundMicros;
 
     /** The nodes that have published within {@link #getMaxSilenceMicros}. No result depends on their order. */
     private final Map<String, Publisher> publishersByNodeId = new HashMap<>();
+
+    /** The longest interval among the nodes, since one with distant peers has longer rounds. */
+    private long roundMicros;
 
     private long lastEntryMicros;
     private boolean hasEvents;
@@ -32,9 +35,10 @@ final class RoundGatherer {
     private long timerDeadlineMicros;
 
     /** {@code timeoutHandler} runs when {@link #isEntryDue} must be asked again although no input has arrived. */
-    RoundGatherer(Scheduler scheduler, long roundMicros, Runnable timeoutHandler) {
+    RoundGatherer(Scheduler scheduler, long minRoundMicros, Runnable timeoutHandler) {
         this.scheduler = scheduler;
-        this.roundMicros = roundMicros;
+        this.minRoundMicros = minRoundMicros;
+        this.roundMicros = minRoundMicros;
         this.timeoutHandler = () -> {
             timer = null;
             timeoutHandler.run();
@@ -43,9 +47,11 @@ final class RoundGatherer {
     }
 
     /** Records that the next entry has events from {@code nodeId}. */
-    void onPublication(String nodeId) {
+    void onPublication(String nodeId, long nodeRoundMicros) {
         long nowMicros = scheduler.getMonotonicMicros();
         Publisher publisher = publishersByNodeId.computeIfAbsent(nodeId, _ -> new Publisher());
+        publisher.roundMicros = nodeRoundMicros;
+        roundMicros = Math.max(roundMicros, nodeRoundMicros);
         boolean consecutive = nowMicros - publisher.lastArrivalMicros < getMaxSilenceMicros();
         publisher.consecutiveCount = consecutive ? publisher.consecutiveCount + 1 : 1;
         publisher.lastArrivalMicros = nowMicros;
@@ -83,14 +89,18 @@ final class RoundGatherer {
         cancelTimer();
         lastEntryMicros = scheduler.getMonotonicMicros();
         latePublisherCount = 0;
+        long longestRoundMicros = minRoundMicros;
         for (var publishers = publishersByNodeId.values().iterator(); publishers.hasNext(); ) {
             Publisher publisher = publishers.next();
             publisher.late = isAwaited(publisher, lastEntryMicros);
             latePublisherCount += publisher.late ? 1 : 0;
             if (lastEntryMicros - publisher.lastArrivalMicros >= getMaxSilenceMicros()) {
                 publishers.remove();
+            } else {
+                longestRoundMicros = Math.max(longestRoundMicros, publisher.roundMicros);
             }
         }
+        roundMicros = longestRoundMicros;
         hasEvents = false;
         lateRoundComplete = false;
     }
@@ -112,7 +122,7 @@ final class RoundGatherer {
                 && (!hasEvents || publisher.lastArrivalMicros < firstEventMicros - roundMicros / 2);
     }
 
-    /** Allows for a node with distant peers, whose rounds are twice as long. */
+    /** Allows for one round with no event. */
     private long getMaxSilenceMicros() {
         return roundMicros * 5 / 2;
     }
@@ -125,6 +135,7 @@ final class RoundGatherer {
     }
 
     private static final class Publisher {
+        long roundMicros;
         long lastArrivalMicros;
         long consecutiveCount;
         boolean late;

@@ -17,6 +17,7 @@ class RoundGathererTest {
     private final ManualTimers timers = new ManualTimers();
     private final RoundGatherer gatherer = new RoundGatherer(timers, ROUND, this::closeEntryIfDue);
     private final List<Long> entryTimes = new ArrayList<>();
+    private long nodeRound = ROUND;
 
     @Test
     void neverDelaysAQuietFeed() {
@@ -74,6 +75,18 @@ class RoundGathererTest {
         assertThat(entryTimes).containsExactly(0L, ROUND * 5 / 2);
     }
 
+    @Test
+    void followsTheLongerRoundsOfNodesWithDistantPeers() {
+        nodeRound = 3 * ROUND;
+
+        for (long time = 0; time <= 10 * nodeRound; time += nodeRound) {
+            publish("a", time);
+            publish("b", time + 2500);
+        }
+
+        assertThat(entryTimes).endsWith(9 * nodeRound + 2500, 10 * nodeRound + 2500);
+    }
+
     private void runBusyRounds() {
         for (long time = -10 * ROUND; time < 0; time += ROUND) {
             publish("a", time);
@@ -85,7 +98,7 @@ class RoundGathererTest {
 
     private void publish(String nodeId, long time) {
         timers.advanceTo(time);
-        gatherer.onPublication(nodeId);
+        gatherer.onPublication(nodeId, nodeRound);
         closeEntryIfDue();
     }
 

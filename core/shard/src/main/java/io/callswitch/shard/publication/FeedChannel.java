@@ -11,6 +11,7 @@ import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
+import io.callswitch.runtime.Scheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ public final class FeedChannel {
     private static final int FULL_MESSAGE_BYTES = 256 << 10;
 
     private final Network network;
+    private final Scheduler scheduler;
     private final Replication replication;
     private final PublicationBuilder publication = new PublicationBuilder();
     private final CycleEndTask flushTask;
@@ -33,8 +35,9 @@ public final class FeedChannel {
             Consumer<ShardProgress> progressHandler,
             Consumer<ReconciliationRequest> reconciliationHandler) {
         this.network = environment.network();
+        this.scheduler = environment.scheduler();
         this.replication = replication;
-        this.flushTask = new CycleEndTask(environment.scheduler(), this::flushPublication);
+        this.flushTask = new CycleEndTask(scheduler, this::flushPublication);
         network.registerReceiver(PROGRESS_CHANNEL, (_, message) -> {
             message.getProgressList().forEach(progressHandler);
             if (message.hasReconciliation()) {
@@ -71,7 +74,9 @@ public final class FeedChannel {
 
     private void flushPublication() {
         if (!publication.isEmpty()) {
-            sendMessage(PublicationMessage.newBuilder().setPublication(publication.takePublication()));
+            sendMessage(PublicationMessage.newBuilder()
+                    .setPublication(publication.takePublication())
+                    .setRoundIntervalMicros((int) scheduler.getRoundIntervalMicros()));
         }
     }
 
