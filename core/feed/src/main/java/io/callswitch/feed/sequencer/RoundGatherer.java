@@ -71,7 +71,7 @@ final class RoundGatherer {
         // The second term bounds the rate of entries where rounds are not aligned. It is under a round, so that the
         // phase recovers.
         long deadlineMicros = hasEvents
-                ? Math.max(firstEventMicros + roundMicros / 4, lastEntryMicros + roundMicros * 3 / 4)
+                ? Math.max(firstEventMicros + roundMicros / 2, lastEntryMicros + roundMicros * 3 / 4)
                 : lastEntryMicros + getMaxSilenceMicros();
         if (lateRoundComplete || nowMicros >= deadlineMicros || !isAnyPublisherAwaited(nowMicros)) {
             return true;

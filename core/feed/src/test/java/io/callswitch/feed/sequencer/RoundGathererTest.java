@@ -41,14 +41,14 @@ class RoundGathererTest {
     }
 
     @Test
-    void waitsAQuarterOfARoundForALateNodeAndThenDoesNotDelayIt() {
+    void waitsHalfARoundForALateNodeAndThenDoesNotDelayIt() {
         runBusyRounds();
 
         publish("a", 0);
         publish("b", 100);
         publish("c", 2500);
 
-        assertThat(entryTimes).containsExactly(ROUND / 4, 2500L);
+        assertThat(entryTimes).containsExactly(ROUND / 2, 2500L);
     }
 
     @Test
@@ -60,7 +60,7 @@ class RoundGathererTest {
             publish("b", time + 100);
         }
 
-        assertThat(entryTimes).containsExactly(ROUND / 4, ROUND + ROUND / 4, 2 * ROUND + 100, 3 * ROUND + 100);
+        assertThat(entryTimes).containsExactly(ROUND / 2, ROUND + ROUND / 2, 2 * ROUND + 100, 3 * ROUND + 100);
     }
 
     @Test
