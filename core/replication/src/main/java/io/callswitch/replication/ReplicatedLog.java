@@ -18,7 +18,7 @@ public interface ReplicatedLog {
     boolean canPropose();
 
     /**
-     * Appends a payload and returns its index. {@link #canPropose} must be true. The payload is committed if that index
+     * Appends a copy of a payload and returns its index. {@link #canPropose} must be true. The payload is committed if that index
      * is applied before {@link StateMachine#onLeadershipLost}.
      */
     long propose(ByteString payload);

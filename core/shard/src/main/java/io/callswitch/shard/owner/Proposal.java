@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class Proposal {
     final long logIndex;
     final long timeMicros;
-    final byte[] payload;
     final Control control;
 
     /** The state of each changed call, in the order of the entry's changes. */
@@ -27,14 +26,12 @@ final class Proposal {
     Proposal(
             long logIndex,
             long timeMicros,
-            byte[] payload,
             Control control,
             WireCall[] calls,
             List<LegDirective> directives,
             @Nullable NewOutcome outcome) {
         this.logIndex = logIndex;
         this.timeMicros = timeMicros;
-        this.payload = payload;
         this.control = control;
         this.calls = calls;
         this.directives = directives;

@@ -1,6 +1,6 @@
 package io.callswitch.shard.owner;
 
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
@@ -255,11 +255,10 @@ final class Proposer implements CallContext {
             cleanup = null;
         }
         Control fullControl = clock.addPendingChanges(control);
-        byte[] payload = encoder.finishEntry(fullControl, transition);
+        ByteString payload = encoder.finishEntry(fullControl, transition);
         WireCall[] calls = proposedCalls.addChanges(transition.changes());
-        long logIndex = log.propose(UnsafeByteOperations.unsafeWrap(payload));
-        proposals.add(
-                new Proposal(logIndex, getNowMicros(), payload, fullControl, calls, transition.directives(), outcome));
+        long logIndex = log.propose(payload);
+        proposals.add(new Proposal(logIndex, getNowMicros(), fullControl, calls, transition.directives(), outcome));
         node.incrementCounter(Name.ENTRIES);
     }
 
@@ -303,8 +302,8 @@ final class Proposer implements CallContext {
     }
 
     /** Removes the changes of {@code proposal} from the proposed state, and returns its entry. */
-    WireEntry commitProposal(Proposal proposal) {
-        WireEntry entry = WireEntry.wrapProposal(proposal.payload, proposal.control);
+    WireEntry commitProposal(Proposal proposal, ByteString payload) {
+        WireEntry entry = WireEntry.wrapProposal(payload, proposal.control);
         node.counters().recordCommitLatency(node.getWallMicros() - proposal.timeMicros, entry.getEventCount());
         if (entry.hasControl()) {
             clock.onControlApplied(entry.getControl());

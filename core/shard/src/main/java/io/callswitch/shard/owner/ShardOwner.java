@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
@@ -185,10 +186,10 @@ public final class ShardOwner {
         tasks.requestRun();
     }
 
-    void applyEntry(long logIndex) {
+    void applyEntry(long logIndex, ByteString payload) {
         long index = Generation.ofTerm(getEpoch()).toPublicationIndex(logIndex);
         Proposal proposal = proposer.removeProposal(logIndex);
-        WireEntry entry = proposer.commitProposal(proposal);
+        WireEntry entry = proposer.commitProposal(proposal, payload);
         long previousEventIndex = state.getBacklog().getLastEventIndex();
         state.applyEntry(index, entry);
         if (entry.getEventCount() > 0) {

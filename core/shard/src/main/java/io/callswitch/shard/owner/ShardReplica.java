@@ -58,7 +58,7 @@ public final class ShardReplica implements StateMachine {
     public void applyEntry(long index, long term, ByteString payload) {
         boolean recovering = state.getGenerations().isRecovering(term);
         if (owner != null) {
-            owner.applyEntry(index);
+            owner.applyEntry(index, payload);
         } else {
             deferredEntries.addEntry(Generation.ofTerm(term).toPublicationIndex(index), payload);
         }

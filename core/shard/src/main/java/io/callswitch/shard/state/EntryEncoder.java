@@ -1,5 +1,6 @@
 package io.callswitch.shard.state;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.LegDirective;
 import io.callswitch.calls.Transition;
@@ -67,7 +68,8 @@ public final class EntryEncoder {
         output.writeMessage(ShardEntry.CLEANUP_FIELD_NUMBER, cleanup);
     }
 
-    public byte[] finishEntry(Control control, Transition transition) {
+    /** The result is valid until the next entry begins. */
+    public ByteString finishEntry(Control control, Transition transition) {
         if (control.getSerializedSize() > 0) {
             output.writeMessage(ShardEntry.CONTROL_FIELD_NUMBER, control);
         }
@@ -75,6 +77,6 @@ public final class EntryEncoder {
             output.writeVarint(ShardEntry.EVENT_COUNT_FIELD_NUMBER, transition.eventCount());
             output.writeContent(ShardEntry.EVENT_BLOCK_FIELD_NUMBER, transition.eventBlock());
         }
-        return output.toByteArray();
+        return output.toByteString();
     }
 }

@@ -54,8 +54,8 @@ public final class WireEntry {
     }
 
     /** Reads an entry that this node encoded with {@code control}. */
-    public static WireEntry wrapProposal(byte[] payload, Control control) {
-        return new WireEntry(new WireReader(payload, 0, payload.length), control, /* hasEvents= */ true);
+    public static WireEntry wrapProposal(ByteString payload, Control control) {
+        return new WireEntry(WireReader.wrapContent(payload), control, /* hasEvents= */ true);
     }
 
     /** Appends the part of {@code payload} that a replica applies, after its length. */

@@ -129,7 +129,8 @@ class EntryFuzzTest implements CallContext {
                     4));
             encoder.addChanges(transition.changes(), /* adopted= */ false);
             encoder.addReleases(transition.directives(), getNowMicros());
-            entries.add(encoder.finishEntry(Control.getDefaultInstance(), transition));
+            entries.add(encoder.finishEntry(Control.getDefaultInstance(), transition)
+                    .toByteArray());
         }
         return entries;
     }
