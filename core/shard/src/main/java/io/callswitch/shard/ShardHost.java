@@ -69,7 +69,7 @@ public final class ShardHost implements StateMachine.Factory {
                         progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress)),
                         request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))),
                 new NodeBudget(environment, cluster, settings.limits(), diskBudget));
-        requests.setLocalShards(new RequestDispatcher());
+        requests.setLocalShards(new AttemptDispatcher());
         cluster.addChangeListener(this::updateServing);
         replication.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));
         scheduler.scheduleRepeating(settings.tickMicros(), this::checkTimeouts);
@@ -127,7 +127,7 @@ public final class ShardHost implements StateMachine.Factory {
 
     private double sumReplicas(ToLongFunction<ShardState> getValue) {
         return (double) replicas.values().stream()
-                .map(ShardReplica::peekState)
+                .map(ShardReplica::getState)
                 .mapToLong(getValue)
                 .sum();
     }
@@ -187,7 +187,7 @@ public final class ShardHost implements StateMachine.Factory {
         }
     }
 
-    private final class RequestDispatcher implements LocalShards {
+    private final class AttemptDispatcher implements LocalShards {
         @Override
         public void handleAttempt(Attempt attempt) {
             dispatchAttempt(attempt);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the feed's next entry is complete, so that the aligned rounds of all busy switch nodes share one entry. It only waits
- * for a node that has published in each of its last rounds, so a quiet feed never waits. See {@code journal/feed-rounds.md}.
+ * for a node that has published in each of its last rounds, so a lightly loaded feed never waits. See {@code journal/feed-rounds.md}.
  */
 final class RoundGatherer {
     /** A node with this many publications in consecutive rounds is busy. */
@@ -17,7 +17,7 @@ final class RoundGatherer {
     private final Runnable timeoutHandler;
     private final long minRoundMicros;
 
-    /** The nodes that have published within {@link #getMaxSilenceMicros}. No result depends on their order. */
+    /** The nodes that have published within {@link #getMaxIdleMicros}. No result depends on their order. */
     private final Map<String, Publisher> publishersByNodeId = new HashMap<>();
 
     /** The longest interval among the nodes, since one with distant peers has longer rounds. */
@@ -52,7 +52,7 @@ final class RoundGatherer {
         Publisher publisher = publishersByNodeId.computeIfAbsent(nodeId, _ -> new Publisher());
         publisher.roundMicros = nodeRoundMicros;
         roundMicros = Math.max(roundMicros, nodeRoundMicros);
-        boolean consecutive = nowMicros - publisher.lastArrivalMicros < getMaxSilenceMicros();
+        boolean consecutive = nowMicros - publisher.lastArrivalMicros < getMaxIdleMicros();
         publisher.consecutiveCount = consecutive ? publisher.consecutiveCount + 1 : 1;
         publisher.lastArrivalMicros = nowMicros;
         if (publisher.late) {
@@ -72,7 +72,7 @@ final class RoundGatherer {
         // phase recovers.
         long deadlineMicros = hasEvents
                 ? Math.max(firstEventMicros + roundMicros / 2, lastEntryMicros + roundMicros * 3 / 4)
-                : lastEntryMicros + getMaxSilenceMicros();
+                : lastEntryMicros + getMaxIdleMicros();
         if (lateRoundComplete || nowMicros >= deadlineMicros || !isAnyPublisherAwaited(nowMicros)) {
             return true;
         }
@@ -94,7 +94,7 @@ final class RoundGatherer {
             Publisher publisher = publishers.next();
             publisher.late = isAwaited(publisher, lastEntryMicros);
             latePublisherCount += publisher.late ? 1 : 0;
-            if (lastEntryMicros - publisher.lastArrivalMicros >= getMaxSilenceMicros()) {
+            if (lastEntryMicros - publisher.lastArrivalMicros >= getMaxIdleMicros()) {
                 publishers.remove();
             } else {
                 longestRoundMicros = Math.max(longestRoundMicros, publisher.roundMicros);
@@ -116,14 +116,14 @@ final class RoundGatherer {
 
     /** Events wait for the busy nodes that are missing from their round. Other input waits for the next round. */
     private boolean isAwaited(Publisher publisher, long nowMicros) {
-        long silenceMicros = nowMicros - publisher.lastArrivalMicros;
+        long idleMicros = nowMicros - publisher.lastArrivalMicros;
         return publisher.consecutiveCount >= BUSY_PUBLICATION_COUNT
-                && silenceMicros < getMaxSilenceMicros()
+                && idleMicros < getMaxIdleMicros()
                 && (!hasEvents || publisher.lastArrivalMicros < firstEventMicros - roundMicros / 2);
     }
 
     /** Allows for one round with no event. */
-    private long getMaxSilenceMicros() {
+    private long getMaxIdleMicros() {
         return roundMicros * 5 / 2;
     }
 

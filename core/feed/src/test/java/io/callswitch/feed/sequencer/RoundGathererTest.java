@@ -20,7 +20,7 @@ class RoundGathererTest {
     private long nodeRound = ROUND;
 
     @Test
-    void neverDelaysAQuietFeed() {
+    void neverDelaysALightlyLoadedFeed() {
         for (long time = 0; time < 100 * ROUND; time += 3 * ROUND) {
             publish("a", time);
             publish("b", time + 100);
@@ -52,7 +52,7 @@ class RoundGathererTest {
     }
 
     @Test
-    void stopsWaitingForASilentNode() {
+    void stopsWaitingForAnIdleNode() {
         runBusyRounds();
 
         for (long time = 0; time < 4 * ROUND; time += ROUND) {

@@ -99,7 +99,7 @@ public final class FollowerProgress {
         sentCommitIndex = Math.min(commitIndex, sentIndex);
     }
 
-    /** Gives up the appends that were in flight on the previous connection. */
+    /** Discards the appends that were in flight on the previous connection. */
     void onReconnected() {
         lagging = true;
         rewindTo(sentIndex);

@@ -168,7 +168,7 @@ final class Leader implements Role {
         }
         switch (message.getBodyCase()) {
             case SNAPSHOT_REPLY -> replicator.handleSnapshotReply(message.getSnapshotReply());
-            case RELAY_SILENT -> router.onRelaySilent(replicator);
+            case RELAY_STALLED -> router.onRelayStalled(replicator);
             case LEADER_QUERY -> replicator.requestProbe();
             default -> {} // A late reply to a vote request or to a removal.
         }

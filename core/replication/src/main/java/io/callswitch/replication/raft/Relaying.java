@@ -48,7 +48,7 @@ public interface Relaying {
 
         void addProposedBytes(int byteCount);
 
-        void onRelaySilent(Replicator learner);
+        void onRelayStalled(Replicator learner);
 
         /** Returns whether it needs another tick. A member that keeps up has acknowledged {@code dueIndex}. */
         boolean onTick(long dueIndex);

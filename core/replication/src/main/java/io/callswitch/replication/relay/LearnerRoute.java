@@ -47,7 +47,7 @@ final class LearnerRoute {
         return relay == null ? "" : relay.getPeer().getNodeId();
     }
 
-    void onRelaySilent() {
+    void onRelayStalled() {
         relayStalled = true;
     }
 

@@ -86,8 +86,8 @@ final class RelayTree implements Relaying.Router {
     }
 
     @Override
-    public void onRelaySilent(Replicator learner) {
-        routes.stream().filter(route -> route.getLearner().equals(learner)).forEach(LearnerRoute::onRelaySilent);
+    public void onRelayStalled(Replicator learner) {
+        routes.stream().filter(route -> route.getLearner().equals(learner)).forEach(LearnerRoute::onRelayStalled);
     }
 
     @Override

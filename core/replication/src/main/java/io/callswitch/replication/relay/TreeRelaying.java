@@ -96,7 +96,7 @@ public final class TreeRelaying implements Relaying {
         if (previousRelay != null && !previousRelay.equals(relay)) {
             cancelRelay(previousRelay);
         } else if (previousRelay != null && !receivedSincePlan) {
-            group.sendMessage(leader, GroupMessage.newBuilder().setRelaySilent(true));
+            group.sendMessage(leader, GroupMessage.newBuilder().setRelayStalled(true));
         }
         receivedSincePlan = false;
         if (relay != null) {

@@ -70,7 +70,7 @@ public final class NodeBudget {
     public void updateStatus(Collection<ShardReplica> replicas, JoinChannel channel) {
         BudgetStatus.Builder computed = BudgetStatus.newBuilder();
         backlogBytes = replicas.stream()
-                .mapToLong(replica -> replica.peekState().getBacklog().getLogBytes())
+                .mapToLong(replica -> replica.getState().getBacklog().getLogBytes())
                 .sum();
         long backlogBudgetBytes = getBacklogBudgetBytes();
         computed.setBacklog(selectLevel(backlogBytes, backlogBudgetBytes / 2, backlogBudgetBytes));
@@ -84,7 +84,7 @@ public final class NodeBudget {
         if (status.getSerializedSize() > 0) {
             status = status.toBuilder().setNodeId(nodeId).build();
             replicas.forEach(replica -> channel.sendToOwner(JoinMessage.newBuilder()
-                    .setShard(replica.peekState().getShard())
+                    .setShard(replica.getState().getShard())
                     .setBudgetStatus(status)));
         }
     }
@@ -97,7 +97,7 @@ public final class NodeBudget {
             BudgetStatus.Builder computed) {
         long usedBytes = 0;
         for (ShardReplica replica : replicas) {
-            usedBytes += getUsage.apply(replica.peekState().getCalls()).getTotalBytes();
+            usedBytes += getUsage.apply(replica.getState().getCalls()).getTotalBytes();
         }
         long freeBytes = budgetBytes - usedBytes;
         if (usedBytes < CREATION_USAGE_TO_FREE_RATIO * freeBytes) {
@@ -105,7 +105,7 @@ public final class NodeBudget {
         }
         var bytesByApplication = new Int2LongOpenHashMap();
         for (ShardReplica replica : replicas) {
-            getUsage.apply(replica.peekState().getCalls())
+            getUsage.apply(replica.getState().getCalls())
                     .getBytesByApplication()
                     .int2LongEntrySet()
                     .forEach(usage -> bytesByApplication.addTo(usage.getIntKey(), usage.getLongValue()));

@@ -17,7 +17,7 @@ public final class ShardReplica implements StateMachine {
     private final ReplicatedLog log;
     private final Listener listener;
     private final DeferredEntries deferredEntries;
-    /** Lacks the deferred entries, which {@link #getState} applies. */
+    /** Lacks the deferred entries, which {@link #applyDeferredEntries} applies. */
     private ShardState state;
 
     private @Nullable ShardOwner owner;
@@ -28,23 +28,24 @@ public final class ShardReplica implements StateMachine {
         this.log = log;
         this.listener = listener;
         this.deferredEntries =
-                new DeferredEntries(node.scheduler(), node.settings().applyDelayMicros(), this::getState);
+                new DeferredEntries(node.scheduler(), node.settings().applyDelayMicros(), this::applyDeferredEntries);
         this.state = new ShardState(log.getGroupId(), node.settings().retention());
     }
 
-    public ShardState getState() {
+    /** Returns the state, which then includes every entry that {@link #applyEntry} has received. */
+    public ShardState applyDeferredEntries() {
         deferredEntries.applyEntries(state);
         return state;
     }
 
     /** Returns the state without the deferred entries, for metrics, whose scrape must not pause the node. */
-    public ShardState peekState() {
+    public ShardState getState() {
         return state;
     }
 
     /** Returns the applied state of a call or conference, which may be out of date. */
     public @Nullable CallRead readCall(String targetId) {
-        CallTable calls = getState().getCalls();
+        CallTable calls = applyDeferredEntries().getCalls();
         CallRecord call = calls.findCall(calls.resolveCallNumber(targetId));
         return call == null
                 ? null
@@ -62,7 +63,7 @@ public final class ShardReplica implements StateMachine {
         } else {
             deferredEntries.addEntry(Generation.ofTerm(term).toPublicationIndex(index), payload);
         }
-        if (recovering && !getState().getGenerations().isRecovering(term)) {
+        if (recovering && !applyDeferredEntries().getGenerations().isRecovering(term)) {
             // The log lacks the lost entries, so a recovered feed must not be rebuilt from it as if it were complete.
             log.requestSnapshot();
         }
@@ -70,7 +71,7 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public Supplier<ByteString> captureSnapshot() {
-        capturedEventIndex = getState().getBacklog().getLastEventIndex();
+        capturedEventIndex = applyDeferredEntries().getBacklog().getLastEventIndex();
         return state.captureSnapshot();
     }
 
@@ -82,7 +83,7 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public void onLeadershipAcquired(long term) {
-        owner = new ShardOwner(node, log, getState(), term);
+        owner = new ShardOwner(node, log, applyDeferredEntries(), term);
         listener.onOwnerChanged(log.getGroupId(), owner);
     }
 
@@ -109,7 +110,7 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public boolean canCompactThrough(long index) {
-        return capturedEventIndex <= getState().getBacklog().getPublishedIndex();
+        return capturedEventIndex <= applyDeferredEntries().getBacklog().getPublishedIndex();
     }
 
     @Override

@@ -27,6 +27,7 @@ final class KeyAliases {
             renameKey("settings.shard.retention.creation_micros", "cluster_settings.creation_id_lifetime", "us"),
             renameKey("settings.shard.trunk_timeout_micros", "cluster_settings.trunk_timeout", "us"),
             renameKey("settings.controller.lost_node_timeout_micros", "cluster_settings.lost_node_timeout", "us"),
+            new Alias("settings.delivery.round_bytes", "settings.delivery.fan_out_bytes", UnaryOperator.identity()),
             new Alias("settings", "internal", UnaryOperator.identity()));
 
     /** The keys of release 0.1.0 that have no successor. */

@@ -76,6 +76,7 @@ class NodeConfigTest {
             cluster: {shard_count: 7} | {}
             http: {request_timeout_ms: 2000} | http: {request_timeout: 2s}
             threads: {round_interval_micros: 5000} | threads: {round_interval: 5ms}
+            settings: {delivery: {round_bytes: 4096}} | internal: {delivery: {fan_out_bytes: 4096}}
             threads: {core_cycle_interval_micros: 50} | {}
             threads: {delivery_cycle_interval_micros: 50} | {}
             settings: {feed: {retention_micros: 86400000000}} | cluster_settings: {event_retention: 24h}
