@@ -81,11 +81,13 @@ public final class CallEngine {
     /**
      * Fires every timer whose deadline is not after the context's time, and ends legs at their deadlines. With none, the
      * transition has no event.
+     *
+     * @param hasAllDigits false for a leg whose gather must keep running, because its trunk may hold a digit
      */
-    public static Transition expireTimers(WireCall call, CallContext context) {
+    public static Transition expireTimers(WireCall call, CallContext context, Predicate<WireLeg> hasAllDigits) {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
-        expireGathers(editor);
+        expireGathers(editor, hasAllDigits);
         long ringLimitMicros = Calls.selectEarlierDeadline(context.getNowMicros(), call.getEndDeadlineMicros());
         call.getLegs().stream()
                 .mapToLong(WireLeg::getRingDeadlineMicros)
@@ -108,15 +110,15 @@ public final class CallEngine {
     }
 
     /** Fires only the due timers that release no leg. */
-    public static Transition expireGathers(WireCall call, CallContext context) {
+    public static Transition expireGathers(WireCall call, CallContext context, Predicate<WireLeg> hasAllDigits) {
         var transition = new TransitionBuilder(context);
-        expireGathers(transition.editCall(call));
+        expireGathers(transition.editCall(call), hasAllDigits);
         return transition.build();
     }
 
-    private static void expireGathers(CallEditor editor) {
+    private static void expireGathers(CallEditor editor, Predicate<WireLeg> hasAllDigits) {
         for (WireLeg leg : editor.getCall().getLegs()) {
-            if (isDue(leg.getGatherDeadlineMicros(), editor.getNowMicros())) {
+            if (isDue(leg.getGatherDeadlineMicros(), editor.getNowMicros()) && hasAllDigits.test(leg)) {
                 Digits.expireGather(editor, leg);
             }
         }
@@ -175,7 +177,7 @@ public final class CallEngine {
         return (live ? event.setCall(call) : event).build();
     }
 
-    static boolean isDue(long deadlineMicros, long nowMicros) {
+    public static boolean isDue(long deadlineMicros, long nowMicros) {
         return deadlineMicros != 0 && deadlineMicros <= nowMicros;
     }
 }

@@ -175,7 +175,7 @@ public final class CallReducer {
             case LEG_UNHELD -> {
                 changes.setState(Leg.State.ANSWERED);
                 changes.setHeldAtMicros(0);
-                changes.setHoldMicros(leg.getHoldMicros() + Math.max(0, timeMicros - leg.getHeldAtMicros()));
+                changes.addFinishedHold(Math.max(0, timeMicros - leg.getHeldAtMicros()));
             }
             case LEG_MUTED -> changes.setMuted(true);
             case LEG_UNMUTED -> changes.setMuted(false);
@@ -212,8 +212,10 @@ public final class CallReducer {
         if ((leg.hasGather() || leg.hasMasking()) && !digit.equals(gather.getTerminator())) {
             Gather.Builder updated = gather.toBuilder().setDigits(gather.getDigits() + digit);
             if (gather.getInterDigitTimeoutMs() != 0) {
-                updated.setDigitDeadlineMicros(
-                        event.getTimeMicros() + TimeUnit.MILLISECONDS.toMicros(gather.getInterDigitTimeoutMs()));
+                long timeoutMicros = TimeUnit.MILLISECONDS.toMicros(gather.getInterDigitTimeoutMs());
+                SignalTime typed = SignalTime.resolveTime(leg, event.getOccurredAtMicros(), event.getTimeMicros());
+                updated.setDigitDeadlineMicros(event.getTimeMicros() + timeoutMicros)
+                        .setTypingDeadlineMicros(typed.billedMicros() + timeoutMicros);
             }
             changes.setCountingGather(updated.build());
         }

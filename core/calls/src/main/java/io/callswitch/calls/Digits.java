@@ -85,6 +85,16 @@ public final class Digits {
         }
     }
 
+    /** Returns whether the gather of {@code leg} would have timed out before a signal, had no signal been delayed. */
+    static boolean isAfterTimeout(WireLeg leg, long occurredAtMicros, long nowMicros) {
+        Gather gather = leg.getGather();
+        long signalMicros =
+                SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros();
+        return CallEngine.isDue(
+                Calls.selectEarlierDeadline(gather.getDeadlineMicros(), gather.getTypingDeadlineMicros()),
+                Math.min(signalMicros, nowMicros));
+    }
+
     /** Finishes a gather whose deadline has passed. The caller may still be typing, so a sensitive one keeps masking. */
     static void expireGather(CallEditor editor, WireLeg leg) {
         Gather gather = leg.getGather();
@@ -93,7 +103,8 @@ public final class Digits {
                         .setMaskingContinues(gather.getSensitive())
                         .build()))
                 .setReason(
-                        leg.getGatherDeadlineMicros() == gather.getDeadlineMicros()
+                        Calls.selectEarlierDeadline(leg.getGatherDeadlineMicros(), gather.getTypingDeadlineMicros())
+                                        == gather.getDeadlineMicros()
                                 ? Reason.TIMEOUT
                                 : Reason.INTER_DIGIT_TIMEOUT));
     }

@@ -28,11 +28,11 @@ public record EndTime(long micros, boolean estimated) {
 
     /**
      * Returns whether the phone of {@code leg} may have answered before this time, which changes more than a duration. No report can
-     * reach the present, so the time of a command is exempt.
+     * reach the present, so the time of a command is exempt. A later time comes from a trunk whose clock is ahead.
      */
     boolean mayLackAnswer(WireLeg leg, CallContext context) {
         return !leg.isAnswered()
-                && micros < context.getNowMicros()
+                && micros != context.getNowMicros()
                 && estimateEnd(leg, context).micros() < micros;
     }
 

@@ -40,7 +40,10 @@ interface EventPayload {
         return output -> {
             int billStart = output.beginMessage(Event.BILL_FIELD_NUMBER);
             int legStart = output.beginMessage(Bill.LEG_FIELD_NUMBER);
-            output.copyFields(leg, Leg.STATE_FIELD_NUMBER, Leg.HOLD_MICROS_FIELD_NUMBER);
+            output.copyFields(leg, Leg.STATE_FIELD_NUMBER, Leg.HELD_AT_MICROS_FIELD_NUMBER);
+            output.writeVarint(
+                    Leg.HOLD_MICROS_FIELD_NUMBER,
+                    Holds.sumHoldsBefore(leg, ending.time().micros()));
             output.copyField(leg, Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);
             output.endContent(legStart);
             output.writeFixed64(Bill.ENDED_AT_MICROS_FIELD_NUMBER, ending.time().micros());

@@ -35,8 +35,9 @@ record LegPatch(WireLeg leg, WireEditor editor) {
         editor.setFixed64(Leg.HELD_AT_MICROS_FIELD_NUMBER, timeMicros);
     }
 
-    void setHoldMicros(long durationMicros) {
-        editor.setVarint(Leg.HOLD_MICROS_FIELD_NUMBER, durationMicros);
+    void addFinishedHold(long durationMicros) {
+        editor.setVarint(Leg.HOLD_MICROS_FIELD_NUMBER, leg.getHoldMicros() + durationMicros);
+        editor.setMessage(Leg.RECENT_HOLDS_FIELD_NUMBER, Holds.appendHold(leg, durationMicros));
     }
 
     void clearRingDeadline() {

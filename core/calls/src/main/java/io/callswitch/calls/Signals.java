@@ -32,7 +32,12 @@ final class Signals {
         }
         if (signal.getType() == Signal.Type.HANGUP
                 && isAfterDeadline(call, leg, occurredAtMicros, context.getNowMicros())) {
-            return new SignalResult.Applied(CallEngine.expireTimers(call, context));
+            return new SignalResult.Applied(
+                    CallEngine.expireTimers(call, context, other -> other.hasId(signal.getLegId())));
+        }
+        if (leg.hasGather() && Digits.isAfterTimeout(leg, occurredAtMicros, context.getNowMicros())) {
+            Digits.expireGather(editor, leg);
+            leg = Calls.requireLeg(editor.getCall(), signal.getLegId());
         }
         EventDraft event = prepareEvent(editor, leg, signal, occurredAtMicros);
         if (event == null) {

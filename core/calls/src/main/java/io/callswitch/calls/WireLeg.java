@@ -3,11 +3,12 @@ package io.callswitch.calls;
 import io.callswitch.protocol.proto.ConferenceRole;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.RecentHolds;
 import io.callswitch.protocol.wire.WireMessage;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    static final int LAST_FIELD = Leg.KEEP_ALONE_FIELD_NUMBER;
+    static final int LAST_FIELD = Leg.RECENT_HOLDS_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -112,6 +113,12 @@ public final class WireLeg extends WireMessage {
         return getLong(Leg.HOLD_MICROS_FIELD_NUMBER);
     }
 
+    RecentHolds getRecentHolds() {
+        return hasField(Leg.RECENT_HOLDS_FIELD_NUMBER)
+                ? parseField(Leg.RECENT_HOLDS_FIELD_NUMBER, RecentHolds.parser())
+                : RecentHolds.getDefaultInstance();
+    }
+
     long getClockCorrectionMicros() {
         return getLong(Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER);
     }
@@ -137,7 +144,7 @@ public final class WireLeg extends WireMessage {
     }
 
     /** Returns the earlier of the gather's two deadlines, or 0 without a gather. */
-    long getGatherDeadlineMicros() {
+    public long getGatherDeadlineMicros() {
         Gather gather = getGather();
         return Calls.selectEarlierDeadline(gather.getDeadlineMicros(), gather.getDigitDeadlineMicros());
     }

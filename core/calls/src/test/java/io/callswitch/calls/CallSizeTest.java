@@ -76,7 +76,7 @@ class CallSizeTest {
         var directives = new ArrayList<LegDirective>();
         Directives.collectAll(call, directives);
         node.advanceTime(1000);
-        Transition end = CallEngine.expireTimers(call, node);
+        Transition end = CallEngine.expireTimers(call, node, _ -> true);
         List<Event> events = InMemorySwitch.parseEvents(end);
 
         assertThat(countBytes(directives)).isLessThan(MAX_DIRECTIVE_BYTES);

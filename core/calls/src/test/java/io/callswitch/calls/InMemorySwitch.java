@@ -115,7 +115,7 @@ final class InMemorySwitch implements CallContext {
         for (var liveCall : liveCalls.copyCalls()) {
             WireCall call = getCall(liveCall.decodeState().getCallId());
             if (call.getNextDeadlineMicros() <= nowMicros) {
-                commitTransition(CallEngine.expireTimers(call, this));
+                commitTransition(CallEngine.expireTimers(call, this, _ -> true));
             }
         }
     }

@@ -61,6 +61,7 @@ final class TrunkInstance {
                 .setSignalAgeMicros(uptimeMicros - confirmedThroughUptimeMicros);
         for (TrunkLeg leg : requestedLegs) {
             report.putSignalAgeMicrosByLeg(leg.getLegId(), wallMicros - leg.getConfirmedThroughMicros(wallMicros));
+            report.putDigitAgeMicrosByLeg(leg.getLegId(), leg.getDigitAgeMicros(wallMicros));
         }
         return report.build();
     }

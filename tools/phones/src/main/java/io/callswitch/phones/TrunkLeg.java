@@ -78,8 +78,16 @@ public final class TrunkLeg {
 
     /** Returns the time of the oldest unconfirmed signal that affects the bill, at most {@code wallMicros}. */
     long getConfirmedThroughMicros(long wallMicros) {
+        return findOldestUnconfirmedMicros(BILLED_TYPES, wallMicros);
+    }
+
+    long getDigitAgeMicros(long wallMicros) {
+        return wallMicros - findOldestUnconfirmedMicros(Set.of(Signal.Type.DTMF), wallMicros);
+    }
+
+    private long findOldestUnconfirmedMicros(Set<Signal.Type> types, long wallMicros) {
         for (Signal signal : unconfirmedSignals) {
-            if (BILLED_TYPES.contains(signal.getType())) {
+            if (types.contains(signal.getType())) {
                 return Math.min(wallMicros, signal.getOccurredAtMicros());
             }
         }

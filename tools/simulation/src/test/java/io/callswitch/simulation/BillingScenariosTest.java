@@ -2,6 +2,7 @@ package io.callswitch.simulation;
 
 import static io.callswitch.simulation.cluster.SimulationSettings.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
 import io.callswitch.protocol.Trunks;
@@ -21,6 +22,8 @@ import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
@@ -111,6 +114,86 @@ class BillingScenariosTest {
 
         assertBill(first, Reason.HANGUP, 2, false);
         assertBill(second, Reason.PEER_HANGUP, 2, false);
+    }
+
+    @Test
+    void keepsDelayedAnswerIfClockOfPeerIsAhead() {
+        CommandResult caller = originateCall("100", "");
+        CommandResult agent = originateCall("no-answer", "");
+        scenario.joinCalls(caller.getCallId(), "bridge", agent.getCallId());
+        runSeconds(1);
+
+        sendSignal(agent, Signal.newBuilder().setType(Signal.Type.ANSWER));
+        MessageInterceptor interceptor = dropSignals(agent);
+        runSeconds(0.45);
+        long hangupMicros = scenario.cluster.getNodes().getFirst().getMachine().getWallMicros() + 21_000;
+        sendSignal(caller, Signal.newBuilder().setType(Signal.Type.HANGUP).setOccurredAtMicros(hangupMicros));
+        runSeconds(0.5);
+        scenario.simulation.getNetwork().removeInterceptor(interceptor);
+        runSeconds(2);
+
+        assertBill(agent, Reason.PEER_HANGUP, 0.471, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, 2000, 9000, 12, MAX_DIGITS",
+        "3, 2000, 9000, 12, TIMEOUT",
+        "3, 30000, 1000, 12, INTER_DIGIT_TIMEOUT",
+        "3, 30000, 4000, 123, MAX_DIGITS",
+        "4, 5000, 9000, 123, TIMEOUT"
+    })
+    void gathersDelayedDigitsByTimeOfTyping(
+            int maxDigits,
+            int timeoutMillis,
+            int interDigitTimeoutMillis,
+            String expectedDigits,
+            Reason expectedReason) {
+        CommandResult caller = originateCall("100", "");
+        runSeconds(1);
+        scenario.sendCommand(
+                caller.getCallId(),
+                "{'type':'gather','leg_id':'%s','max_digits':%d,'timeout_ms':%d,'inter_digit_timeout_ms':%d}"
+                        .formatted(caller.getLegId(), maxDigits, timeoutMillis, interDigitTimeoutMillis));
+        typeDigit(caller, "1");
+        runSeconds(0.8);
+
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        typeDigit(caller, "2");
+        runSeconds(2);
+        typeDigit(caller, "3");
+        runSeconds(5);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertThat(scenario.getEvents(EventType.GATHER_FINISHED))
+                .extracting(event -> event.getGather().getDigits(), Event::getReason)
+                .containsExactly(tuple(expectedDigits, expectedReason));
+    }
+
+    @Test
+    void billsNoHoldAfterDelayedHangup() {
+        CommandResult call = originateCall("talk-3000", "");
+        runSeconds(1);
+        submitLegCommand(call, "hold");
+        runSeconds(1);
+
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        for (String type : List.of("unhold", "hold", "unhold")) {
+            runSeconds(5);
+            scenario.sendLegCommand(call.getCallId(), type, call.getLegId());
+        }
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertBill(call, Reason.HANGUP, 3, false);
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP)
+                                .getFirst()
+                                .getBill()
+                                .getLeg()
+                                .getHoldMicros()
+                        / 1e6)
+                .isCloseTo(2, within(0.2));
     }
 
     @Test
@@ -242,11 +325,25 @@ class BillingScenariosTest {
         return scenario.sendCommand("", "{'type':'originate','to':'" + number + "'" + fields + "}");
     }
 
-    private void delaySignals(CommandResult leg, double seconds) {
+    private void typeDigit(CommandResult leg, String digit) {
+        sendSignal(leg, Signal.newBuilder().setType(Signal.Type.DTMF).setDigit(digit));
+    }
+
+    private void sendSignal(CommandResult leg, Signal.Builder signal) {
+        var trunk = scenario.phones.getTrunk();
+        trunk.sendSignal(Objects.requireNonNull(trunk.getLeg(leg.getLegId())), signal);
+    }
+
+    private MessageInterceptor dropSignals(CommandResult leg) {
         MessageInterceptor interceptor = envelope -> !(envelope.message() instanceof TrunkMessage message
                 && message.getSignalsList().stream()
                         .anyMatch(signal -> signal.getLegId().equals(leg.getLegId())));
         scenario.simulation.getNetwork().addInterceptor(interceptor);
+        return interceptor;
+    }
+
+    private void delaySignals(CommandResult leg, double seconds) {
+        MessageInterceptor interceptor = dropSignals(leg);
         runSeconds(seconds);
         scenario.simulation.getNetwork().removeInterceptor(interceptor);
     }

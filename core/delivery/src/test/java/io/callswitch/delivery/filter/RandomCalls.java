@@ -91,7 +91,7 @@ final class RandomCalls implements CallContext {
         }
         WireCall call = calls.remove(random.nextInt(calls.size()));
         if (call.getNextDeadlineMicros() <= nowMicros) {
-            return CallEngine.expireTimers(call, this);
+            return CallEngine.expireTimers(call, this, _ -> true);
         }
         WireLeg leg = pickOne(call.getLegs());
         return random.nextInt(5) == 0 ? applySignal(call, leg) : runCommand(call, leg, pickOne(calls));

@@ -3,6 +3,8 @@ package io.callswitch.shard.owner;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
+import io.callswitch.calls.WireLeg;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -10,6 +12,7 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Fires the deadlines in the applied state of a shard's calls. A new owner rebuilds it, so a move delays none. */
@@ -38,6 +41,7 @@ final class CallTimers {
         this.tasks = tasks;
         this.locks = locks;
         this.releaseWaits = releaseWaits;
+        releaseWaits.setReportListener(this::resumeCall);
         deadlinesByCall.defaultReturnValue(WireCall.NO_DEADLINE);
         advanceHorizon(node.getWallMicros());
     }
@@ -80,17 +84,34 @@ final class CallTimers {
         }
     }
 
-    /** A phone may have answered or hung up before the deadline, so its release waits until the trunk reports or times out. */
+    /** Fires the gather timeouts that waited for a report on the legs of the call {@code callId}. */
+    private void resumeCall(String callId) {
+        WireCall call = CallIds.isCallId(callId) ? proposer.resolveCall(callId) : null;
+        if (call != null
+                && streamDueGathers(call, node.getWallMicros()).anyMatch(proposer.getLiveness()::hasAllDigits)) {
+            updateDeadline(call.getNumber(), call.getNextDeadlineMicros());
+        }
+    }
+
+    /** A phone may have answered, typed or hung up before the deadline, so its timer waits until the trunk reports or times out. */
     private void expireTimers(WireCall call, long nowMicros) {
-        Transition transition = CallEngine.expireTimers(call, proposer);
-        if (transition.unconfirmedLegs().stream().anyMatch(proposer.getLiveness()::mayHavePhone)) {
+        LegLiveness liveness = proposer.getLiveness();
+        Transition transition = CallEngine.expireTimers(call, proposer, liveness::hasAllDigits);
+        boolean releaseUnconfirmed = transition.unconfirmedLegs().stream().anyMatch(liveness::mayHavePhone);
+        if (releaseUnconfirmed || !streamDueGathers(call, nowMicros).allMatch(liveness::hasAllDigits)) {
             releaseWaits.requestReports(call);
             updateDeadline(call.getNumber(), nowMicros + node.settings().resendMicros());
-            transition = CallEngine.expireGathers(call, proposer);
+        }
+        if (releaseUnconfirmed) {
+            transition = CallEngine.expireGathers(call, proposer, liveness::hasAllDigits);
         }
         if (proposer.proposeEvents(transition)) {
             node.incrementCounter(Name.TIMER_EXPIRIES);
         }
+    }
+
+    private static Stream<WireLeg> streamDueGathers(WireCall call, long nowMicros) {
+        return call.getLegs().stream().filter(leg -> CallEngine.isDue(leg.getGatherDeadlineMicros(), nowMicros));
     }
 
     /** Later deadlines are left to the tick, which also notices a jump of the wall clock. */

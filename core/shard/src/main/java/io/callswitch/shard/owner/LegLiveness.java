@@ -59,6 +59,8 @@ final class LegLiveness {
                         new LegKey(trunk, legId),
                         new LegReport(
                                 report.getRequest().getTimeMicros() - ageMicros,
+                                report.getRequest().getTimeMicros()
+                                        - Math.max(ageMicros, report.getDigitAgeMicrosByLegOrDefault(legId, 0)),
                                 nowMicros + LEG_REPORT_LIFETIME_MICROS)));
     }
 
@@ -70,6 +72,17 @@ final class LegLiveness {
         LegReport report = legReports.isEmpty() ? null : legReports.get(new LegKey(leg.getTrunk(), leg.getLegId()));
         return Math.max(
                 table.getConfirmedThroughMicros(leg, generation), report == null ? 0 : report.confirmedThroughMicros());
+    }
+
+    /**
+     * Returns whether the owner has every digit before the gather deadline of {@code leg}. Only a report on the leg covers digits, so that a delayed digit never turns a bill into an estimate.
+     */
+    boolean hasAllDigits(WireLeg leg) {
+        if (leg.getTrunk().equals(Trunks.MANUAL) || !mayHavePhone(leg)) {
+            return true;
+        }
+        LegReport report = legReports.get(new LegKey(leg.getTrunk(), leg.getLegId()));
+        return report != null && report.digitsConfirmedMicros() >= leg.getGatherDeadlineMicros();
     }
 
     /** Ignores the reports since the last recovery, which may have lost a hangup that the trunk counts as confirmed. */
@@ -97,5 +110,5 @@ final class LegLiveness {
 
     private record LegKey(String trunk, String legId) {}
 
-    private record LegReport(long confirmedThroughMicros, long expiresAtMicros) {}
+    private record LegReport(long confirmedThroughMicros, long digitsConfirmedMicros, long expiresAtMicros) {}
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Delays a task that would release a leg, or change its bill, while an earlier signal may still be in transit, as after an
@@ -28,6 +29,7 @@ final class ReleaseWaits {
     private final TaskQueue tasks;
     private final Map<String, Wait> waitsByCallId = new LinkedHashMap<>();
     private int waitingTaskCount;
+    private Consumer<String> reportListener = _ -> {};
 
     ReleaseWaits(NodeContext node, Proposer proposer, TaskQueue tasks) {
         this.node = node;
@@ -82,8 +84,14 @@ final class ReleaseWaits {
                 node.trunks().requestProgress(trunk, request.setShard(shard).setCallId(call.getCallId())));
     }
 
+    /** {@code listener} receives the call id of each report that {@link #requestReports} caused. */
+    void setReportListener(Consumer<String> listener) {
+        reportListener = listener;
+    }
+
     /** Runs the call's tasks again, after a report on its legs. */
     void resumeCall(String callId) {
+        reportListener.accept(callId);
         Wait wait = waitsByCallId.get(callId);
         if (wait != null) {
             resumeTasks(wait);
