@@ -250,4 +250,4 @@ tests:
           - exp_labels: {severity: warning, job: callswitch, instance: failing}
             exp_annotations:
               summary: failing keeps over 100 MiB of quarantined data.
-              description: Once every node is online, delete it as docs/operations.md describes. The node never does.
+              description: Once every node is online, delete it as docs/operators/operations.md describes. The node never does.

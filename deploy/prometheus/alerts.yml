@@ -110,7 +110,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps over 100 MiB of quarantined data."
-          description: Once every node is online, delete it as docs/operations.md describes. The node never does.
+          description: Once every node is online, delete it as docs/operators/operations.md describes. The node never does.
       - alert: CallswitchTrunkLost
         expr: sum(increase(callswitch_trunk_timeouts_total[5m])) > 0
         labels: {severity: critical}

@@ -57,7 +57,7 @@ test("a gauge measures the quarantine of a corrupt disk until the manual's comma
 
   await replicatedCluster.restartNode(id);
   assert.ok((await readGauge()) > 0);
-  runCommand(["bash", "-c", /^find .*quarantine.*/m.exec(readRepositoryFile("docs/operations.md"))![0]], {
+  runCommand(["bash", "-c", /^find .*quarantine.*/m.exec(readRepositoryFile("docs/operators/operations.md"))![0]], {
     cwd: nodeDirectory,
   });
 

@@ -12,7 +12,7 @@ import java.util.Locale;
 /**
  * The values on which all nodes must agree, each with the role that acts on it, its default, its minimum and its
  * maximum. A greater value must never discard or refuse more, because the cluster takes the greatest initial value in the nodes' files. {@code
- * docs/configuration.md} describes each setting.
+ * docs/operators/configuration.md} describes each setting.
  */
 public enum ClusterSetting {
     EVENT_RETENTION(Role.SEQUENCER, DURATION, "24h", "1s", "unlimited"),

@@ -20,7 +20,7 @@ import org.slf4j.event.Level;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The content of {@code node.yaml}, after {@link KeyAliases}. {@code docs/configuration.md} describes each key.
+ * The content of {@code node.yaml}, after {@link KeyAliases}. {@code docs/operators/configuration.md} describes each key.
  *
  * @param clusterSettings this node's seeds of the replicated settings
  * @param internal the modules' own sizes and timeouts, which tests shrink; their names are not a public interface
