@@ -1,15 +1,13 @@
 package io.callswitch.feed.segment;
 
 import io.callswitch.calls.LiveCall;
-import io.callswitch.calls.WireEvent;
 import io.callswitch.feed.Descendants;
-import io.callswitch.feed.EventBatch;
-import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.StoredCalls;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.wire.WireMessage;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
@@ -51,30 +49,18 @@ final class EncodedCalls {
         partitions.get(selectPartition(callKey)).remove(callKey);
     }
 
-    /**
-     * Applies the events of {@code batch}, except a call's events through its offset in {@code closingOffsets}. That map
-     * has every call that the batch closes, and the caller has removed those calls. Only the partitions
-     * whose bits are set in {@code partitionMask} change.
-     */
-    void applyEvents(EventBatch batch, Long2LongMap closingOffsets, int partitionMask) {
-        for (int index = 0; index < batch.getEventCount(); index++) {
-            EventHeader header = batch.readHeader(index);
-            long callKey = header.getCallKey();
-            int partition = selectPartition(callKey);
-            long offset = batch.getFirstOffset() + index;
-            if ((partitionMask & (1 << partition)) == 0 || offset <= closingOffsets.get(callKey)) {
-                continue;
-            }
-            EncodedCall call = partitions.get(partition).get(callKey);
-            // A resynchronization has sequence 0.
-            if (header.getSequence() <= 1) {
-                call = new EncodedCall(callKey, call == null ? offset : call.getCreationOrder());
-                partitions.get(partition).put(callKey, call);
-            }
-            // A call is unknown after its first event only if that event was lost on every replica.
-            if (call != null) {
-                call.applyEvent(batch.wrapEvent(index, WireEvent.LAST_FIELD));
-            }
+    /** Applies the event at {@code offset}, which does not close its call. */
+    void applyEvent(long callKey, long offset, WireMessage event) {
+        var callsByKey = partitions.get(selectPartition(callKey));
+        EncodedCall call = callsByKey.get(callKey);
+        // A resynchronization has sequence 0.
+        if (event.getLong(Event.SEQUENCE_FIELD_NUMBER) <= 1) {
+            call = new EncodedCall(callKey, call == null ? offset : call.getCreationOrder());
+            callsByKey.put(callKey, call);
+        }
+        // A call is unknown after its first event only if that event was lost on every replica.
+        if (call != null) {
+            call.applyEvent(event);
         }
     }
 
@@ -131,7 +117,7 @@ final class EncodedCalls {
                 .toList();
     }
 
-    private static int selectPartition(long callKey) {
+    static int selectPartition(long callKey) {
         return Math.floorMod(HashCommon.mix(callKey) >>> Integer.SIZE, Projection.PARTITION_COUNT);
     }
 

@@ -13,25 +13,22 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The live calls after the last {@link Replay}. Except for {@link #applyBlocks}, one thread uses it. */
+/**
+ * The live calls after the last {@link Replay}. A step of a replay has three stages: {@link #readChunk}, {@link #applyChunks} and {@link
+ * #finishStep}. Several threads may share each of the first two. Otherwise, one thread at a time uses this.
+ */
 public final class Projection {
     public static final int PARTITION_COUNT = 4;
-    static final int ALL_PARTITIONS = (1 << PARTITION_COUNT) - 1;
 
     private EncodedCalls calls = new EncodedCalls();
-    private Cursor cursor = new Cursor(0, 0, 0);
+    private long offset;
+    private int appliedBlockCount;
 
     /** Set during a replay. */
     private @Nullable Long2LongMap closingOffsets;
 
-    /** The result of {@link #applyBlocks}. */
-    public sealed interface StepResult {}
-
     /** A corrupt record, in a checkpoint or else in a segment. */
-    public record Damage(CorruptSegmentException cause, boolean inCheckpoint) implements StepResult {}
-
-    /** The last applied offset, and the next block of the replay. */
-    private record Cursor(long offset, int partIndex, long partReadBytes) implements StepResult {}
+    public record Damage(CorruptSegmentException cause, boolean inCheckpoint) {}
 
     /**
      * Starts or continues {@code replay}, for up to {@code maxBlocks} blocks of events. Its files are closed at its end or
@@ -39,52 +36,56 @@ public final class Projection {
      */
     public Optional<Damage> runReplay(Replay replay, int maxBlocks) {
         Damage damage = isReplaying() ? null : startReplay(replay);
-        return finishStep(replay, List.of(damage == null ? applyBlocks(replay, maxBlocks, ALL_PARTITIONS) : damage));
+        if (damage != null) {
+            return abortReplay(replay, damage);
+        }
+        List<ReplayChunk> chunks = List.of(readChunk(replay, 0, maxBlocks));
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            applyChunks(chunks, partition);
+        }
+        return finishStep(replay, chunks);
     }
 
-    /**
-     * Applies the next {@code maxBlocks} blocks of a started replay to the partitions whose bits are set in {@code partitionMask}.
-     * Threads may do so for different partitions at the same time. {@link #finishStep} must follow, once each partition is done.
-     */
-    public StepResult applyBlocks(Replay replay, int maxBlocks, int partitionMask) {
-        Cursor next = cursor;
-        SegmentFile file = null;
+    /** Divides the remaining blocks of a started replay into chunks of {@code maxBlocks}, and reads the one at {@code chunkIndex}. */
+    public ReplayChunk readChunk(Replay replay, int chunkIndex, int maxBlocks) {
+        int fromIndex = appliedBlockCount + chunkIndex * maxBlocks;
+        var chunk = new ReplayChunk(Math.clamp((long) replay.countBlocks() - fromIndex, 0, maxBlocks));
         try {
-            for (int count = 0; count < maxBlocks && next.partIndex() < replay.parts.size(); count++) {
-                Replay.Part part = replay.parts.get(next.partIndex());
-                if (file == null || next.partReadBytes() == 0) {
-                    file = part.file().createReader();
+            for (Replay.Part part : replay.parts) {
+                int toIndex = Math.min(
+                        fromIndex + chunk.blockCount, part.blockPositions().size());
+                SegmentFile file = part.file().createReader();
+                for (int index = Math.max(0, fromIndex); index < toIndex; index++) {
+                    EventBatch batch = file.readTransientRecord(
+                                    part.blockPositions().getLong(index))
+                            .toBatch();
+                    chunk.addEvents(
+                            batch.sliceAfter(replay.start.offset()).sliceThrough(part.lastOffset()),
+                            Objects.requireNonNull(closingOffsets));
                 }
-                SegmentFile.StoredRecord record =
-                        file.readTransientRecord(part.firstBlockPosition() + next.partReadBytes());
-                EventBatch batch = record.toBatch().sliceAfter(next.offset()).sliceThrough(part.lastOffset());
-                calls.applyEvents(batch, Objects.requireNonNull(closingOffsets), partitionMask);
-                next = batch.getLastOffset() == part.lastOffset()
-                        ? new Cursor(part.lastOffset(), next.partIndex() + 1, 0)
-                        : new Cursor(
-                                batch.getLastOffset(),
-                                next.partIndex(),
-                                record.endPosition() - part.firstBlockPosition());
+                fromIndex -= part.blockPositions().size();
             }
-            return next;
         } catch (CorruptSegmentException exception) {
-            return new Damage(exception, /* inCheckpoint= */ false);
+            chunk.damage = exception;
         }
+        return chunk;
     }
 
-    /** Takes the {@code results} of one step for all partitions, and returns what {@link #runReplay} would. */
-    public Optional<Damage> finishStep(Replay replay, List<StepResult> results) {
-        for (StepResult result : results) {
-            switch (result) {
-                case Cursor next -> cursor = next;
-                case Damage damage -> {
-                    clearCalls();
-                    endReplay(replay);
-                    return Optional.of(damage);
-                }
+    /** Applies the events of one partition, from the consecutive {@code chunks} of a step. */
+    public void applyChunks(List<ReplayChunk> chunks, int partition) {
+        chunks.stream().takeWhile(chunk -> chunk.damage == null).forEach(chunk -> chunk.applyEvents(partition, calls));
+    }
+
+    /** Ends a step whose {@code chunks} are applied to all partitions, and returns what {@link #runReplay} would. */
+    public Optional<Damage> finishStep(Replay replay, List<ReplayChunk> chunks) {
+        for (ReplayChunk chunk : chunks) {
+            if (chunk.damage != null) {
+                return abortReplay(replay, new Damage(chunk.damage, /* inCheckpoint= */ false));
             }
+            appliedBlockCount += chunk.blockCount;
         }
-        if (cursor.partIndex() == replay.parts.size()) {
+        if (appliedBlockCount == replay.countBlocks()) {
+            offset = replay.end.offset();
             endReplay(replay);
         }
         return Optional.empty();
@@ -95,12 +96,12 @@ public final class Projection {
     }
 
     public LiveCallsSnapshot findLiveCalls(Filter filter, Descendants descendants) {
-        return new LiveCallsSnapshot(cursor.offset(), calls.findCandidates(filter, descendants), descendants);
+        return new LiveCallsSnapshot(offset, calls.findCandidates(filter, descendants), descendants);
     }
 
     /** Writes the file for {@link ReplayPlanner#installCheckpoint}. */
     public void writeCheckpoint(Disk disk) {
-        CallCheckpoints.writeComputed(disk, cursor.offset() + 1, calls);
+        CallCheckpoints.writeComputed(disk, offset + 1, calls);
     }
 
     public void clearCalls() {
@@ -108,7 +109,7 @@ public final class Projection {
     }
 
     private @Nullable Damage startReplay(Replay replay) {
-        cursor = new Cursor(replay.start.offset(), 0, 0);
+        appliedBlockCount = 0;
         if (!replay.continues) {
             clearCalls();
         }
@@ -124,6 +125,12 @@ public final class Projection {
         } catch (CorruptSegmentException exception) {
             return new Damage(exception, inCheckpoint);
         }
+    }
+
+    private Optional<Damage> abortReplay(Replay replay, Damage damage) {
+        clearCalls();
+        endReplay(replay);
+        return Optional.of(damage);
     }
 
     private void endReplay(Replay replay) {

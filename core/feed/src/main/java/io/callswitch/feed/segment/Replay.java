@@ -1,12 +1,13 @@
 package io.callswitch.feed.segment;
 
 import io.callswitch.feed.proto.ClosedCalls;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The open files from which a {@link Projection} computes the live calls at {@code end}. Another thread reads them while
+ * The open files from which a {@link Projection} computes the live calls at {@code end}. Other threads read them while
  * the segment log continues.
  */
 public final class Replay {
@@ -26,10 +27,10 @@ public final class Replay {
      */
     public record Position(long logVersion, long offset) {}
 
-    /** One segment, from the block at {@code firstBlockPosition} through the event at {@code lastOffset}. */
+    /** One segment, with the positions of its blocks through the event at {@code lastOffset}. */
     record Part(
             SegmentFile file,
-            long firstBlockPosition,
+            LongList blockPositions,
             long lastOffset,
             Function<SegmentFile, ClosedCalls> closedCallsReader) {}
 
@@ -43,6 +44,10 @@ public final class Replay {
 
     public Position getEnd() {
         return end;
+    }
+
+    int countBlocks() {
+        return parts.stream().mapToInt(part -> part.blockPositions().size()).sum();
     }
 
     void closeFiles() {

@@ -6,8 +6,10 @@ import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.segment.Replay.Position;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The segment log's side of computing live calls: decides when a checkpoint is due, and what a replay reads. */
@@ -145,10 +147,13 @@ public final class ReplayPlanner {
         for (Segment segment : run.getSegmentsAfter(afterOffset)) {
             long partEnd = Math.min(lastOffset, segment.getLastOffset());
             if (partEnd > afterOffset && partEnd >= segment.getFirstOffset()) {
+                List<Long> firstOffsets = segment.getBlockFirstOffsets();
+                IntStream blockNumbers = IntStream.rangeClosed(
+                        Segment.findFloorIndex(firstOffsets, afterOffset + 1),
+                        Segment.findFloorIndex(firstOffsets, partEnd));
                 parts.add(new Replay.Part(
                         directory.openSegment(segment.getFirstOffset()),
-                        segment.getBlockPosition(
-                                Segment.findFloorIndex(segment.getBlockFirstOffsets(), afterOffset + 1)),
+                        LongArrayList.toList(blockNumbers.mapToLong(segment::getBlockPosition)),
                         partEnd,
                         segment.captureClosedCalls()));
             }

@@ -37,14 +37,18 @@ final class SegmentFile implements AutoCloseable {
     private int unwrittenBytes;
 
     SegmentFile(DiskFile file, long firstOffset) {
+        this(file, firstOffset, file.getSize());
+    }
+
+    private SegmentFile(DiskFile file, long firstOffset, long size) {
         this.file = file;
         this.firstOffset = firstOffset;
-        size = file.getSize();
+        this.size = size;
     }
 
     /** Returns a view of this open file for another thread, with its own buffers. The caller does not close it. */
     SegmentFile createReader() {
-        return new SegmentFile(file, firstOffset);
+        return new SegmentFile(file, firstOffset, size);
     }
 
     long getSize() {

@@ -5,6 +5,7 @@ import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.segment.Projection;
 import io.callswitch.feed.segment.Replay;
+import io.callswitch.feed.segment.ReplayChunk;
 import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -14,10 +15,13 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +33,7 @@ final class LiveCallsReader {
     private static final long TICK_MICROS = 500_000;
     private static final int MAX_WAITING_QUERIES = 1024;
     private static final int BLOCKS_PER_STEP = 16;
-    private static final int BLOCKS_PER_PARALLEL_STEP = 4096;
+    private static final int BLOCKS_PER_PARALLEL_CHUNK = 128;
 
     /** A rate over a shorter time would often be low at the peak too, because events are written in bursts. */
     private static final long UNQUERIED_TICK_MICROS = 2_000_000;
@@ -65,6 +69,7 @@ final class LiveCallsReader {
     private Replay.@Nullable Position position;
 
     private boolean queried;
+    private int busyPartitionWorkerCount;
     private boolean running;
     private boolean answeringQueries;
     private boolean checkpointRanLast;
@@ -195,20 +200,23 @@ final class LiveCallsReader {
     }
 
     private void runParallelStep(ReplayJob job) {
-        List<Projection.StepResult> results = new ArrayList<>();
-        for (int partition = 0; partition < partitionWorkers.size(); partition++) {
-            int partitionMask = 1 << partition;
-            partitionWorkers
-                    .get(partition)
-                    .submit(
-                            () -> projection.applyBlocks(job.replay(), BLOCKS_PER_PARALLEL_STEP, partitionMask),
-                            result -> {
-                                results.add(result);
-                                if (results.size() == partitionWorkers.size()) {
-                                    runStep(job, () -> projection.finishStep(job.replay(), results));
-                                }
-                            });
-        }
+        List<ReplayChunk> chunks = Arrays.asList(new ReplayChunk[partitionWorkers.size()]);
+        runOnPartitionWorkers(
+                index -> chunks.set(index, projection.readChunk(job.replay(), index, BLOCKS_PER_PARALLEL_CHUNK)),
+                () -> runOnPartitionWorkers(
+                        partition -> projection.applyChunks(chunks, partition),
+                        () -> runStep(job, () -> projection.finishStep(job.replay(), chunks))));
+    }
+
+    /** Passes each worker's index to {@code task}, and runs {@code callback} once all have finished. */
+    private void runOnPartitionWorkers(IntConsumer task, Runnable callback) {
+        busyPartitionWorkerCount = partitionWorkers.size();
+        IntStream.range(0, partitionWorkers.size())
+                .forEach(index -> partitionWorkers.get(index).execute(() -> task.accept(index), () -> {
+                    if (--busyPartitionWorkerCount == 0) {
+                        callback.run();
+                    }
+                }));
     }
 
     /** Runs {@code task} on the worker, and then the rest of {@code job}. */

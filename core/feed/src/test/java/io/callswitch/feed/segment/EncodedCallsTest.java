@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.LiveCalls;
+import io.callswitch.calls.WireEvent;
 import io.callswitch.feed.Descendants;
-import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Attribute;
@@ -16,8 +16,8 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.testkit.Simulation;
-import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -88,10 +88,10 @@ class EncodedCallsTest {
             if (event.getType() == EventType.CALL_ENDED) {
                 actual.removeCall(CallKeys.toCallKey(event.getCallId()));
             } else {
-                actual.applyEvents(
-                        new EventBatch(++lastOffset, List.of(event.toByteString())),
-                        Long2LongMaps.EMPTY_MAP,
-                        Projection.ALL_PARTITIONS);
+                actual.applyEvent(
+                        CallKeys.toCallKey(event.getCallId()),
+                        ++lastOffset,
+                        WireMessage.wrapContent(event.toByteString(), WireEvent.LAST_FIELD));
             }
         }
     }

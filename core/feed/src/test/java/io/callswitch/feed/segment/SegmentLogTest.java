@@ -339,10 +339,11 @@ class SegmentLogTest {
 
         assertThat(projection.runReplay(replay, 1)).isEmpty();
         do {
-            List<Projection.StepResult> results = IntStream.range(0, Projection.PARTITION_COUNT)
-                    .mapToObj(partition -> projection.applyBlocks(replay, 7, 1 << partition))
-                    .toList();
-            assertThat(projection.finishStep(replay, results)).isEmpty();
+            List<ReplayChunk> chunks = List.of(projection.readChunk(replay, 0, 3), projection.readChunk(replay, 1, 3));
+            for (int partition = Projection.PARTITION_COUNT - 1; partition >= 0; partition--) {
+                projection.applyChunks(chunks, partition);
+            }
+            assertThat(projection.finishStep(replay, chunks)).isEmpty();
         } while (projection.isReplaying());
 
         var expected = new LiveCalls();
