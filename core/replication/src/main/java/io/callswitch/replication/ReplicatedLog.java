@@ -17,6 +17,9 @@ public interface ReplicatedLog {
     /** Returns whether this replica leads, is not transferring its leadership and has room for another entry. */
     boolean canPropose();
 
+    /** If this leader cannot propose now, {@link StateMachine#onProposalsResumed} is called once it can. */
+    void requestResumeCallback();
+
     /**
      * Appends a copy of a payload and returns its index. {@link #canPropose} must be true. The payload is committed if that index
      * is applied before {@link StateMachine#onLeadershipLost}.

@@ -26,7 +26,8 @@ public interface StateMachine {
     /** Called before any entry of another leader is applied. Unapplied proposals now have an unknown outcome. */
     default void onLeadershipLost() {}
 
-    /** Called when {@link ReplicatedLog#canPropose} is true again within one term, as after an abandoned transfer. */
+    /** Called when {@link ReplicatedLog#canPropose} is true again within one term, after an abandoned transfer or
+     * {@link ReplicatedLog#requestResumeCallback}. */
     default void onProposalsResumed() {}
 
     /**

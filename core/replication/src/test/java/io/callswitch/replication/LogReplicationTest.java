@@ -155,6 +155,7 @@ class LogReplicationTest {
         while (scenario.getLog("a").canPropose()) {
             scenario.proposeEntry("a");
         }
+        scenario.getLog("a").requestResumeCallback();
         scenario.simulation.runFor(SECOND);
         assertThat(scenario.getLog("a").getLogBytes()).isLessThan(2L * flow.maxUnappliedBytes());
         assertThat(scenario.getLog("b").getLogBytes())

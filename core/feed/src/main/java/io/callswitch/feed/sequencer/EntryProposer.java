@@ -135,6 +135,7 @@ public final class EntryProposer {
                 log.propose(payloads.remove());
             }
         }
+        log.requestResumeCallback();
     }
 
     private void closeEntryIfFull() {

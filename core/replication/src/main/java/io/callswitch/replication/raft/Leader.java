@@ -81,11 +81,16 @@ final class Leader implements Role {
     }
 
     boolean canPropose() {
-        boolean allowed = hasProposalCapacity();
-        if (!allowed) {
+        return established
+                && !transfer.isRunning()
+                && unappliedBytes < node.settings.flow().maxUnappliedBytes()
+                && !node.storage.isBacklogged();
+    }
+
+    void requestResumeCallback() {
+        if (!canPropose()) {
             pauseProposals();
         }
-        return allowed;
     }
 
     long propose(ByteString payload) {
@@ -305,13 +310,6 @@ final class Leader implements Role {
         replica.becomeLeaderless().scheduleCampaign();
     }
 
-    private boolean hasProposalCapacity() {
-        return established
-                && !transfer.isRunning()
-                && unappliedBytes < node.settings.flow().maxUnappliedBytes()
-                && !node.storage.isBacklogged();
-    }
-
     /** Arranges for the state machine to be told when it can propose again. */
     private void pauseProposals() {
         if (established && !proposalsPaused) {
@@ -321,7 +319,7 @@ final class Leader implements Role {
     }
 
     private void resumeProposals() {
-        if (hasProposalCapacity()) {
+        if (canPropose()) {
             proposalsPaused = false;
             group.getStateMachine().onProposalsResumed();
         } else if (node.storage.isBacklogged()) {

@@ -310,6 +310,13 @@ final class Replica implements ReplicatedLog {
     }
 
     @Override
+    public void requestResumeCallback() {
+        if (role instanceof Leader leader) {
+            leader.requestResumeCallback();
+        }
+    }
+
+    @Override
     public long propose(ByteString payload) {
         if (role instanceof Leader leader && leader.isEstablished()) {
             return leader.propose(payload);

@@ -135,6 +135,10 @@ final class Proposer implements CallContext {
         return node.isServing() && log.canPropose();
     }
 
+    void requestResumeCallback() {
+        log.requestResumeCallback();
+    }
+
     @Nullable
     WireCall findCall(long number) {
         return proposedCalls.findCall(number);

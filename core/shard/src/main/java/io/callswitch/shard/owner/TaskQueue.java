@@ -50,6 +50,7 @@ final class TaskQueue {
     /** Returns whether one entry may be proposed now, and if so fixes its time. */
     boolean prepareProposal() {
         if (closed || !proposer.canPropose()) {
+            proposer.requestResumeCallback();
             return false;
         }
         proposer.readClock();
