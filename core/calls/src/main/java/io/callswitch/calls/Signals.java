@@ -54,7 +54,7 @@ final class Signals {
         return new SignalResult.Applied(transition.build());
     }
 
-    /** Returns whether only an outage has kept a timer from releasing {@code leg} before its signal occurred. */
+    /** Returns whether a deadline of {@code leg} preceded its signal, but an outage delayed that timer. */
     private static boolean isAfterDeadline(WireCall call, WireLeg leg, long occurredAtMicros, long nowMicros) {
         long deadlineMicros = Calls.selectEarlierDeadline(call.getEndDeadlineMicros(), leg.getRingDeadlineMicros());
         return CallEngine.isDue(deadlineMicros, nowMicros)

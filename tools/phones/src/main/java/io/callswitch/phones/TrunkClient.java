@@ -106,7 +106,7 @@ public final class TrunkClient {
         }
         String nodeId = links.selectOwner(leg.getShard());
         if (nodeId.equals(leg.lastNodeId)) {
-            links.getBatch(nodeId).addSignals(signal);
+            links.obtainBatch(nodeId).addSignals(signal);
         } else {
             // On another path this signal could overtake the earlier ones, and the owner would drop it.
             sendUnconfirmedSignals(leg, nodeId);
@@ -136,7 +136,7 @@ public final class TrunkClient {
             Directive directive = Messages.parseMessage(Directive.parser(), encoded);
             boolean legUnknown = isLegUnknown(directive, message.getDirectiveContext());
             if (!message.getDirectiveAcksOptional()) {
-                links.getDelayedAcks(nodeId).addDirectiveAcks(createAck(directive, legUnknown));
+                links.obtainDelayedAcks(nodeId).addDirectiveAcks(createAck(directive, legUnknown));
             }
             if (legUnknown) {
                 allLegsKnown = false;
@@ -145,7 +145,7 @@ public final class TrunkClient {
             }
         }
         if (allLegsKnown && message.getDirectiveBatch() != 0) {
-            links.getDelayedAcks(nodeId).addDirectiveBatchAcks(message.getDirectiveBatch());
+            links.obtainDelayedAcks(nodeId).addDirectiveBatchAcks(message.getDirectiveBatch());
         }
     }
 
@@ -155,7 +155,7 @@ public final class TrunkClient {
                 .filter(Objects::nonNull)
                 .toList();
         requestedLegs.forEach(leg -> sendUnconfirmedSignals(leg, nodeId));
-        links.getBatch(nodeId).addProgressReports(instance.createReport(request, requestedLegs));
+        links.obtainBatch(nodeId).addProgressReports(instance.createReport(request, requestedLegs));
     }
 
     private DirectiveAck createAck(Directive directive, boolean legUnknown) {
@@ -241,7 +241,7 @@ public final class TrunkClient {
             TrunkLeg leg = legs.sequencedValues().getFirst();
             scheduleProbe(leg);
             if (leg.unconfirmedSignals.isEmpty()) {
-                links.getBatch(links.selectOwner(leg.getShard()))
+                links.obtainBatch(links.selectOwner(leg.getShard()))
                         .addSignals(
                                 Signal.newBuilder().setCallId(leg.getCallId()).setLegId(leg.getLegId()));
             }
@@ -275,7 +275,7 @@ public final class TrunkClient {
     private void sendUnconfirmedSignals(TrunkLeg leg, String nodeId) {
         leg.lastNodeId = nodeId;
         for (Signal signal : leg.unconfirmedSignals) {
-            links.getBatch(nodeId)
+            links.obtainBatch(nodeId)
                     .addSignals(
                             signal.getCallId().equals(leg.getCallId())
                                     ? signal

@@ -50,7 +50,7 @@ final class TrunkLinks {
         return heartbeat.getInstanceId();
     }
 
-    TrunkMessage.Builder getBatch(String nodeId) {
+    TrunkMessage.Builder obtainBatch(String nodeId) {
         flushTask.requestRun();
         TrunkMessage.Builder batch = batches.computeIfAbsent(nodeId, _ -> TrunkMessage.newBuilder());
         if (batch.getSignalsCount() >= MAX_SIGNALS_PER_MESSAGE) {
@@ -61,7 +61,7 @@ final class TrunkLinks {
     }
 
     /** Nothing waits for an acknowledgment, so many share one message and one wake-up of the node. */
-    TrunkMessage.Builder getDelayedAcks(String nodeId) {
+    TrunkMessage.Builder obtainDelayedAcks(String nodeId) {
         if (delayedAcks.isEmpty()) {
             scheduler.schedule(ackDelayMicros, () -> flushBatches(delayedAcks));
         }
@@ -85,7 +85,7 @@ final class TrunkLinks {
     }
 
     void sendHeartbeat(String nodeId) {
-        getBatch(nodeId).setHeartbeat(heartbeat);
+        obtainBatch(nodeId).setHeartbeat(heartbeat);
     }
 
     void addNode(String nodeId, String address) {

@@ -123,7 +123,7 @@ public final class EntryProposer {
 
     private void proposeEntries() {
         // Input that arrives during a compression waits for its end, unless it fills an entry.
-        while ((!payloads.isEmpty() || (compressingCount == 0 && !openEntry.isEmpty() && gatherer.isEntryDue()))
+        while ((!payloads.isEmpty() || (compressingCount == 0 && !openEntry.isEmpty() && gatherer.pollEntryDue()))
                 && log.getTerm() == term
                 && log.canPropose()
                 && canStoreEvents.getAsBoolean()) {
@@ -147,7 +147,7 @@ public final class EntryProposer {
     private void closeEntry() {
         long nowMicros = scheduler.getMonotonicMicros();
         int plainBytes = openEntry.getByteCount();
-        if (isRateHigh(nowMicros) || compressingCount > 0) {
+        if (sampleHighRate(nowMicros) || compressingCount > 0) {
             byte[] plainEvents = openEntry.takeEvents();
             compressEntry(openEntry.takePayload(nowMicros + clockOffsetMicros), plainEvents);
         } else {
@@ -175,7 +175,7 @@ public final class EntryProposer {
     }
 
     /** Returns whether the rate of the last complete window calls for compression. */
-    private boolean isRateHigh(long nowMicros) {
+    private boolean sampleHighRate(long nowMicros) {
         long elapsedMicros = nowMicros - windowStartMicros;
         if (elapsedMicros >= RATE_WINDOW_MICROS) {
             rateHigh = windowBytes * MICROS_PER_SECOND / elapsedMicros > settings.maxPlainBytesPerSecond();

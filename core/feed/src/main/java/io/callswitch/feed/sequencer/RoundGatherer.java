@@ -34,7 +34,7 @@ final class RoundGatherer {
     private Scheduler.@Nullable Timer timer;
     private long timerDeadlineMicros;
 
-    /** {@code timeoutHandler} runs when {@link #isEntryDue} must be asked again although no input has arrived. */
+    /** {@code timeoutHandler} runs when {@link #pollEntryDue} must be asked again although no input has arrived. */
     RoundGatherer(Scheduler scheduler, long minRoundMicros, Runnable timeoutHandler) {
         this.scheduler = scheduler;
         this.minRoundMicros = minRoundMicros;
@@ -66,7 +66,7 @@ final class RoundGatherer {
     }
 
     /** Returns whether the caller must close its entry, which is not empty, now. If not, the timeout handler will run. */
-    boolean isEntryDue() {
+    boolean pollEntryDue() {
         long nowMicros = scheduler.getMonotonicMicros();
         // The second term bounds the rate of entries where rounds are not aligned. It is under a round, so that the
         // phase recovers.

@@ -313,7 +313,7 @@ class SegmentLogTest {
         SegmentLog log = openLog();
         var follower = new Projection();
         Replay.Position position = null;
-        for (int round = 0; round < 40; round++) {
+        for (int iteration = 0; iteration < 40; iteration++) {
             script.runRandomActions(simulation.getRandom(), 100);
             Replay replay = appendScript(log).getPlanner().planReplay(position, log.getLastOffset());
             assertThat(follower.runReplay(replay, Integer.MAX_VALUE)).isEmpty();

@@ -103,7 +103,7 @@ class RoundGathererTest {
     }
 
     private void closeEntryIfDue() {
-        if (gatherer.isEntryDue()) {
+        if (gatherer.pollEntryDue()) {
             gatherer.onEntryClosed();
             entryTimes.add(timers.getMonotonicMicros());
         }

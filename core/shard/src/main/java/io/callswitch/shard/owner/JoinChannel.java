@@ -43,6 +43,6 @@ public final class JoinChannel {
 
     void sendToNode(String nodeId, JoinMessage.Builder builder) {
         JoinMessage message = builder.build();
-        outbox.getBuilder(nodeId, message.getSerializedSize()).addMessages(message);
+        outbox.obtainBuilder(nodeId, message.getSerializedSize()).addMessages(message);
     }
 }

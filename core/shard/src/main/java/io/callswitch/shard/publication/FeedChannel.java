@@ -61,7 +61,7 @@ public final class FeedChannel {
 
     /** Returns the publication to which the caller adds one entry, or null if the feed cannot take any. */
     @Nullable
-    PublicationBuilder getPublication() {
+    PublicationBuilder obtainPublication() {
         if (publication.getByteCount() >= FULL_MESSAGE_BYTES) {
             flushPublication();
         }

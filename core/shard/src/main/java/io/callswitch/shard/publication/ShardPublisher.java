@@ -114,7 +114,7 @@ public final class ShardPublisher {
 
     /** Asks the feed for the index at which to continue. */
     public void probeFeed() {
-        PublicationBuilder publication = channel.getPublication();
+        PublicationBuilder publication = channel.obtainPublication();
         if (publication != null) {
             publication.addProbe(log.getGroupId(), sentIndex);
         }
@@ -132,7 +132,7 @@ public final class ShardPublisher {
     }
 
     private boolean sendEntry(long index, WireEntry entry) {
-        PublicationBuilder publication = channel.getPublication();
+        PublicationBuilder publication = channel.obtainPublication();
         if (publication == null) {
             return false;
         }
@@ -204,7 +204,7 @@ public final class ShardPublisher {
                             .toByteString());
                 }
             }
-            PublicationBuilder publication = channel.getPublication();
+            PublicationBuilder publication = channel.obtainPublication();
             if (publication == null) {
                 return;
             }

@@ -64,12 +64,12 @@ public final class RequestChannel {
         if (nodeId.equals(environment.nodeId())) {
             runAttempt(new RoutedAttempt(this, nodeId, request));
         } else {
-            outbox.getBuilder(nodeId, request.getSerializedSize()).addRequests(request);
+            outbox.obtainBuilder(nodeId, request.getSerializedSize()).addRequests(request);
         }
     }
 
     void sendReply(String nodeId, Reply reply) {
-        outbox.getBuilder(nodeId, reply.getSerializedSize()).addReplies(reply);
+        outbox.obtainBuilder(nodeId, reply.getSerializedSize()).addReplies(reply);
     }
 
     String getLeaderHint(int shard) {
@@ -109,7 +109,7 @@ public final class RequestChannel {
 
     /** Sends an empty batch, so that the peer knows this process before it has a request for it. */
     void announceInstance(String nodeId) {
-        outbox.getBuilder(nodeId, 0);
+        outbox.obtainBuilder(nodeId, 0);
     }
 
     private void runAttempt(Attempt attempt) {

@@ -198,7 +198,7 @@ public final class TrunkEndpoint {
 
     /** Returns the message to which the caller adds {@code directive}. */
     private TrunkMessage.Builder prepareMessage(Trunk trunk, ByteString directive) {
-        TrunkMessage.Builder message = outbox.getBuilder(trunk.peerId, directive.size());
+        TrunkMessage.Builder message = outbox.obtainBuilder(trunk.peerId, directive.size());
         if (!message.hasDirectiveContext()) {
             message.setDirectiveContext(
                     trunk.createDirectiveContext(replication.getClusterTimeMicros(), scheduler.getMonotonicMicros()));
@@ -214,7 +214,7 @@ public final class TrunkEndpoint {
 
     private void sendOverLink(Trunk trunk, ProgressRequest request) {
         if (network.isWritable(trunk.peerId)) {
-            outbox.getBuilder(trunk.peerId, request.getSerializedSize()).addProgressRequests(request);
+            outbox.obtainBuilder(trunk.peerId, request.getSerializedSize()).addProgressRequests(request);
         }
     }
 
@@ -349,13 +349,13 @@ public final class TrunkEndpoint {
             trunk.announcedNodes = List.copyOf(nodes);
             nodes.stream()
                     .filter(node -> node.getRolesList().contains(Role.SWITCH))
-                    .forEach(outbox.getBuilder(trunk.peerId, 0)::addSwitchNodes);
+                    .forEach(outbox.obtainBuilder(trunk.peerId, 0)::addSwitchNodes);
         }
         sendOwnership(trunk);
     }
 
     private void sendOwnership(Trunk trunk) {
-        outbox.getBuilder(trunk.peerId, 0).setOwnership(owners.getOwnership());
+        outbox.obtainBuilder(trunk.peerId, 0).setOwnership(owners.getOwnership());
     }
 
     private Trunk getTrunk(String name) {

@@ -127,7 +127,7 @@ final class TrunkSignals {
 
         private void sendAck(SignalAck.Builder builder) {
             SignalAck ack = builder.setLegId(request.getSignal().getLegId()).build();
-            outbox.getBuilder(peerId, ack.getSerializedSize()).addSignalAcks(ack);
+            outbox.obtainBuilder(peerId, ack.getSerializedSize()).addSignalAcks(ack);
         }
     }
 }
