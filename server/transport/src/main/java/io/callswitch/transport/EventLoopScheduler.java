@@ -20,7 +20,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -221,23 +220,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         });
     }
 
-    /**
-     * From now on, input on {@code channel} does not wake a busy thread if {@code passive} was true after its previous
-     * read. The thread reads it in its next cycle, which is at most one round away. Call it once, on this thread.
-     */
-    public void suppressWakeUps(Channel channel, BooleanSupplier passive) {
-        channel.closeFuture().addListener(_ -> eventLoop.getPoller().onClosed(channel));
-        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelReadComplete(ChannelHandlerContext context) {
-                context.fireChannelReadComplete();
-                if (pacer.isPaced()) {
-                    eventLoop.getPoller().setPassive(channel, passive.getAsBoolean());
-                }
-            }
-        });
-    }
-
     /** Runs {@code task} once, after all end-of-cycle tasks of the current cycle. */
     void runAtFlush(Runnable task) {
         flushTasks.add(task);
@@ -328,7 +310,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         }
         pacer.closeRound();
         if (!pacer.isPaced()) {
-            eventLoop.getPoller().moveAllToImmediateSet();
+            eventLoop.getPoller().clearPacedSet();
         }
         releaseOutput(/* late= */ false);
     }

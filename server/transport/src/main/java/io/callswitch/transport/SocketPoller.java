@@ -9,15 +9,13 @@ import io.netty.channel.IoRegistration;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three sets of sockets. Only input in the immediate set wakes the thread. The passive set is polled whenever it is awake
- * anyway, and the paced set once per round. A socket that stays in one set costs no system call but its reads.
+ * Two sets of sockets. Input in the immediate set wakes the thread. Input in the paced set waits in the kernel until
+ * the next round polls it, so a socket that stays there costs no system call but its reads.
  */
 final class SocketPoller implements IoHandler {
     private static final IoHandlerContext NON_BLOCKING = new IoHandlerContext() {
@@ -38,49 +36,32 @@ final class SocketPoller implements IoHandler {
     };
 
     private final IoHandler immediateSet;
-    private final IoHandler passiveSet;
     private final IoHandler pacedSet;
     private final IdentityHashMap<Object, Registration> registrationsByHandle = new IdentityHashMap<>();
     private final Set<Registration> pacedRegistrations = new HashSet<>();
-    private final Set<Registration> passiveRegistrations = new HashSet<>();
 
     SocketPoller(ThreadAwareExecutor executor) {
         immediateSet = Sockets.createIoHandlerFactory().newHandler(executor);
-        passiveSet = Sockets.createIoHandlerFactory().newHandler(executor);
         pacedSet = Sockets.createIoHandlerFactory().newHandler(executor);
     }
 
     void moveToPacedSet(Channel channel) {
-        moveSocket(channel, pacedSet, pacedRegistrations::add);
-    }
-
-    void setPassive(Channel channel, boolean passive) {
-        if (passive) {
-            moveSocket(channel, passiveSet, passiveRegistrations::add);
-        } else {
-            moveSocket(channel, immediateSet, passiveRegistrations::remove);
-        }
-    }
-
-    private void moveSocket(Channel channel, IoHandler set, Predicate<Registration> recordMove) {
         Registration registration = registrationsByHandle.get(channel.unsafe());
-        if (registration != null && channel.isOpen() && recordMove.test(registration)) {
-            registration.moveTo(set);
+        if (registration != null && channel.isOpen() && pacedRegistrations.add(registration)) {
+            registration.moveTo(pacedSet);
         }
     }
 
-    void moveAllToImmediateSet() {
-        for (Set<Registration> registrations : List.of(pacedRegistrations, passiveRegistrations)) {
-            registrations.forEach(registration -> registration.moveTo(immediateSet));
-            registrations.clear();
+    void clearPacedSet() {
+        if (!pacedRegistrations.isEmpty()) {
+            pacedRegistrations.forEach(registration -> registration.moveTo(immediateSet));
+            pacedRegistrations.clear();
         }
     }
 
-    /** Keeps {@link #moveAllToImmediateSet} away from a closed socket, whose descriptor may be reused before it is deregistered. */
+    /** Keeps {@link #clearPacedSet} away from a closed socket, whose descriptor may be reused before it is deregistered. */
     void onClosed(Channel channel) {
-        Registration registration = registrationsByHandle.get(channel.unsafe());
-        pacedRegistrations.remove(registration);
-        passiveRegistrations.remove(registration);
+        pacedRegistrations.remove(registrationsByHandle.get(channel.unsafe()));
     }
 
     void pollPacedSet() {
@@ -91,8 +72,7 @@ final class SocketPoller implements IoHandler {
 
     @Override
     public int run(IoHandlerContext context) {
-        int eventCount = immediateSet.run(context);
-        return passiveRegistrations.isEmpty() ? eventCount : eventCount + passiveSet.run(NON_BLOCKING);
+        return immediateSet.run(context);
     }
 
     @Override
@@ -115,14 +95,12 @@ final class SocketPoller implements IoHandler {
     @Override
     public void prepareToDestroy() {
         immediateSet.prepareToDestroy();
-        passiveSet.prepareToDestroy();
         pacedSet.prepareToDestroy();
     }
 
     @Override
     public void destroy() {
         immediateSet.destroy();
-        passiveSet.destroy();
         pacedSet.destroy();
     }
 
@@ -168,7 +146,6 @@ final class SocketPoller implements IoHandler {
         public boolean cancel() {
             registrationsByHandle.remove(handle, this);
             pacedRegistrations.remove(this);
-            passiveRegistrations.remove(this);
             return current.cancel();
         }
     }

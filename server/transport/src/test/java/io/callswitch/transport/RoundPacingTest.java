@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RoundPacingTest {
     private static final long INTERVAL_MICROS = 20_000;
@@ -54,11 +52,10 @@ class RoundPacingTest {
         await().untilAsserted(() -> assertThat(steps).containsExactly("input", "round end", "flush", "sync"));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void wakesForABusySocketOnlyInRoundsAndForAnIdleOneOnArrival(boolean passive) throws IOException {
+    @Test
+    void readsABusySocketOnlyInRoundsAndAnIdleOneOnArrival() throws IOException {
         try (var socket = new Socket()) {
-            socket.connect(startEchoServer(passive));
+            socket.connect(startEchoServer());
             socket.setSoTimeout(10_000);
             for (int burst = 0; burst < 2; burst++) {
                 await().until(() -> scheduler.callAndWait(scheduler.getRoundBarrier()::isOpen));
@@ -75,23 +72,16 @@ class RoundPacingTest {
         await().untilAsserted(() -> assertThat(steps).containsExactly("closed"));
     }
 
-    private SocketAddress startEchoServer(boolean passive) {
+    private SocketAddress startEchoServer() {
         var bootstrap = Sockets.createServerBootstrap(scheduler, channel -> {
             channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
                 @Override
                 public void channelRead(ChannelHandlerContext context, Object bytes) {
                     var _ = context.writeAndFlush(bytes);
-                    if (passive) {
-                        scheduler.runAtRoundEnd(() -> {});
-                    }
                 }
             });
             channel.closeFuture().addListener(_ -> steps.add("closed"));
-            if (passive) {
-                scheduler.suppressWakeUps(channel, () -> true);
-            } else {
-                scheduler.paceReads(channel);
-            }
+            scheduler.paceReads(channel);
         });
         return Sockets.bindListener(bootstrap, new HostPort("127.0.0.1", 0)).localAddress();
     }

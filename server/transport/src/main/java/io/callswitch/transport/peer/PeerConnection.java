@@ -1,9 +1,5 @@
 package io.callswitch.transport.peer;
 
-import static io.callswitch.runtime.Channel.Id.FEED;
-import static io.callswitch.runtime.Channel.Id.PUBLICATION;
-import static io.callswitch.runtime.Channel.Id.REPLICATION;
-
 import com.google.protobuf.MessageLite;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Release;
@@ -22,17 +18,9 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.util.List;
-import java.util.Set;
 
 /** One socket to a peer: framing, the handshake and detection of a half-open connection. */
 final class PeerConnection extends ByteToMessageDecoder {
-    /** The channels whose messages can complete a commit. Those of the others mostly wait for a round. */
-    private static final Set<Integer> LOG_CHANNEL_NUMBERS =
-            Set.of(REPLICATION.getNumber(), PUBLICATION.getNumber(), FEED.getNumber());
-
-    /** Heartbeats alone stay below this. */
-    private static final int MAX_PASSIVE_FRAME_COUNT = 40;
-
     private final Channel socket;
     private final EventLoopScheduler scheduler;
     private final NetworkSettings settings;
@@ -44,11 +32,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private boolean closed;
     private boolean sentInInterval;
     private boolean sentMarkerInInterval;
-    private boolean clockReference;
     private int silentIntervals;
-
-    /** The frames received on {@link #LOG_CHANNEL_NUMBERS}, halved in each ping interval. */
-    private int logFrameCount;
 
     /** Receives a connection's events. */
     interface Listener {
@@ -186,14 +170,10 @@ final class PeerConnection extends ByteToMessageDecoder {
                 ConnectionLimiter.markAuthenticated(socket);
                 if (Trunks.isTrunk(getPeerId())) {
                     scheduler.paceReads(socket);
-                } else {
-                    scheduler.suppressWakeUps(
-                            socket, () -> !clockReference && logFrameCount <= MAX_PASSIVE_FRAME_COUNT);
                 }
                 scheduler.runGuarded(() -> listener.onAuthenticated(this));
             }
         } else if (channelNumber != Frames.CONTROL_CHANNEL) {
-            logFrameCount += LOG_CHANNEL_NUMBERS.contains(channelNumber) ? 1 : 0;
             listener.onFrame(this, channelNumber, payload);
         } else if (!Trunks.isTrunk(getPeerId())) {
             handleControlFrame(ControlFrame.parseFrom(ByteBufUtil.getBytes(payload)));
@@ -210,9 +190,7 @@ final class PeerConnection extends ByteToMessageDecoder {
                     "nothing received for " + settings.maxSilentIntervals() + " ping intervals"));
             return;
         }
-        logFrameCount /= 2;
-        clockReference = authenticated && listener.isClockReference(this);
-        if (sentMarkerInInterval || clockReference) {
+        if (sentMarkerInInterval || (authenticated && listener.isClockReference(this))) {
             sendControlFrame(ControlFrame.newBuilder()
                     .setEchoRequestMicros(scheduler.getMonotonicMicros())
                     .build());
@@ -250,7 +228,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private void handleEchoReply(EchoReply reply) {
         long roundTripMicros = scheduler.getMonotonicMicros() - reply.getRequestMicros();
         roundLink.addRoundTripSample(roundTripMicros);
-        if (clockReference) {
+        if (listener.isClockReference(this)) {
             scheduler.getRoundClock().addSample(reply.getRoundClockMicros(), roundTripMicros);
         }
     }
