@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Packs what the leader of one term receives in a round into one entry, or into several if it exceeds their size. */
 public final class EntryProposer {
     private static final int MAX_ENTRY_BYTES = 192 << 10;
-
     private static final int MAX_QUEUED_BYTES = 32 << 20;
     private static final long RATE_WINDOW_MICROS = 100_000;
     private static final long MICROS_PER_SECOND = 1_000_000;
@@ -157,27 +156,17 @@ public final class EntryProposer {
         windowBytes += plainBytes;
     }
 
-    /** Uses the worker only for an entry whose compression takes longer than the two hand-offs. */
     private void compressEntry(ByteString payloadWithoutEvents, byte[] plainEvents) {
-        if (compressingCount == 0 && plainEvents.length <= 2 * settings.blockBytes()) {
-            queueCompressedPayload(
-                    FeedEntryBuilder.appendCompressedEvents(payloadWithoutEvents, plainEvents), plainEvents);
-            return;
-        }
         int plainBytes = payloadWithoutEvents.size() + plainEvents.length;
         compressingCount++;
         queuedBytes += plainBytes;
         compressor.submit(() -> FeedEntryBuilder.appendCompressedEvents(payloadWithoutEvents, plainEvents), payload -> {
             compressingCount--;
             queuedBytes -= plainBytes;
-            queueCompressedPayload(payload, plainEvents);
+            queuePayload(payload);
+            compressedEntries.add(Map.entry(payload, plainEvents));
             proposal.requestRun();
         });
-    }
-
-    private void queueCompressedPayload(ByteString payload, byte[] plainEvents) {
-        queuePayload(payload);
-        compressedEntries.add(Map.entry(payload, plainEvents));
     }
 
     private void queuePayload(ByteString payload) {
