@@ -45,3 +45,10 @@ included.
 
 At 25,000 events/s, the feed's code is 3.2 of the 22-25 µs an event that the three `core` threads take. Writing and syncing the log takes
 4.1, and socket calls 3.5. The rest is Netty, replication, forwarded commands and the hand-off to delivery.
+
+## At 250,000 events/s
+
+`bench feed` with 96 publishers and rounds of 9 ms ran twice, with all four replicas on one 8-core machine and one disk. Both times the leader
+ordered the whole rate, with 1.8-2.0 µs an event on its `core` thread. The second run delivered all 9.2 million events in order, at a p99 of 53 ms.
+In the first, the consumer was 2.3 s behind. That run then requested snapshots, and ended with an error because the gateway reported that it was
+catching up. The cause was not found; an overloaded machine or disk is the guess.

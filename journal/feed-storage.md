@@ -32,7 +32,7 @@ The segments' cost has two modes, near 1 and near 4. The second is probably the 
 | Other option | Result |
 | --- | --- |
 | Segments with `O_DIRECT` | Saves 0.3-3.4 µs, and moves that cost to the first reader. Without the page cache, a replay of 4.3 million events took 8.9 s instead of 4.8, and a scan 3.4 s instead of 1.7. Those reads would also compete with the log's syncs. Not built. |
-| Compress once: the leader uses Zstandard on its core thread from 5 MB/s, and segments keep its frame | Built and removed; see below |
+| Compress once: the leader uses Zstandard on its core thread from 5 MB/s, and segments keep its frame | Built (`638579e1`) and removed; see below |
 | LZ4 with acceleration 8 | 0.49 µs instead of 0.76 on one replica, for 216 bytes instead of 176. Not used. |
 
 ## Compressing once
@@ -74,6 +74,7 @@ an event on three gateways at 5,000 events/s, which is the price that they alrea
 
 | Design | 24,000 calls, 405 MiB, on each of three gateways | 400,000 calls, the first two requests |
 | --- | --- | --- |
+| One thread, before these changes | 5.1, 3.2, 4.2 s | Not run |
 | Each thread reads every block and applies its calls (`41a8a74`) | 2.0, 1.8, 1.9 s | 21.5, 17.2 s |
 | **The threads divide the blocks, and then the calls** | 1.7, 1.4, 1.4 s | 19.8, 12.9 s |
 
