@@ -73,3 +73,8 @@ The streams stay on those threads afterwards.
 In a whole cluster at half scale, `send` is 46% of the delivery threads, rendering 14%, polling and reading sockets 9%, matching 8% and framing 4%.
 Outside `send`, no method has over 3% of its own. Only fewer writes would gain much, and they follow the number of commits. A gateway still
 allocates 1.4 KB an event here, of which the JSON is 0.65.
+
+**Thousands of streams that fall behind together do not recover on 8 cores.** With `steady` and 7,000 agent streams that acknowledge every
+millisecond, the p99 passed 30 s after a cold start, both before and after these changes. One run each. Catch-up's cost grows with its
+readers: each scans every event's signature (23% of the delivery threads), each loaded page makes all waiting readers request pages again
+(14%), and each cycle sorts them. One scan through a `FilterIndex` for all readers at a position would remove most of that. It was not built.
