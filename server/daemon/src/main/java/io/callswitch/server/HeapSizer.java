@@ -1,7 +1,6 @@
 package io.callswitch.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import javax.management.NotificationEmitter;
 
@@ -10,18 +9,10 @@ import javax.management.NotificationEmitter;
  * a quarter of the machine's memory, and no fixed value suits both an idle node and a busy one.
  */
 final class HeapSizer {
-    private static final long MIN_HEADROOM_BYTES = 48L << 20;
-
-    /** With the retained size, this caps the headroom, so that a burst costs collections and not memory. */
-    private static final long BURST_HEADROOM_BYTES = 128L << 20;
-
-    /** The headroom holds this much allocation, so that most objects have died by the next collection. */
-    private static final double HEADROOM_SECONDS = 3;
+    /** A collection slows every thread for a while, and less headroom makes most collections major ones. */
+    private static final long MIN_HEADROOM_BYTES = 128L << 20;
 
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    private long previousAllocatedBytes = threads.getTotalThreadAllocatedBytes();
-    private long previousNanos = System.nanoTime();
     private long retainedBytes;
     private long softMaxBytes;
 
@@ -44,24 +35,15 @@ final class HeapSizer {
         }
     }
 
-    static long computeHeapBytes(long retainedBytes, double allocatedBytesPerSecond) {
-        return retainedBytes
-                + Math.clamp(
-                        (long) (HEADROOM_SECONDS * allocatedBytesPerSecond),
-                        MIN_HEADROOM_BYTES + retainedBytes / 4,
-                        BURST_HEADROOM_BYTES + retainedBytes);
+    static long computeHeapBytes(long retainedBytes) {
+        return retainedBytes * 3 / 2 + MIN_HEADROOM_BYTES;
     }
 
     private synchronized void resizeHeap(boolean afterMajorCycle) {
-        long allocatedBytes = threads.getTotalThreadAllocatedBytes();
-        long nowNanos = System.nanoTime();
-        double bytesPerSecond = (allocatedBytes - previousAllocatedBytes) * 1e9 / (nowNanos - previousNanos);
-        previousAllocatedBytes = allocatedBytes;
-        previousNanos = nowNanos;
         var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         // A minor cycle leaves the old generation's garbage, which must not count as retained.
         retainedBytes = afterMajorCycle ? heap.getUsed() : Math.min(retainedBytes, heap.getUsed());
-        long heapBytes = Math.clamp(computeHeapBytes(retainedBytes, bytesPerSecond), heap.getInit(), heap.getMax());
+        long heapBytes = Math.clamp(computeHeapBytes(retainedBytes), heap.getInit(), heap.getMax());
         // Ignoring small decreases halves the number of collections; see journal/node-jvm.md.
         if (heapBytes > softMaxBytes || heapBytes < softMaxBytes * 2 / 3) {
             softMaxBytes = heapBytes;

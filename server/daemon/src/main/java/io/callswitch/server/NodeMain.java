@@ -44,6 +44,7 @@ public final class NodeMain {
             DirectoryConverter.createDefault().convertDirectory(disk);
         }
         waitForFreeSpace(config.dataDir());
+        HeapPages.prepareHeap();
         NodeServer server = new NodeServer(config, ProcessLifecycle::haltAfterFatalError);
         server.startServing();
         ProcessLifecycle.runUntilTerminated(server::handOffAndWait);

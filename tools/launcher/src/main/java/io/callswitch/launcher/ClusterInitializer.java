@@ -9,6 +9,7 @@ import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.Secrets;
 import io.callswitch.server.config.ConfigFiles;
 import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
@@ -30,7 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ClusterInitializer {
     private static final String OPERATOR_APPLICATION = "operator";
     private static final String CONFIG_HEADER =
-            "# This file holds secrets. docs/configuration.md describes every key.\n";
+            "# This file holds secrets. docs/operators/configuration.md describes every key.\n";
 
     private ClusterInitializer() {}
 
@@ -183,7 +184,10 @@ public final class ClusterInitializer {
 
         Path file = directory.getConfigFile(node.id());
         PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
-        PrivateFiles.writeFile(directory.getJvmOptionsFile(node.id()), JvmCommands.formatOptionsFile(node.roles()));
+        PrivateFiles.writeFile(
+                directory.getJvmOptionsFile(node.id()),
+                JvmCommands.formatOptionsFile(
+                        node.roles(), cluster.getNodesWithRole(NodeRole.SWITCH).size()));
         TlsFiles tls = NodeConfig.read(List.of(file)).tls();
         if (tls != null) {
             var _ = tls.createClientContext();

@@ -22,17 +22,23 @@ public final class JvmCommands {
     /** The {@code callswitch} script sets this property to the server's jar. Maven's tests run before that jar exists. */
     private static final String NODE_CLASS_PATH = System.getProperty("callswitch.node.class.path", TOOL_CLASS_PATH);
 
-    private static final int SWITCH_HEAP_MIB = 112;
-    private static final int FEED_REPLICA_HEAP_MIB = 384;
+    /** The switch nodes divide the calls, and so this heap size, among themselves. */
+    private static final int TOTAL_SWITCH_HEAP_MIB = 1536;
+
+    private static final int MIN_INITIAL_HEAP_MIB = 256;
+    private static final int MAX_INITIAL_HEAP_MIB = 512;
 
     private JvmCommands() {}
 
     /** Returns the initial content of {@link ClusterDirectory#getJvmOptionsFile}. */
-    static String formatOptionsFile(List<NodeRole> roles) {
+    static String formatOptionsFile(List<NodeRole> roles, int switchCount) {
+        int heapMib = roles.equals(List.of(NodeRole.SWITCH))
+                ? Math.clamp(TOTAL_SWITCH_HEAP_MIB / switchCount, MIN_INITIAL_HEAP_MIB, MAX_INITIAL_HEAP_MIB)
+                : MAX_INITIAL_HEAP_MIB;
         return """
-            # This node's JVM options. Growing the heap delays requests, so -Xms should cover the peak. See docs/sizing.md.
+            # This node's JVM options. Growing the heap delays requests, so -Xms should cover the peak. See docs/operators/sizing.md.
             -Xms%dm
-            """.formatted(roles.equals(List.of(NodeRole.SWITCH)) ? SWITCH_HEAP_MIB : FEED_REPLICA_HEAP_MIB);
+            """.formatted(heapMib);
     }
 
     /** {@code jvmOptions} come last, so they override the defaults. */

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -162,8 +163,12 @@ public final class BenchCommand implements Callable<Integer> {
 
     private BenchOptions.Target selectTarget() {
         if (clusterPath == null) {
+            Map<String, String> settings =
+                    new LinkedHashMap<>(samplesFile == null ? Map.of() : SoakMonitor.SHORT_RETENTION_SETTINGS);
+            // The first minute is measured, so the nodes start as they do in production.
+            settings.put("warm_up_new_cluster", "true");
             ClusterPlan plan = ClusterPlan.createLocal(switchCount, gatewayCount, newCluster.getBasePort())
-                    .withSettings(samplesFile == null ? Map.of() : SoakMonitor.SHORT_RETENTION_SETTINGS);
+                    .withSettings(settings);
             return newCluster.createTarget(tls ? plan.withTls(new TlsPlan.Generated()) : plan, List.of());
         }
         for (String option : NEW_CLUSTER_OPTIONS) {

@@ -1,0 +1,51 @@
+package io.callswitch.server;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Touches ZGC's heap, so that requests wait for no page fault, and moves it to huge pages. Those save address
+ * translation, and let a killed process close its sockets sooner.
+ * {@code -XX:+UseTransparentHugePages} does not apply to that heap, which is shared memory, with Linux's
+ * default settings. See journal/node-jvm-data-path.md.
+ */
+final class HeapPages {
+    private static final Path MAPPINGS_FILE = Path.of("/proc/self/maps");
+    private static final int MADV_POPULATE_WRITE = 23;
+    private static final int MADV_COLLAPSE = 25;
+
+    private HeapPages() {}
+
+    /** Affects the memory that is committed now. Touching needs Linux 5.14, and huge pages need Linux 6.1. */
+    @SuppressWarnings("restricted")
+    static void prepareHeap() {
+        if (!Files.exists(MAPPINGS_FILE)) {
+            return;
+        }
+        try {
+            Linker linker = Linker.nativeLinker();
+            MethodHandle madvise = linker.downcallHandle(
+                    linker.defaultLookup().findOrThrow("madvise"),
+                    FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
+            for (String mapping : Files.readAllLines(MAPPINGS_FILE, StandardCharsets.ISO_8859_1)) {
+                if (mapping.contains("/memfd:java_heap")) {
+                    String[] fields = mapping.split("[- ]", 3);
+                    long startAddress = Long.parseUnsignedLong(fields[0], 16);
+                    long endAddress = Long.parseUnsignedLong(fields[1], 16);
+                    madvise.invokeExact(startAddress, endAddress - startAddress, MADV_POPULATE_WRITE);
+                    madvise.invokeExact(startAddress, endAddress - startAddress, MADV_COLLAPSE);
+                }
+            }
+        } catch (Throwable failure) {
+            LoggerFactory.getLogger(HeapPages.class).warn("Cannot prepare the heap's pages", failure);
+        }
+    }
+}
