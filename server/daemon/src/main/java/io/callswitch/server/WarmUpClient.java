@@ -8,10 +8,13 @@ import java.net.http.HttpResponse;
 import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,6 +22,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** The blocking HTTP and WebSocket client of a {@link WarmUp}. */
 final class WarmUpClient implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+    private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
 
     private final JsonMapper mapper = new JsonMapper();
     private final HttpClient http = HttpClient.newBuilder()
@@ -28,6 +34,8 @@ final class WarmUpClient implements AutoCloseable {
             .build();
     private final HostPort address;
     private final String authorization;
+
+    record Reply(int status, JsonNode body) {}
 
     WarmUpClient(HostPort address, String token) {
         this.address = address;
@@ -43,19 +51,22 @@ final class WarmUpClient implements AutoCloseable {
                                 ? HttpRequest.BodyPublishers.noBody()
                                 : HttpRequest.BodyPublishers.ofByteArray(mapper.writeValueAsBytes(body)))
                 .build();
-        HttpResponse<String> response = awaitResult(http.sendAsync(request, HttpResponse.BodyHandlers.ofString()));
-        requireSuccess(response.statusCode(), response.body());
-        return mapper.readTree(response.body());
+        Supplier<CompletableFuture<Reply>> send = () -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                .thenApply(response -> new Reply(response.statusCode(), mapper.readTree(response.body())));
+        return awaitSuccess(send.get(), send);
     }
 
     /** Discards server-sent events until the server ends the stream or this client closes. */
     void openEventStream(String path) {
-        var status = new CompletableFuture<Integer>();
-        http.sendAsync(createRequest(path).build(), response -> {
-            status.complete(response.statusCode());
-            return HttpResponse.BodySubscribers.discarding();
-        });
-        requireSuccess(awaitResult(status), path);
+        Supplier<CompletableFuture<Reply>> send = () -> {
+            var reply = new CompletableFuture<Reply>();
+            http.sendAsync(createRequest(path).build(), response -> {
+                reply.complete(new Reply(response.statusCode(), mapper.valueToTree(path)));
+                return HttpResponse.BodySubscribers.discarding();
+            });
+            return reply;
+        };
+        awaitSuccess(send.get(), send);
     }
 
     /** Passes each text message to {@code messageHandler}, and discards binary messages. */
@@ -88,14 +99,22 @@ final class WarmUpClient implements AutoCloseable {
         http.shutdownNow();
     }
 
-    static <T> T awaitResult(CompletableFuture<T> future) {
+    private static <T> T awaitResult(CompletableFuture<T> future) {
         return future.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
     }
 
-    static void requireSuccess(int status, Object description) {
-        if (status >= 300) {
-            throw new IllegalStateException("A warm-up request got status " + status + ": " + description);
+    /** Returns the body of a successful reply. A cluster that is starting or slow refuses requests, so those are resent. */
+    static JsonNode awaitSuccess(CompletableFuture<Reply> firstAttempt, Supplier<CompletableFuture<Reply>> resend) {
+        long startNanos = System.nanoTime();
+        Reply reply = awaitResult(firstAttempt);
+        while (RETRYABLE_STATUSES.contains(reply.status()) && System.nanoTime() - startNanos < TIMEOUT.toNanos()) {
+            LockSupport.parkNanos(RETRY_DELAY.toNanos());
+            reply = awaitResult(resend.get());
         }
+        if (reply.status() >= 300) {
+            throw new IllegalStateException("A warm-up request failed: " + reply);
+        }
+        return reply.body();
     }
 
     private HttpRequest.Builder createRequest(String path) {

@@ -55,6 +55,10 @@ final class WarmUpTraffic {
 
     private record Call(String id, String legId) {}
 
+    private interface PendingCall {
+        Call awaitCall();
+    }
+
     WarmUpTraffic(WarmUpClient client) {
         this.client = client;
         commandSocket = client.openWebSocket(
@@ -123,7 +127,7 @@ final class WarmUpTraffic {
                 call -> sendCommand(call, Map.of("type", "hangup")));
     }
 
-    private CompletableFuture<Call> transferCall(Call call, Call otherCall) {
+    private PendingCall transferCall(Call call, Call otherCall) {
         var command = Map.of(
                 "type",
                 "attended_transfer",
@@ -131,24 +135,30 @@ final class WarmUpTraffic {
                 otherCall.id(),
                 "drop_leg_ids",
                 List.of(otherCall.legId()));
-        return sendCommand(call, command).thenApply(joinedCall -> new Call(joinedCall.id(), call.legId()));
+        PendingCall joinedCall = sendCommand(call, command);
+        return () -> new Call(joinedCall.awaitCall().id(), call.legId());
     }
 
-    private CompletableFuture<Call> sendCommand(Call call, Map<String, ?> command) {
+    private PendingCall sendCommand(Call call, Map<String, ?> command) {
         return sendMessage(Map.of("call_id", call.id(), "command", completeCommand(command)));
     }
 
-    private CompletableFuture<Call> sendMessage(Map<String, ?> message) {
+    private PendingCall sendMessage(Map<String, ?> message) {
+        CompletableFuture<WarmUpClient.Reply> firstAttempt = sendAttempt(message);
+        return () -> {
+            JsonNode body = WarmUpClient.awaitSuccess(firstAttempt, () -> sendAttempt(message));
+            return new Call(
+                    body.path("call_id").asString(""), body.path("leg_id").asString(""));
+        };
+    }
+
+    private CompletableFuture<WarmUpClient.Reply> sendAttempt(Map<String, ?> message) {
         int messageId = nextMessageId++;
         var pendingReply = new CompletableFuture<JsonNode>();
         pendingReplies.put(messageId, pendingReply);
         client.sendMessage(commandSocket, addField(message, "id", messageId));
-        return pendingReply.thenApply(reply -> {
-            JsonNode body = reply.path("body");
-            WarmUpClient.requireSuccess(reply.path("status").asInt(), body);
-            return new Call(
-                    body.path("call_id").asString(""), body.path("leg_id").asString(""));
-        });
+        return pendingReply.thenApply(
+                reply -> new WarmUpClient.Reply(reply.path("status").asInt(), reply.path("body")));
     }
 
     private static Map<String, ?> completeCommand(Map<String, ?> command) {
@@ -161,8 +171,8 @@ final class WarmUpTraffic {
         return result;
     }
 
-    private static <T> List<Call> sendAll(List<T> inputs, Function<T, CompletableFuture<Call>> sendRequest) {
-        List<CompletableFuture<Call>> replies = inputs.stream().map(sendRequest).toList();
-        return replies.stream().map(WarmUpClient::awaitResult).toList();
+    private static <T> List<Call> sendAll(List<T> inputs, Function<T, PendingCall> sendRequest) {
+        List<PendingCall> replies = inputs.stream().map(sendRequest).toList();
+        return replies.stream().map(PendingCall::awaitCall).toList();
     }
 }

@@ -1,5 +1,6 @@
 package io.callswitch.server;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.server.config.NodeConfig;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.BooleanNode;
 
 class WarmUpTest {
     @TempDir
@@ -26,6 +28,16 @@ class WarmUpTest {
         assertThat(WarmUp.tryWarmUp(config, temporaryDirectory)).isTrue();
         assertThat(temporaryDirectory).isEmptyDirectory();
         assertThat(config.dataDir()).doesNotExist();
+    }
+
+    @Test
+    void resendsARefusedRequest() {
+        var refusal = new WarmUpClient.Reply(503, BooleanNode.FALSE);
+        var success = new WarmUpClient.Reply(200, BooleanNode.TRUE);
+
+        assertThat(WarmUpClient.awaitSuccess(completedFuture(refusal), () -> completedFuture(success))
+                        .asBoolean())
+                .isTrue();
     }
 
     @Test
