@@ -42,7 +42,9 @@ The private warm-up cluster gave 823 and 1,040 ms against 1,212 and 1,507, and a
 ## Heap growth
 
 `AlwaysPreTouch` also applies to growth. A core thread that needed a new 32 MiB medium page blocked for up to 281 ms and delayed safepoints, which
-caused elections. `HeapPages` now touches only the initial heap. Committing such a page without touching it takes 14-22 ms.
+caused elections. `HeapPages` now touches only the initial heap. Committing such a page without touching it takes 14-22 ms
+on memory that the machine has used before. The test of 50,000 calls with 32 KiB each then passed, with a longest latency of 53 ms on such
+memory, and of 370 ms on memory that the virtual machine had never touched.
 A fixed heap lost by reasoning: the budget for calls is 40% of the heap's limit, so a limit that keeps the RSS under 768 MiB would refuse a small cluster's peak.
 
 With 24 switch nodes, major cycles cost as much as minor ones, because 48 MiB of headroom barely holds one medium page. `HeapSizer` now keeps
