@@ -3,13 +3,17 @@ package io.callswitch.delivery;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.IndexedField;
+import io.callswitch.delivery.filter.PageSummary;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.wire.WireMessage;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /** One or more consecutive events, in a form that filters can scan. */
 abstract sealed class EventPage permits RenderedPage, CompactPage {
     private final EventBatch batch;
+    private final Map<IndexedField, PageSummary> summariesByField = new ConcurrentHashMap<>();
 
     EventPage(EventBatch batch) {
         this.batch = batch;
@@ -60,6 +64,11 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
                 matcher.matchesAll() ? new long[getEventCount()] : getSignatures(matcher.getIndexedField(), budget);
         int index = (int) (afterOffset + 1 - getFirstOffset());
         int endIndex = (int) (Math.min(limitOffset, getLastOffset()) + 1 - getFirstOffset());
+        if (!matcher.matchesAll()
+                && !matcher.mayHaveCandidate(summariesByField.computeIfAbsent(
+                        matcher.getIndexedField(), _ -> new PageSummary(signatures)))) {
+            index = Math.max(index, endIndex);
+        }
         do {
             int startIndex = index;
             while (index < endIndex && !matcher.isCandidate(signatures[index])) {

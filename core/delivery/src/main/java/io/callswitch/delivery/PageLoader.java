@@ -3,6 +3,7 @@ package io.callswitch.delivery;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.FairQueue;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
@@ -37,6 +38,7 @@ final class PageLoader {
     private final Function<EventBatch, EventPage> pageFactory;
     private final Consumer<BacklogReader> onReaderReady;
     private final PageCache cache;
+    private final CycleEndTask missingPagesTask;
     private final LongSet readingAfterOffsets = new LongOpenHashSet();
     private final List<EventPage> preparingPages = new ArrayList<>();
     private final Queue<Worker> workers = new ArrayDeque<>();
@@ -60,6 +62,9 @@ final class PageLoader {
         final int maxLoadCount;
         int loadCount;
 
+        /** The positions that were requested since loads or priorities last changed. Thousands of readers may share one. */
+        final LongSet requestedPositions = new LongOpenHashSet();
+
         Lane(int pagesPerRead, int readAheadPages, int maxLoadCount) {
 
             this.pagesPerRead = pagesPerRead;
@@ -81,6 +86,7 @@ final class PageLoader {
         this.context = context;
         this.fanOut = fanOut;
         this.cache = cache;
+        missingPagesTask = new CycleEndTask(context.scheduler(), this::requestMissingPages);
         int pagesPerRead = context.settings().pagesPerRead();
         int maxLoadCount = 2 * pagesPerRead;
         priorityLane = new Lane(pagesPerRead, maxLoadCount - 1, maxLoadCount);
@@ -108,6 +114,7 @@ final class PageLoader {
      * it reaches. The count is squared, so that evenly spread readers share one scan from the oldest position.
      */
     void selectPriorityReaders(List<BacklogReader> readyReaders) {
+        clearRequestedPositions();
         priorityReadersByApplication.clear();
         Stream.concat(readyReaders.stream(), waitingReaders.copyElements().stream())
                 .sorted(Comparator.comparingLong(BacklogReader::getPosition))
@@ -140,6 +147,9 @@ final class PageLoader {
         Lane lane = priorityReader != null && reader.getPosition() == priorityReader.getPosition()
                 ? priorityLane
                 : sharedLane;
+        if (!lane.hasCapacity() || !lane.requestedPositions.add(reader.getPosition())) {
+            return;
+        }
         int previousLoadCount = lane.loadCount;
         requestPagesAfter(reader.getPosition(), 1 + lane.readAheadPages, lane);
         if (lane.loadCount > previousLoadCount) {
@@ -175,7 +185,13 @@ final class PageLoader {
         }
     }
 
+    private void clearRequestedPositions() {
+        priorityLane.requestedPositions.clear();
+        sharedLane.requestedPositions.clear();
+    }
+
     private void requestMissingPages() {
+        clearRequestedPositions();
         // A live fan-out may have supplied a reader's events meanwhile.
         removeWaitingReaders(reader -> findLoadedPage(reader.getPosition() + 1) != null)
                 .forEach(onReaderReady);
@@ -265,7 +281,7 @@ final class PageLoader {
             reportCacheSize();
             clearTimer.cancel();
             clearTimer = context.scheduler().schedule(CACHE_IDLE_MICROS, this::clearCache);
-            requestMissingPages();
+            missingPagesTask.requestRun();
         });
     }
 
