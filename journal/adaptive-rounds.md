@@ -63,4 +63,6 @@ Reno changed nothing measurable.
 
 **The target of 10 cores is missed, and the p99 got worse.** The long tails are those of unfiltered consumers on one or two of the five
 generators, which fell behind while the gateways' catch-up threads ran. The cause is not known. Longer rounds make each write to a consumer larger,
-and the gateways' writes changed in the same period.
+and are the main suspect, because the first row's build had the same write path.
+
+An idle node of a new 3+3 cluster used 3.4-4.2% of a core, 70 s after its start. The goal is 1%.
