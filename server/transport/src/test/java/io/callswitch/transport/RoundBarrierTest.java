@@ -50,7 +50,7 @@ class RoundBarrierTest {
     }
 
     @Test
-    void aSilentPeerDelaysOnlyOneSync() {
+    void anUnresponsivePeerDelaysOnlyOneSync() {
         runBusyRounds();
 
         first.runRound(true, false);

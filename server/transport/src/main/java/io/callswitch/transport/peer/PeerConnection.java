@@ -32,7 +32,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private boolean closed;
     private boolean sentInInterval;
     private boolean sentMarkerInInterval;
-    private int silentIntervals;
+    private int idleIntervalCount;
 
     /** Receives a connection's events. */
     interface Listener {
@@ -132,7 +132,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
         if (authenticated) {
-            silentIntervals = 0;
+            idleIntervalCount = 0;
         }
         try {
             while (!closed && hasCompleteFrame(input)) {
@@ -166,7 +166,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         if (!authenticated) {
             authenticated = handshake.handleFrame(payload.nioBuffer(), this::sendControlFrame);
             if (authenticated) {
-                silentIntervals = 0;
+                idleIntervalCount = 0;
                 ConnectionLimiter.markAuthenticated(socket);
                 if (Trunks.isTrunk(getPeerId())) {
                     scheduler.paceReads(socket);
@@ -185,9 +185,9 @@ final class PeerConnection extends ByteToMessageDecoder {
         if (closed) {
             return;
         }
-        if (++silentIntervals > settings.maxSilentIntervals()) {
+        if (++idleIntervalCount > settings.maxIdleIntervals()) {
             closeAfterFailure(new SocketTimeoutException(
-                    "nothing received for " + settings.maxSilentIntervals() + " ping intervals"));
+                    "nothing received for " + settings.maxIdleIntervals() + " ping intervals"));
             return;
         }
         if (sentMarkerInInterval || (authenticated && listener.isClockReference(this))) {

@@ -168,7 +168,7 @@ class PeerNetworkTest {
     }
 
     @Test
-    void closesASilentConnectionAndReconnects() {
+    void closesAnUnresponsiveConnectionAndReconnects() {
         settings = new NetworkSettings(50_000, 10, 1024, 4096, 4096, Release.CURRENT);
         Peer node = startPeer("a");
         Peer paused = startPeer("b");
