@@ -74,7 +74,13 @@ In a whole cluster at half scale, `send` is 46% of the delivery threads, renderi
 Outside `send`, no method has over 3% of its own. Only fewer writes would gain much, and they follow the number of commits. A gateway still
 allocates 1.4 KB an event here, of which the JSON is 0.65.
 
-**Thousands of streams that fall behind together do not recover on 8 cores.** With `steady` and 7,000 agent streams that acknowledge every
-millisecond, the p99 passed 30 s after a cold start, both before and after these changes. One run each. Catch-up's cost grows with its
-readers: each scans every event's signature (23% of the delivery threads), each loaded page makes all waiting readers request pages again
-(14%), and each cycle sorts them. One scan through a `FilterIndex` for all readers at a position would remove most of that. It was not built.
+## Thousands of readers
+
+With `steady` and 7,000 agent streams that acknowledge every millisecond, the streams fell behind during a cold start on 8 cores, and did not
+recover under load. The p99 passed 30 s both before and after the changes above, so the first guess, the removed write budget, was wrong. Catch-up's
+cost grew with its readers: each scanned every event's signature (23% of the delivery threads), and each loaded page made all waiting readers
+request their pages again (14%).
+
+A reader now skips a page whose summary has none of its values, readers at one position request their pages once, and the pages that load in
+one cycle wake the waiting readers once. The three were measured only together. On two machines, one run each, the streams recovered within about 5 s of the end of
+the fill, and the p99 was then 47 and 48 ms. The first minute's p99 is still 7-13 s.
