@@ -12,7 +12,7 @@ final class RoundPacer {
     private static final int INTERVALS_PER_UNPACED_ROUND = 4;
     private static final int MAX_EMPTY_ROUND_COUNT = 4;
     private static final int ROUND_TRIPS_PER_EVENT = 6;
-    private static final int MAX_INTERVAL_FACTOR = 3;
+    private static final int MAX_INTERVAL_FACTOR = 2;
 
     private final RoundClock clock;
     private final long minIntervalMicros;

@@ -95,7 +95,7 @@ class RoundBarrierTest {
             first.link.addRoundTripSample(2_000);
         }
         first.runRound(true, false);
-        assertThat(first.pacer.getIntervalMicros()).isEqualTo(3 * INTERVAL_MICROS);
+        assertThat(first.pacer.getIntervalMicros()).isEqualTo(2 * INTERVAL_MICROS);
 
         first.link.addRoundTripSample(100);
         first.runRound(true, false);
