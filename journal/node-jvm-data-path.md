@@ -57,6 +57,9 @@ In a CPU profile with a sample every 0.5 ms, at scale 0.6, nearly every burst of
 (mean 6 ms, maximum 15), and a gateway's core thread 11. Safepoints were mostly under 0.6 ms. The likely reason for its cost is a serializing
 `cpuid` instruction, which a virtual machine traps; that was not confirmed. Only fewer cycles help: less allocation, or a larger heap.
 
+At scale 0.4, `-Xms4g` gave a p99 of 31 and 33 ms against 47 and 45 with 512 MiB, on two machines. So three switch nodes now start with 2 GiB each,
+24 with 384 MiB, and feed replicas with 1 GiB. That gives up the RSS goals of 256 MiB and 1 GiB for latency. `up` and tests use a quarter, and `bench` its scale.
+
 ## Idle CPU
 
 A minute after its start, an idle node spent 0.8% of a core in ZGC's director, whose wake-ups no option controls, 0.3-0.75% in the compilers, and

@@ -71,7 +71,7 @@ public final class ClusterInitializer {
         ObjectNode sharedConfig = createSharedConfig(plan, cluster);
         for (NodePlan node : plan.nodes()) {
             installTlsFiles(plan.tls(), directory, directory.getNodeDirectory(node.id()), node.id(), node.host());
-            writeNodeConfig(node, sharedConfig, cluster, directory);
+            writeNodeConfig(node, sharedConfig, cluster, directory, plan.loopbackHeapScale());
         }
         List<ClusterNode> members =
                 plan.nodes().stream().map(node -> node.toClusterNode(tls)).toList();
@@ -105,7 +105,8 @@ public final class ClusterInitializer {
         List<ClusterFile.Node> nodes = new ArrayList<>(cluster.nodes());
         nodes.add(describeNode(node, tls != null, directory));
         ClusterFile extended = cluster.withNodes(nodes);
-        writeNodeConfig(node, ConfigFiles.readTree(templateFile), extended, directory);
+        writeNodeConfig(
+                node, ConfigFiles.readTree(templateFile), extended, directory, ClusterPlan.DEFAULT_LOOPBACK_HEAP_SCALE);
         writePhonesConfig(extended, directory);
         extended.write(directory.getClusterFile());
         return nodes.getLast();
@@ -168,7 +169,11 @@ public final class ClusterInitializer {
     }
 
     private static void writeNodeConfig(
-            NodePlan node, ObjectNode sharedConfig, ClusterFile cluster, ClusterDirectory directory) {
+            NodePlan node,
+            ObjectNode sharedConfig,
+            ClusterFile cluster,
+            ClusterDirectory directory,
+            double loopbackHeapScale) {
         ObjectNode config = sharedConfig
                 .objectNode()
                 .put("node_id", node.id())
@@ -187,7 +192,9 @@ public final class ClusterInitializer {
         PrivateFiles.writeFile(
                 directory.getJvmOptionsFile(node.id()),
                 JvmCommands.formatOptionsFile(
-                        node.roles(), cluster.getNodesWithRole(NodeRole.SWITCH).size()));
+                        node.roles(),
+                        cluster.getNodesWithRole(NodeRole.SWITCH).size(),
+                        node.isLoopback() ? loopbackHeapScale : 1));
         TlsFiles tls = NodeConfig.read(List.of(file)).tls();
         if (tls != null) {
             var _ = tls.createClientContext();

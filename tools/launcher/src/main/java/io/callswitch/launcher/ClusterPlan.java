@@ -10,8 +10,11 @@ import java.util.Map;
  * A cluster to create.
  *
  * @param settings values for every node's configuration, by dotted key, such as {@code threads.delivery_count}
+ * @param loopbackHeapScale the fraction of the default initial heap for nodes on the loopback address, which share a machine
  */
-public record ClusterPlan(List<NodePlan> nodes, int shardCount, TlsPlan tls, Map<String, String> settings) {
+public record ClusterPlan(
+        List<NodePlan> nodes, int shardCount, TlsPlan tls, Map<String, String> settings, double loopbackHeapScale) {
+    static final double DEFAULT_LOOPBACK_HEAP_SCALE = 0.25;
     public static final int DEFAULT_SHARD_COUNT = 192;
     private static final int MAX_SHARD_COUNT = 4096;
 
@@ -66,19 +69,24 @@ public record ClusterPlan(List<NodePlan> nodes, int shardCount, TlsPlan tls, Map
                     dedicatedHosts.get(index),
                     basePort);
         }
-        return new ClusterPlan(List.copyOf(nodes), DEFAULT_SHARD_COUNT, new TlsPlan.Disabled(), Map.of());
+        return new ClusterPlan(
+                List.copyOf(nodes), DEFAULT_SHARD_COUNT, new TlsPlan.Disabled(), Map.of(), DEFAULT_LOOPBACK_HEAP_SCALE);
     }
 
     public ClusterPlan withShardCount(int shardCount) {
-        return new ClusterPlan(nodes, shardCount, tls, settings);
+        return new ClusterPlan(nodes, shardCount, tls, settings, loopbackHeapScale);
     }
 
     public ClusterPlan withTls(TlsPlan tls) {
-        return new ClusterPlan(nodes, shardCount, tls, settings);
+        return new ClusterPlan(nodes, shardCount, tls, settings, loopbackHeapScale);
     }
 
     public ClusterPlan withSettings(Map<String, String> settings) {
-        return new ClusterPlan(nodes, shardCount, tls, settings);
+        return new ClusterPlan(nodes, shardCount, tls, settings, loopbackHeapScale);
+    }
+
+    public ClusterPlan withLoopbackHeapScale(double loopbackHeapScale) {
+        return new ClusterPlan(nodes, shardCount, tls, settings, loopbackHeapScale);
     }
 
     private static void addNode(List<NodePlan> nodes, String id, List<NodeRole> roles, String host, int basePort) {

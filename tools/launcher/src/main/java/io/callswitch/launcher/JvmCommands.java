@@ -23,22 +23,23 @@ public final class JvmCommands {
     private static final String NODE_CLASS_PATH = System.getProperty("callswitch.node.class.path", TOOL_CLASS_PATH);
 
     /** The switch nodes divide the calls, and so this heap size, among themselves. */
-    private static final int TOTAL_SWITCH_HEAP_MIB = 1536;
+    private static final int TOTAL_SWITCH_HEAP_MIB = 6144;
 
-    private static final int MIN_INITIAL_HEAP_MIB = 256;
-    private static final int MAX_INITIAL_HEAP_MIB = 512;
+    private static final int MIN_HEAP_MIB = 384;
+    private static final int MAX_SWITCH_HEAP_MIB = 2048;
+    private static final int FEED_REPLICA_HEAP_MIB = 1024;
 
     private JvmCommands() {}
 
     /** Returns the initial content of {@link ClusterDirectory#getJvmOptionsFile}. */
-    static String formatOptionsFile(List<NodeRole> roles, int switchCount) {
+    static String formatOptionsFile(List<NodeRole> roles, int switchCount, double heapScale) {
         int heapMib = roles.equals(List.of(NodeRole.SWITCH))
-                ? Math.clamp(TOTAL_SWITCH_HEAP_MIB / switchCount, MIN_INITIAL_HEAP_MIB, MAX_INITIAL_HEAP_MIB)
-                : MAX_INITIAL_HEAP_MIB;
+                ? Math.min(TOTAL_SWITCH_HEAP_MIB / switchCount, MAX_SWITCH_HEAP_MIB)
+                : FEED_REPLICA_HEAP_MIB;
         return """
             # This node's JVM options. Growing the heap delays requests, so -Xms should cover the peak. See docs/operators/sizing.md.
             -Xms%dm
-            """.formatted(heapMib);
+            """.formatted(Math.max(MIN_HEAP_MIB, Math.round(heapScale * heapMib)));
     }
 
     /** {@code jvmOptions} come last, so they override the defaults. */

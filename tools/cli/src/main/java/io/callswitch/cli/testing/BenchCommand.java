@@ -1,5 +1,6 @@
 package io.callswitch.cli.testing;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.callswitch.bench.Bench;
 import io.callswitch.bench.BenchListener;
 import io.callswitch.bench.BenchOptions;
@@ -11,6 +12,7 @@ import io.callswitch.cli.support.CommandException;
 import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.TlsPlan;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -39,6 +41,7 @@ import picocli.CommandLine.Spec;
         subcommands = PathsCommand.class,
         footer = "A source checkout also has 'bench compare' and 'bench feed'.")
 public final class BenchCommand implements Callable<Integer> {
+    private static final long FULL_SCALE_MEMORY_BYTES = 30L << 30;
     private static final List<String> NEW_CLUSTER_OPTIONS =
             List.of("--nodes", "--gateways", "--base-port", "--data-dir", "--tls", "--set", "--jvm-option", "--soak");
 
@@ -168,7 +171,8 @@ public final class BenchCommand implements Callable<Integer> {
             // The first minute is measured, so the nodes start as they do in production.
             settings.put("warm_up_new_cluster", "true");
             ClusterPlan plan = ClusterPlan.createLocal(switchCount, gatewayCount, newCluster.getBasePort())
-                    .withSettings(settings);
+                    .withSettings(settings)
+                    .withLoopbackHeapScale(computeHeapScale());
             return newCluster.createTarget(tls ? plan.withTls(new TlsPlan.Generated()) : plan, List.of());
         }
         for (String option : NEW_CLUSTER_OPTIONS) {
@@ -179,6 +183,13 @@ public final class BenchCommand implements Callable<Integer> {
         }
         return new BenchOptions.RunningCluster(
                 Files.isDirectory(clusterPath) ? new ClusterDirectory(clusterPath).getClusterFile() : clusterPath);
+    }
+
+    /** At full scale, the nodes get the heaps that they have on their own machines, if this one has the memory. */
+    private double computeHeapScale() {
+        double memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.min(1, Math.min(scale, memoryBytes / FULL_SCALE_MEMORY_BYTES));
     }
 
     static final class WorkloadNames implements Iterable<String> {
