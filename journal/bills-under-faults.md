@@ -55,6 +55,13 @@ Only the last was built; the others were rejected by reasoning.
   The checker accepts any estimate, and a run without faults now requires that there is none.
 - Owners stop sending to an unreachable trunk, rather than backing off. Its return already resends every directive.
 
+## A gather's deadline is no cause
+
+The audit's fault test once reported a leg that ended 1,535 ms after its cause. The first guess, a leg that was answered after its
+cause, was wrong: such a leg has no talk time and was already exempt. The rule read `expires_at` from every event, and gather events
+have a field of that name. So a `hangup` that a failover delayed for over 1 s after a 50 ms gather was a violation, and a long gather
+hid a bill past `max_duration_ms`. Only `call.*` events now set the deadline.
+
 ## Two stalls of one delivery
 
 `ProcessFaultTest` once found a stall of 445.044 ms for other calls, above the 442.623 ms of all calls. The test was right, and

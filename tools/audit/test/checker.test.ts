@@ -85,6 +85,12 @@ class Fixture {
     Object.assign(this.events[offset - 1]!, fields);
   }
 
+  replacePlaybackWithGather(expiresAt: string): void {
+    const data = { gather_id: "g", expires_at: expiresAt };
+    this.changeEvent(4, { type: "gather.started", data });
+    this.changeEvent(8, { type: "gather.finished", data });
+  }
+
   swapWithNext(offset: number): void {
     this.events.splice(
       offset - 1,
@@ -143,6 +149,15 @@ const PLANTED_VIOLATIONS: [Rule, string, (fixture: Fixture) => unknown][] = [
     (fixture) => {
       fixture.changeEvent(9, { data: { reason: "hangup", ended_at: "2027-01-08T09:00:05Z" } });
       fixture.changeEvent(10, { data: { reason: "peer_hangup", ended_at: "2027-01-08T09:00:40Z" } });
+    },
+  ],
+  [
+    "bill_time",
+    "a leg that is billed past its call's deadline, but not past its gather's",
+    (fixture) => {
+      fixture.changeEvent(7, { data: { source_call_id: "c", expires_at: "2027-01-08T09:00:05Z" } });
+      fixture.replacePlaybackWithGather("2027-01-08T09:01:00Z");
+      fixture.changeEvent(10, { data: { reason: "max_duration", ended_at: "2027-01-08T09:00:40Z" } });
     },
   ],
   ["signal_once", "a repeated signal", (fixture) => fixture.changeEvent(9, { signal_sequence: 1 })],
@@ -216,6 +231,13 @@ const PLANTED_VIOLATIONS: [Rule, string, (fixture: Fixture) => unknown][] = [
 
 test("accepts a valid history", () => {
   assert.deepEqual(new Fixture().findViolations(), {});
+});
+
+test("accepts a leg that is released after its gather's deadline", () => {
+  const fixture = new Fixture();
+  fixture.replacePlaybackWithGather("2027-01-08T09:00:05Z");
+  fixture.changeEvent(10, { data: { reason: "hangup", ended_at: "2027-01-08T09:00:40Z" } });
+  assert.deepEqual(fixture.findViolations(), {});
 });
 
 for (const [rule, description, plantViolation] of PLANTED_VIOLATIONS) {

@@ -10,7 +10,10 @@ export class BillRules {
 
   /** Returns what is wrong with the event's bill, if anything. */
   findBillError({ type, call_id: callId, time, data }: CallEvent): string | undefined {
-    if (typeof data.expires_at === "string") this.expiryMsByCall.set(callId, Date.parse(data.expires_at));
+    // The `expires_at` of a gather's events is that gather's deadline, which releases no leg.
+    if (type.startsWith("call.") && typeof data.expires_at === "string") {
+      this.expiryMsByCall.set(callId, Date.parse(data.expires_at));
+    }
     if (type !== "leg.hangup") return undefined;
     const isLost = LOSS_REASONS.has(String(data.reason));
     const isEstimated = data.estimated === true;
