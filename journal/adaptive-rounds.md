@@ -52,7 +52,7 @@ also differ in other modules. From the third row on, one switch machine was lost
 | Variant | Switch syncs per event | Switch wake-ups per event | Switch core threads, cores | All servers, cores | Commands' p50, ms | p50; p99, ms |
 | --- | --- | --- | --- | --- | --- | --- |
 | 6 ms rounds on each machine's clock | 0.34 | 1.34 | 8.6 | 15.8 | 13.9 | 23; 58 |
-| **9 ms, aligned, early locks** (`0aa4a31`) | 0.16 | 1.12 | 7.2 | 14.1 | 14.7 | 33; 848 |
+| 9 ms, aligned, early locks (`0aa4a31`) | 0.16 | 1.12 | 7.2 | 14.1 | 14.7 | 33; 848 |
 | Reno instead of BBR between nodes | 0.18 | 1.28 | 7.7 | 15.5 | 11.9 | 29; 1,887 |
 | Passive sockets | 0.17, 0.17 | 1.04, 1.10 | 7.7, 7.5 | 15.7, 15.1 | 14.6, 13.5 | 26; 248 and 29; 4,526 |
 | Both | 0.18, 0.17 | 1.09, 1.09 | 7.6, 7.7 | 14.9, 15.7 | 13.3, 13.2 | 29; 434 and 32; 6,976 |
@@ -61,8 +61,17 @@ An aligned node had 111 rounds, 144 syncs and 1,060 cycles a second. *Passive so
 waking it. They saved 15% of the wake-ups but at most 3% of the CPU, and delayed confirmations, so they were removed; `3e009bc` has them.
 Reno changed nothing measurable.
 
-**The target of 10 cores is missed, and the p99 got worse.** The long tails are those of unfiltered consumers on one or two of the five
-generators, which fell behind while the gateways' catch-up threads ran. The cause is not known. Longer rounds make each write to a consumer larger,
-and are the main suspect, because the first row's build had the same write path.
+The long tails are those of unfiltered consumers on one or two of the five generators. They fell behind gradually, over tens of
+seconds, while the gateways' catch-up threads ran. The mechanism is not known. It appeared in all six runs with 9 ms rounds, and in none of
+these three consecutive runs on all 24 machines. The aligned ones also have later changes to the feed and the heap.
+
+| Rounds | Server cores | p50, ms | p99, ms | Transfers' p99, ms |
+| --- | --- | --- | --- | --- |
+| 6 ms, aligned (`557cd81`) | 13.2 | 26.5 | 59 | 79 |
+| The first row's build again | 15.8 | 21.5 | 56 | 76 |
+| **3 ms, aligned** | 14.3 | 19.4 | 53 | 65 |
+
+So round trips do not hide a longer interval, and it no longer grows with them. An operator can still trade latency for CPU with
+`threads.round_interval`. **The target of 10 cores is missed.**
 
 An idle node of a new 3+3 cluster used 3.4-4.2% of a core, 70 s after its start. The goal is 1%.

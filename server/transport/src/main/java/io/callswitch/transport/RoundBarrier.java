@@ -85,19 +85,15 @@ public final class RoundBarrier {
         separateSyncRequested = false;
     }
 
-    /** Includes the followers' own round trips, so that nodes which follow each other choose one interval. */
     private void updateRoundTrip() {
-        long localMicros = Long.MAX_VALUE;
-        long reportedMicros = Long.MAX_VALUE;
+        long minMicros = Long.MAX_VALUE;
         for (Link link : activeLinks) {
             if (link.hasEntries) {
-                localMicros = Math.min(localMicros, link.getRoundTripMicros());
-                reportedMicros = Math.min(reportedMicros, link.reportedRoundTripMicros);
+                minMicros = Math.min(minMicros, link.getRoundTripMicros());
             }
         }
-        if (localMicros != Long.MAX_VALUE) {
-            roundTripMicros = localMicros;
-            pacer.setRoundTripMicros(Math.min(localMicros, reportedMicros));
+        if (minMicros != Long.MAX_VALUE) {
+            roundTripMicros = minMicros;
         }
     }
 
@@ -161,7 +157,6 @@ public final class RoundBarrier {
         // The peer's rounds.
         private long announcedRoundTime;
         private boolean awaitsRelease;
-        private long reportedRoundTripMicros = Long.MAX_VALUE;
 
         private Link(Consumer<RoundMarker> sender) {
             this.sender = sender;
@@ -207,7 +202,6 @@ public final class RoundBarrier {
             separateSyncRequested |= marker.getRequestsRelease() && !marker.getAwaitsRelease();
             if (marker.getRoundTime() != 0) {
                 announcedRoundTime = marker.getNextRoundTime();
-                reportedRoundTripMicros = marker.getRoundTripMicros();
                 addEndedRound(marker.getRoundTime());
             }
         }
@@ -241,7 +235,6 @@ public final class RoundBarrier {
                         .setRequestsRelease(hasRequests)
                         .setAwaitsRelease(awaits)
                         .setReleased(owesRelease)
-                        .setRoundTripMicros(roundTripMicros)
                         .build());
             } else if (owesRelease) {
                 sender.accept(RoundMarker.newBuilder().setReleased(true).build());

@@ -11,14 +11,11 @@ final class RoundPacer {
     private static final int BURST_ROUND_COUNT = 8;
     private static final int INTERVALS_PER_UNPACED_ROUND = 4;
     private static final int MAX_EMPTY_ROUND_COUNT = 4;
-    private static final int ROUND_TRIPS_PER_EVENT = 6;
-    private static final int MAX_INTERVAL_FACTOR = 2;
 
     private final RoundClock clock;
-    private final long minIntervalMicros;
+    private final long intervalMicros;
     private final long leadMicros;
     private final TokenBucket unpacedRounds;
-    private long intervalMicros;
     private boolean paced;
     private boolean requested;
     private int emptyRoundCount;
@@ -29,7 +26,6 @@ final class RoundPacer {
     /** Paced rounds start {@code leadMicros} before the multiples of the interval. */
     RoundPacer(RoundClock clock, long intervalMicros, long leadMicros) {
         this.clock = clock;
-        this.minIntervalMicros = intervalMicros;
         this.intervalMicros = intervalMicros;
         this.leadMicros = leadMicros;
         this.unpacedRounds = new TokenBucket(BURST_ROUND_COUNT, INTERVALS_PER_UNPACED_ROUND * intervalMicros);
@@ -37,12 +33,6 @@ final class RoundPacer {
 
     long getIntervalMicros() {
         return intervalMicros;
-    }
-
-    /** Lengthens the interval to about the time that an event spends in the network anyway. */
-    void setRoundTripMicros(long roundTripMicros) {
-        long factor = Math.ceilDiv(ROUND_TRIPS_PER_EVENT * roundTripMicros, Math.max(1, minIntervalMicros));
-        intervalMicros = Math.clamp(factor, 1, MAX_INTERVAL_FACTOR) * minIntervalMicros;
     }
 
     boolean isPaced() {

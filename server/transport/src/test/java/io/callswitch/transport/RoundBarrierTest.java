@@ -90,19 +90,6 @@ class RoundBarrierTest {
     }
 
     @Test
-    void lengthensTheIntervalOnlyIfEveryRoundTripIsLong() {
-        for (int count = 0; count < 10; count++) {
-            first.link.addRoundTripSample(2_000);
-        }
-        first.runRound(true, false);
-        assertThat(first.pacer.getIntervalMicros()).isEqualTo(2 * INTERVAL_MICROS);
-
-        first.link.addRoundTripSample(100);
-        first.runRound(true, false);
-        assertThat(first.pacer.getIntervalMicros()).isEqualTo(INTERVAL_MICROS);
-    }
-
-    @Test
     void aJoinFromAnotherSetOfReplicasGetsItsOwnSync() {
         runBusyRounds();
         nodes.forEach(node -> node.runRound(true, false));
