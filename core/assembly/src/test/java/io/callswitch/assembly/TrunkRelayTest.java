@@ -40,9 +40,17 @@ class TrunkRelayTest {
         traffic.runActions(100);
         cluster.simulation.getNetwork().isolate(TestCluster.PHONES_ID);
         cluster.simulation.runFor(55 * SECOND);
-        assertThat(cluster.readLiveCalls("gateway-1")).isNotEmpty();
+        var calls = cluster.readLiveCalls("gateway-1");
+        var unansweredCalls = calls.stream()
+                .filter(call -> call.getLegsList().stream().anyMatch(leg -> leg.getState() != Leg.State.ANSWERED))
+                .toList();
+        assertThat(calls).hasSizeGreaterThan(unansweredCalls.size());
 
+        // The trunk may hold the answer of a ringing phone, so such a call has the longer timeout of 180 s.
         cluster.simulation.runFor(10 * SECOND);
+        assertThat(cluster.readLiveCalls("gateway-1")).containsExactlyInAnyOrderElementsOf(unansweredCalls);
+
+        cluster.simulation.runFor(120 * SECOND);
         assertThat(cluster.readLiveCalls("gateway-1")).isEmpty();
     }
 }

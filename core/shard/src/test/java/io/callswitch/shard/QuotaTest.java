@@ -281,6 +281,17 @@ class QuotaTest {
         assertThat(responses).extracting(Response::awaitError).containsExactly(null, null, ErrorCode.OVERLOADED);
     }
 
+    @Test
+    void boundsUnansweredRequestsOfAllApplicationsTogether() {
+        var responses = Stream.of("first", "second", "third")
+                .map(application -> cluster.sendCommandAs(
+                        application, call.getCallId(), cluster.createUpdate().setUserData("x".repeat(60_000))))
+                .toList();
+
+        assertThat(responses.getLast().isDone()).isTrue();
+        assertThat(responses).extracting(Response::awaitError).containsExactly(null, null, ErrorCode.OVERLOADED);
+    }
+
     private void fillOutcomes() {
         while (cluster.getOwnerState(0).getCalls().getScopeOutcomeBytes(call.getCallId()) < MAX_OUTCOME_BYTES) {
             var unhold = cluster.createCommand(Command.Type.UNHOLD).setLegId(call.getLegId());
