@@ -20,7 +20,7 @@ final class RoundGatherer {
     /** The nodes that have published within {@link #getMaxIdleMicros}. No result depends on their order. */
     private final Map<String, Publisher> publishersByNodeId = new HashMap<>();
 
-    /** The longest interval among the nodes, since one with distant peers has longer rounds. */
+    /** The longest interval among the nodes, since each has its own setting. */
     private long roundMicros;
 
     private long lastEntryMicros;

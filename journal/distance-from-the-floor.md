@@ -1,0 +1,42 @@
+# The data path's distance from the floor
+
+## The problem
+
+The target is 0.6 times synced Kafka's p99 on at most twice its CPU. A skeleton that does only the two synced commits and the fan-out, the
+floor, reaches a p99 of 7.5 ms on 1.1 cores. **The target is missed: the p99 is 0.80 times Kafka's, on 2.6 times its CPU.**
+
+## Steps
+
+`shift-change` ran for 12 s with 3+3 nodes on 32 cores. Each row is another machine, so only the figures within a row compare exactly.
+
+| Build | p99, ms | Cores | 0.1.0 beside it: p99; cores | Kafka beside it: p99; cores |
+| --- | --- | --- | --- | --- |
+| `1dc5fca`: correctness fixes, budgets and the new structure | 31, 21, 23 | 8.1, 7.7, 8.1 | 23, 15, 19; 7.7, 7.5, 7.8 | |
+| `a7aa20d`: 3 ms rounds, syncs on the event loop, one feed entry a round, direct writes | 20, 19, 17 | 4.8, 4.9, 4.6 | | 22; 1.7 |
+| `5b8af02`: the feed's commit shortcut, the warm-up in `bench` | 18, 20, 17 | 4.7, 4.7, 4.1 | 38, 23, 14; 8.0, 8.1, 7.2 | 32, 21, 18; 1.6, 1.6, 1.5 |
+| `410574f`: initial heaps of 2 GiB and 1 GiB | 13.3, 13.6, 12.9 | 4.2, 4.2, 4.2 | 15, 16, 17; 7.5, 7.5, 7.4 | 17, 18, 14; 1.6, 1.7, 1.5 |
+
+The first step was slower than 0.1.0. Its events are 657 bytes instead of 580, with longer offsets and ids; the shares of the fixes and of the
+structure were not separated. The third row's first two rounds had a busy host.
+
+A comparison of 2, 3, 4 and 6 ms rounds on `c541bff` failed. The host withheld most of the CPU during four of its six runs, which had p99s of
+6-19 s and no violation. The last two had 32 ms on 4.7 cores (6 ms rounds, a busy host) and 17 ms on 3.9 (3 ms).
+
+## What remains
+
+Microseconds of CPU per event, in the third run of `5b8af02`, whose total equals that of `410574f`. The floor's total is about 44, and the target 127.
+
+| Part | µs | Cause |
+| --- | --- | --- |
+| Switch nodes' core threads | 71 | A flat profile with 14 KB of allocation. Each shard's state is separate objects, and an append still has about one entry. See `flat-actions.md` and `flat-replication.md`. |
+| Delivery | 40 | Two socket writes an event, at about 10 µs of kernel time each |
+| Gateways' core threads | 21 | Wake-ups, syncs and replication. The feed's own code is 3. |
+| Compilers | 13 | They still run 35-47 s after the start. See `node-jvm-data-path.md`. |
+| Event store, snapshots, log segments | 10 | The feed is still stored twice. See `feed-storage.md`. |
+| Collector, metrics and the rest | 9 | |
+
+Nearly all of the CPU gain came from fewer rounds, syncs and hand-offs. Removing copies and objects one at a time gained little, so the wrong guess was
+that a flat path can be reached by local changes. One entry per round for all shards that share their replicas is the largest design not yet tried.
+
+Much of the tail is the collector: after each of ZGC's phases, the first call of each compiled method runs a barrier. Larger heaps made that
+rarer, at the cost of 10.2 GiB of RSS instead of 4.1. Less allocation would do the same without that cost.
