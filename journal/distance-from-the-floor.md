@@ -40,3 +40,9 @@ that a flat path can be reached by local changes. One entry per round for all sh
 
 Much of the tail is the collector: after each of ZGC's phases, the first call of each compiled method runs a barrier. Larger heaps made that
 rarer, at the cost of 10.2 GiB of RSS instead of 4.1. Less allocation would do the same without that cost.
+
+## Other workloads
+
+One run each of `desktops` on 32 cores gave 31 ms on 6.4 cores, against 22 ms on 8.5 for 0.1.0. The host was busier during the first, so a
+regression is possible but not shown. With 7,000 consumers that acknowledge every millisecond, `410574f` had a p99 of 22 ms on 8 cores, and its longest
+latency, during the cold fill, was 1.2 s.
