@@ -8,7 +8,6 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardProgress;
-import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.CallRead;
@@ -17,6 +16,7 @@ import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.ShardPublisher;
+import io.callswitch.shard.reconciliation.ShardReconciler;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireChange;
@@ -71,7 +71,13 @@ public final class ShardOwner {
                 state.getBacklog(),
                 proposer,
                 node.settings().tickMicros());
-        reconciler = new ShardReconciler(node, proposer, locks, trunkLegs, publisher);
+        reconciler = new ShardReconciler(
+                new OwnerRepairs(node, proposer, locks, trunkLegs),
+                state,
+                proposer,
+                node.feed(),
+                publisher,
+                node.scheduler().getRandom());
         maintenanceAtMicros = node.getMonotonicMicros() + node.settings().maintenanceMicros();
         legProbeAtMicros =
                 node.getMonotonicMicros() + node.scheduler().getRandom().nextLong(getLegProbeIntervalMicros());
@@ -186,14 +192,13 @@ public final class ShardOwner {
         tasks.requestRun();
     }
 
-    void applyEntry(long logIndex, ByteString payload) {
-        long index = Generation.ofTerm(getEpoch()).toPublicationIndex(logIndex);
+    void applyEntry(long logIndex, long publicationIndex, ByteString payload) {
         Proposal proposal = proposer.removeProposal(logIndex);
         WireEntry entry = proposer.commitProposal(proposal, payload);
         long previousEventIndex = state.getBacklog().getLastEventIndex();
-        state.applyEntry(index, entry);
+        state.applyEntry(publicationIndex, entry);
         if (entry.getEventCount() > 0) {
-            publisher.publishEntry(previousEventIndex, index, entry);
+            publisher.publishEntry(previousEventIndex, publicationIndex, entry);
         }
         if (entry.getOutcome() != null) {
             outcomes.onOutcomeApplied(entry.getOutcome());

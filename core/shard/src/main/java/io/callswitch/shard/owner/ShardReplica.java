@@ -1,10 +1,10 @@
 package io.callswitch.shard.owner;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.shard.proto.CallRead;
+import io.callswitch.shard.recovery.PublicationIndexes;
 import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.CallTable;
 import io.callswitch.shard.state.ShardState;
@@ -58,10 +58,11 @@ public final class ShardReplica implements StateMachine {
     @Override
     public void applyEntry(long index, long term, ByteString payload) {
         boolean recovering = state.getGenerations().isRecovering(term);
+        long publicationIndex = PublicationIndexes.fromLogIndex(term, index);
         if (owner != null) {
-            owner.applyEntry(index, payload);
+            owner.applyEntry(index, publicationIndex, payload);
         } else {
-            deferredEntries.addEntry(Generation.ofTerm(term).toPublicationIndex(index), payload);
+            deferredEntries.addEntry(publicationIndex, payload);
         }
         if (recovering && !applyDeferredEntries().getGenerations().isRecovering(term)) {
             // The log lacks the lost entries, so a recovered feed must not be rebuilt from it as if it were complete.

@@ -7,12 +7,12 @@ import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.protocol.proto.Truncation;
-import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredCall;
+import io.callswitch.shard.recovery.PublicationIndexes;
 import io.callswitch.shard.state.Backlog;
 import io.callswitch.shard.state.WireEntry;
 import io.callswitch.storage.proto.LogEntry;
@@ -158,8 +158,7 @@ public final class ShardPublisher {
         reading = true;
         long startIndex = sentIndex;
         long snapshotIndex = log.getSnapshotIndex();
-        long sentLogIndex =
-                Math.max(scannedLogIndex, Generation.ofTerm(context.getEpoch()).toLogIndex(sentIndex));
+        long sentLogIndex = Math.max(scannedLogIndex, PublicationIndexes.toLogIndex(context.getEpoch(), sentIndex));
         if (sentLogIndex < snapshotIndex && sentIndex < backlog.getPublishedIndex()) {
             log.readSnapshot(content -> {
                 finishRead(
@@ -217,7 +216,7 @@ public final class ShardPublisher {
     private void sendEntries(long firstIndex, List<LogEntry> entries) {
         for (int offset = 0; offset < entries.size(); offset++) {
             LogEntry logEntry = entries.get(offset);
-            long index = Generation.ofTerm(logEntry.getTerm()).toPublicationIndex(firstIndex + offset);
+            long index = PublicationIndexes.fromLogIndex(logEntry.getTerm(), firstIndex + offset);
             WireEntry entry =
                     logEntry.hasPayload() && index > sentIndex ? WireEntry.wrapPayload(logEntry.getPayload()) : null;
             if (entry != null && entry.getEventCount() > 0 && !sendEntry(index, entry)) {

@@ -1,5 +1,6 @@
-package io.callswitch.shard.owner;
+package io.callswitch.shard.reconciliation;
 
+import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.CallReducer;
 import io.callswitch.calls.ChangedCall;
@@ -12,11 +13,11 @@ import io.callswitch.protocol.proto.ReconciliationPhase;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardInventory;
 import io.callswitch.replication.proto.RecoveryCause;
-import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Lock;
 import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.proto.Unlock;
+import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.publication.ShardPublisher;
 import io.callswitch.shard.state.ShardState;
 import java.util.ArrayList;
@@ -24,17 +25,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An owner's side of reconciling its shard with the feed after a loss. Consumers have seen the feed, so the feed decides:
  * a call continues only if both hold it at the same sequence, and one that only the feed holds as live is ended.
  */
-final class ShardReconciler {
-    private final NodeContext node;
-    private final Proposer proposer;
-    private final CallLocks locks;
-    private final TrunkLegs trunkLegs;
+public final class ShardReconciler {
+    private final RepairableShard shard;
+    private final CallContext context;
+    private final FeedChannel feed;
+    private final RandomGenerator random;
     private final ShardPublisher publisher;
     private final ShardState state;
 
@@ -47,7 +49,7 @@ final class ShardReconciler {
     private final class Pass {
         final long id;
         final int earlierCleanCount;
-        final boolean recovering = proposer.isRecovering();
+        final boolean recovering = isRecovering();
         final long lastCallNumber = state.getCalls().getLastCallNumber();
         final Set<Long> activeNumbers = new LinkedHashSet<>();
         final List<Lock> markedLocks = List.copyOf(state.getLocks());
@@ -62,34 +64,39 @@ final class ShardReconciler {
         }
     }
 
-    ShardReconciler(
-            NodeContext node, Proposer proposer, CallLocks locks, TrunkLegs trunkLegs, ShardPublisher publisher) {
-        this.node = node;
-        this.proposer = proposer;
-        this.locks = locks;
-        this.trunkLegs = trunkLegs;
+    public ShardReconciler(
+            RepairableShard shard,
+            ShardState state,
+            CallContext context,
+            FeedChannel feed,
+            ShardPublisher publisher,
+            RandomGenerator random) {
+        this.shard = shard;
+        this.state = state;
+        this.context = context;
+        this.feed = feed;
         this.publisher = publisher;
-        this.state = proposer.getAppliedState();
+        this.random = random;
     }
 
-    void addInDoubtTransaction(TransactionId transaction) {
+    public void addInDoubtTransaction(TransactionId transaction) {
         inDoubtTransactions.add(transaction);
     }
 
     /** Runs once a tick. */
-    void requestPassIfNeeded() {
-        inDoubtTransactions.removeIf(transaction -> locks.findLock(transaction) == null);
-        if (proposer.isRecovering() || !inDoubtTransactions.isEmpty()) {
-            node.feed().requestReconciliation();
+    public void requestPassIfNeeded() {
+        inDoubtTransactions.removeIf(transaction -> shard.findLock(transaction) == null);
+        if (isRecovering() || !inDoubtTransactions.isEmpty()) {
+            feed.requestReconciliation();
         }
     }
 
-    void handleRequest(ReconciliationRequest request) {
-        proposer.confirmLeadership(confirmed -> {
-            if (confirmed) {
-                answerRequest(request);
-            }
-        });
+    public void handleRequest(ReconciliationRequest request) {
+        shard.runIfLeader(() -> answerRequest(request));
+    }
+
+    private boolean isRecovering() {
+        return state.getGenerations().isRecovering(context.getEpoch());
     }
 
     private void answerRequest(ReconciliationRequest request) {
@@ -101,34 +108,29 @@ final class ShardReconciler {
         if (request.getPhase() != ReconciliationPhase.REPAIR) {
             publisher.probeFeed();
             // Repairs that are in flight belong to the index that the feed waits for.
-            proposer.runAfterProposals(applied -> {
-                if (applied) {
-                    sendInventory(request);
-                }
-            });
-        } else if (pass != null && pass.id == passId && !pass.repaired && pass.recovering == proposer.isRecovering()) {
+            shard.runAfterProposals(() -> sendInventory(request));
+        } else if (pass != null && pass.id == passId && !pass.repaired && pass.recovering == isRecovering()) {
             pass.repaired = true;
             repairShard(pass, request);
         }
     }
 
     private void sendInventory(ReconciliationRequest request) {
-        node.feed()
-                .sendInventory(ShardInventory.newBuilder()
-                        .setShard(state.getShard())
-                        .setPassId(request.getPassId())
-                        .setPhase(request.getPhase())
-                        .setLastEventIndex(state.getBacklog().getLastEventIndex())
-                        .setRecovering(proposer.isRecovering())
-                        .setCleanPassCount(pass == null ? 0 : pass.earlierCleanCount));
+        feed.sendInventory(ShardInventory.newBuilder()
+                .setShard(state.getShard())
+                .setPassId(request.getPassId())
+                .setPhase(request.getPhase())
+                .setLastEventIndex(state.getBacklog().getLastEventIndex())
+                .setRecovering(isRecovering())
+                .setCleanPassCount(pass == null ? 0 : pass.earlierCleanCount));
     }
 
     /** Proposes one entry for each difference. The next pass finds those for which the log has no room. */
     private void repairShard(Pass current, ReconciliationRequest request) {
         List<Runnable> repairs = planRepairs(current, request);
         current.clean = repairs.isEmpty() && current.markedLocks.stream().noneMatch(state.getLocks()::contains);
-        for (int index = 0; index < repairs.size() && proposer.canProposeRepair(); index++) {
-            proposer.readClock();
+        for (int index = 0; index < repairs.size() && shard.prepareRepair(); index++) {
+
             repairs.get(index).run();
         }
     }
@@ -136,7 +138,7 @@ final class ShardReconciler {
     private List<Runnable> planRepairs(Pass current, ReconciliationRequest request) {
         List<Runnable> repairs = new ArrayList<>();
         // After a restore, the feed is as old as the shard, so their agreement does not show that a call is unchanged.
-        boolean restored = node.replication().getRecovery().getCause(state.getShard()) != RecoveryCause.LOST_DISKS;
+        boolean restored = shard.getRecoveryCause() != RecoveryCause.LOST_DISKS;
         Set<Long> closedInFeed = new LinkedHashSet<>(current.activeNumbers);
         for (CallState published : request.getLiveCallsList()) {
             long number = CallIds.parseCallNumber(published.getCallId());
@@ -153,7 +155,7 @@ final class ShardReconciler {
             }
         }
         for (TransactionId transaction : current.inDoubt) {
-            Lock lock = locks.findLock(transaction);
+            Lock lock = shard.findLock(transaction);
             if (lock != null && current.markedLocks.contains(lock)) {
                 long number = lock.getCallNumber();
                 repairs.add(
@@ -164,13 +166,9 @@ final class ShardReconciler {
         }
         if (current.recovering) {
             closedInFeed.forEach(number -> repairs.add(() -> abandonCall(number, Transition.EMPTY)));
-            repairs.add(() -> proposer.proposeControl(
+            repairs.add(() -> shard.proposeRepair(
                     state.getGenerations()
-                            .planStart(
-                                    proposer.getEpoch(),
-                                    current.lastCallNumber,
-                                    proposer.getNowMicros(),
-                                    node.scheduler().getRandom()),
+                            .planStart(context.getEpoch(), current.lastCallNumber, context.getNowMicros(), random),
                     Transition.EMPTY));
         }
         return repairs;
@@ -178,56 +176,48 @@ final class ShardReconciler {
 
     /** Hangs up a call from the state that consumers have seen, so its sequence continues and no leg hangs up twice. */
     private void endCall(CallState published, long lastEventMicros) {
-        node.incrementCounter(Name.CALLS_LOST);
+        shard.countLostCall();
         WireCall call = WireCall.encodeState(published);
-        removeLock(call);
-        proposer.proposeControl(
+        shard.unlockCall(call);
+        shard.proposeRepair(
                 Control.newBuilder().setAdoptedCallNumber(call.getNumber()),
                 CallEngine.endAfterDataLoss(
-                        call,
-                        leg -> Math.max(lastEventMicros, proposer.getLiveness().getLastLiveBeforeRecoveryMicros(leg)),
-                        proposer));
+                        call, leg -> Math.max(lastEventMicros, shard.getLastLiveBeforeRecoveryMicros(leg)), context));
     }
 
     /** Closes a call with no hangup, because lost events may have ended or moved its legs. */
     private void withdrawCall(CallState published) {
-        node.incrementCounter(Name.CALLS_LOST);
-        Event event = CallEngine.createResynchronization(published, /* live= */ false, proposer);
+        shard.countLostCall();
+        Event event = CallEngine.createResynchronization(published, /* live= */ false, context);
         abandonCall(CallIds.parseCallNumber(published.getCallId()), Transition.ofEvent(event));
     }
 
     /** Proposes {@code transition}, and with it forgets the call if it is active. */
     private void abandonCall(long number, Transition transition) {
-        WireCall call = proposer.findCall(number);
+        WireCall call = shard.findCall(number);
         if (call != null && call.isActive()) {
-            removeLock(call);
-            proposer.proposeControl(
+            shard.unlockCall(call);
+            shard.proposeRepair(
                     Control.newBuilder().setAbandonedCallNumber(number),
                     transition.withChanges(List.of(ChangedCall.ofClosedCall(CallReducer.abandonCall(call)))));
         } else {
-            proposer.proposeTransition(transition);
+            shard.proposeRepair(Control.newBuilder(), transition);
         }
     }
 
     private void abortJoin(Lock lock) {
-        if (locks.findLock(lock.getTransaction()) == null) {
+        if (shard.findLock(lock.getTransaction()) == null) {
             return;
         }
-        proposer.proposeControl(
+        shard.proposeRepair(
                 Control.newBuilder().setUnlock(Unlock.newBuilder().setCallNumber(lock.getCallNumber())),
                 Transition.EMPTY);
-        locks.removeLock(lock);
-        trunkLegs.reconcileAfterLostJoin(getCall(lock.getCallNumber()));
-    }
-
-    private void removeLock(WireCall call) {
-        Lock lock = locks.findLock(call);
-        if (lock != null) {
-            locks.removeLock(lock);
-        }
+        WireCall call = getCall(lock.getCallNumber());
+        shard.unlockCall(call);
+        shard.verifyLegs(call);
     }
 
     private WireCall getCall(long number) {
-        return Objects.requireNonNull(proposer.findCall(number));
+        return Objects.requireNonNull(shard.findCall(number));
     }
 }
