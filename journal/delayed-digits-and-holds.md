@@ -34,3 +34,10 @@ The rejected options were not measured.
   each other by their times of typing.
 - A leg keeps its last 16 holds, and its bill omits their part after the end. Refusing `hold` while a trunk is unreachable would fail
   commands that succeed today, and an unbounded list would let a call's state grow.
+
+## Signals that arrive after `stop_gather`
+
+A trunk masks digits only once the gather's directive has reached it, and never masks speech. So a cut that outlasted a sensitive gather
+and its `stop_gather` saved both in clear, and counted the digits toward the next gather. The first plan was to make `stop_gather` wait for
+a report on the leg. That costs a round trip, and fails in exactly this case, since the trunk is unreachable. The leg now stores when a
+command ended its masking, and an earlier signal is masked whenever it arrives. A trunk whose clock is behind therefore masks for that much longer.

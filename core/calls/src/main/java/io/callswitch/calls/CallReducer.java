@@ -2,6 +2,7 @@ package io.callswitch.calls;
 
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
@@ -183,11 +184,15 @@ public final class CallReducer {
             case GATHER_STARTED -> changes.setGather(event);
             case GATHER_FINISHED -> {
                 changes.clearGather();
+                recordUnmasking(event, changes);
                 if (event.getGather().getMaskingContinues()) {
                     changes.setMasking(event);
                 }
             }
-            case MASKING_STOPPED -> changes.clearMasking();
+            case MASKING_STOPPED -> {
+                changes.clearMasking();
+                recordUnmasking(event, changes);
+            }
             case DTMF_RECEIVED -> collectDigit(leg, event, changes);
             case DTMF_SENT -> appendSentDigits(leg, event.getText(), changes);
             case SPEECH_TRANSCRIBED, PLAYBACK_FINISHED -> {}
@@ -206,10 +211,17 @@ public final class CallReducer {
         };
     }
 
+    private static void recordUnmasking(WireEvent event, LegPatch changes) {
+        if (event.getGather().getSensitive() && event.hasReason(Reason.STOPPED)) {
+            changes.setUnmaskedAtMicros(event.getTimeMicros());
+        }
+    }
+
     private static void collectDigit(WireLeg leg, WireEvent event, LegPatch changes) {
         String digit = event.getText();
         Gather gather = leg.getCountingGather();
-        if ((leg.hasGather() || leg.hasMasking()) && !digit.equals(gather.getTerminator())) {
+        if (Digits.isCounted(leg, event.getOccurredAtMicros(), event.getTimeMicros())
+                && !digit.equals(gather.getTerminator())) {
             Gather.Builder updated = gather.toBuilder().setDigits(gather.getDigits() + digit);
             if (gather.getInterDigitTimeoutMs() != 0) {
                 long timeoutMicros = TimeUnit.MILLISECONDS.toMicros(gather.getInterDigitTimeoutMs());

@@ -69,9 +69,29 @@ public final class Digits {
     }
 
     /** Masks a sensitive digit that a trunk sent in clear, as it does until the gather's directive reaches it. */
-    static String maskDigit(WireLeg leg, String digit) {
+    static String maskDigit(WireLeg leg, String digit, long occurredAtMicros, long nowMicros) {
+        if (precedesUnmasking(leg, occurredAtMicros, nowMicros)) {
+            return MASK;
+        }
         Gather gather = leg.getCountingGather();
         return gather.getSensitive() && !digit.equals(gather.getTerminator()) ? MASK : digit;
+    }
+
+    static String maskSpeech(WireLeg leg, String text, long occurredAtMicros, long nowMicros) {
+        return leg.isMasked() || precedesUnmasking(leg, occurredAtMicros, nowMicros) ? MASK : text;
+    }
+
+    /** Returns whether a digit belongs to the current gather or masking of {@code leg}. */
+    static boolean isCounted(WireLeg leg, long occurredAtMicros, long nowMicros) {
+        return (leg.hasGather() || leg.hasMasking()) && !precedesUnmasking(leg, occurredAtMicros, nowMicros);
+    }
+
+    /** Returns whether a delayed signal occurred before a command ended the masking. A future time is from a wrong clock. */
+    private static boolean precedesUnmasking(WireLeg leg, long occurredAtMicros, long nowMicros) {
+        long unmaskedAtMicros = leg.getUnmaskedAtMicros();
+        return unmaskedAtMicros != 0
+                && unmaskedAtMicros <= nowMicros + SignalTime.MAX_CLOCK_SKEW_MICROS
+                && SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros() < unmaskedAtMicros;
     }
 
     /** Finishes the leg's gather or masking if {@code digit}, whose event is already emitted, completes it. */

@@ -40,6 +40,10 @@ record LegPatch(WireLeg leg, WireEditor editor) {
         editor.setMessage(Leg.RECENT_HOLDS_FIELD_NUMBER, Holds.appendHold(leg, durationMicros));
     }
 
+    void setUnmaskedAtMicros(long timeMicros) {
+        editor.setFixed64(Leg.UNMASKED_AT_MICROS_FIELD_NUMBER, timeMicros);
+    }
+
     void clearRingDeadline() {
         editor.clearField(Leg.RING_DEADLINE_MICROS_FIELD_NUMBER);
     }

@@ -8,7 +8,7 @@ package io.callswitch.calls;
  * @param clockCorrectionMicros what to add to the leg's later signals, which preserves the intervals between them
  */
 record SignalTime(long billedMicros, long clockCorrectionMicros) {
-    private static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
+    static final long MAX_CLOCK_SKEW_MICROS = 1_000_000;
 
     static SignalTime resolveTime(WireLeg leg, long occurredAtMicros, long receivedAtMicros) {
         long earliestMicros = leg.getLastActivityMicros();

@@ -48,7 +48,8 @@ final class Signals {
                 event.setLegId(signal.getLegId()).setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
         if (signal.getType() == Signal.Type.HANGUP) {
             Hangups.completeHangup(editor, leg.isUnansweredTarget(), Reason.HANGUP);
-        } else if (signal.getType() == Signal.Type.DTMF && (leg.hasGather() || leg.hasMasking())) {
+        } else if (signal.getType() == Signal.Type.DTMF
+                && Digits.isCounted(leg, occurredAtMicros, editor.getNowMicros())) {
             Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit());
         }
         return new SignalResult.Applied(transition.build());
@@ -94,11 +95,13 @@ final class Signals {
             case DTMF ->
                 Digits.isReceivable(signal.getDigit())
                         ? createEvent(EventType.DTMF_RECEIVED)
-                                .setPayload(EventPayload.ofText(Digits.maskDigit(leg, signal.getDigit())))
+                                .setPayload(EventPayload.ofText(Digits.maskDigit(
+                                        leg, signal.getDigit(), occurredAtMicros, editor.getNowMicros())))
                         : null;
             case SPEECH ->
                 createEvent(EventType.SPEECH_TRANSCRIBED)
-                        .setPayload(EventPayload.ofText(leg.isMasked() ? Digits.MASK : signal.getText()));
+                        .setPayload(EventPayload.ofText(
+                                Digits.maskSpeech(leg, signal.getText(), occurredAtMicros, editor.getNowMicros())));
             case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal);
             case HANGUP -> {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;

@@ -2,6 +2,7 @@ package io.callswitch.calls;
 
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.QueueStay;
@@ -31,6 +32,10 @@ public final class WireEvent extends WireMessage {
     public static EventType readType(WireMessage event) {
         return Objects.requireNonNullElse(
                 EventType.forNumber((int) event.getLong(Event.TYPE_FIELD_NUMBER)), EventType.UNRECOGNIZED);
+    }
+
+    boolean hasReason(Reason reason) {
+        return getLong(Event.REASON_FIELD_NUMBER) == reason.getNumber();
     }
 
     EventType getType() {

@@ -8,7 +8,7 @@ import io.callswitch.protocol.wire.WireMessage;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    static final int LAST_FIELD = Leg.RECENT_HOLDS_FIELD_NUMBER;
+    static final int LAST_FIELD = Leg.UNMASKED_AT_MICROS_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -117,6 +117,10 @@ public final class WireLeg extends WireMessage {
         return hasField(Leg.RECENT_HOLDS_FIELD_NUMBER)
                 ? parseField(Leg.RECENT_HOLDS_FIELD_NUMBER, RecentHolds.parser())
                 : RecentHolds.getDefaultInstance();
+    }
+
+    long getUnmaskedAtMicros() {
+        return getLong(Leg.UNMASKED_AT_MICROS_FIELD_NUMBER);
     }
 
     long getClockCorrectionMicros() {

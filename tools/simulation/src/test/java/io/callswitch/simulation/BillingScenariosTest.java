@@ -172,6 +172,34 @@ class BillingScenariosTest {
     }
 
     @Test
+    void masksSignalsThatArriveAfterTheirSensitiveGatherWasStopped() {
+        CommandResult caller = originateCall("100", "");
+        String gather = "{'type':'gather','leg_id':'" + caller.getLegId() + "','max_digits':1,'sensitive':";
+        runSeconds(1);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        scenario.sendCommand(caller.getCallId(), gather + "true}");
+        typeDigit(caller, "4");
+        sendSignal(caller, Signal.newBuilder().setType(Signal.Type.SPEECH).setText("four"));
+        runSeconds(2);
+        scenario.sendLegCommand(caller.getCallId(), "stop_gather", caller.getLegId());
+        scenario.sendCommand(caller.getCallId(), gather + "false}");
+        runSeconds(2);
+        typeDigit(caller, "7");
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertThat(scenario.getEvents(EventType.DTMF_RECEIVED))
+                .extracting(Event::getText)
+                .containsExactly("X", "7");
+        assertThat(scenario.getEvents(EventType.SPEECH_TRANSCRIBED))
+                .extracting(Event::getText)
+                .containsExactly("X");
+        assertThat(scenario.getEvents(EventType.GATHER_FINISHED))
+                .extracting(event -> event.getGather().getDigits())
+                .containsExactly("", "7");
+    }
+
+    @Test
     void billsNoHoldAfterDelayedHangup() {
         CommandResult call = originateCall("talk-3000", "");
         runSeconds(1);
