@@ -11,6 +11,7 @@
     <module>core/protocol</module>
     <module>core/runtime</module>
     <module>core/storage</module>
+    <module>core/network</module>
     <module>core/replication</module>
     <module>core/calls</module>
     <module>core/controller</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-network</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
       <artifactId>callswitch-controller</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -35,6 +35,11 @@ public interface ClusterView {
         return false;
     }
 
+    /** Returns the health of this node, of a voter of one of its groups or of another gateway. Any other node counts as healthy. */
+    default Health getHealth(String nodeId) {
+        return Health.HEALTHY;
+    }
+
     /** Adds a listener that runs after any of these values has changed. */
     void addChangeListener(Runnable listener);
 }

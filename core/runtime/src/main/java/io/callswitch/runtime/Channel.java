@@ -14,7 +14,8 @@ public record Channel<M extends MessageLite>(Id id, Parser<M> parser) {
         FEED(5),
         CONTROLLER(6),
         TRUNK(7),
-        PUBLICATION_PROGRESS(8);
+        PUBLICATION_PROGRESS(8),
+        ROUTING(15);
 
         private final int number;
 

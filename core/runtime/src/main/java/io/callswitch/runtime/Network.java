@@ -19,6 +19,11 @@ public interface Network {
     /** Returns whether the peer is connected and its buffer has room for bulk data. */
     boolean isWritable(String peerId);
 
+    /** Returns whether messages to the peer pass through another node, because the direct link is cut. */
+    default boolean isRelayed(String peerId) {
+        return false;
+    }
+
     /** Keeps a connection to the node at {@code address} ({@code host:port}) from now on. Idempotent. */
     void addPeer(String nodeId, String address);
 
@@ -35,6 +40,7 @@ public interface Network {
 
     /** Hints that speed up recovery. A peer can become unreachable, or reachable again, with no notification. */
     interface ConnectionListener {
+        /** Also runs when the route to the peer has changed, and earlier messages may have been lost. */
         default void onConnected(String peerId) {}
 
         default void onDisconnected(String peerId) {}

@@ -49,6 +49,7 @@ class ArchitectureTest {
                 "protocol",
                 "runtime",
                 "storage",
+                "network",
                 "replication",
                 "calls",
                 "controller",

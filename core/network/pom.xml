@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.callswitch</groupId>
+    <artifactId>callswitch-parent</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>callswitch-network</artifactId>
+  <description>Routing around cut links between nodes.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
