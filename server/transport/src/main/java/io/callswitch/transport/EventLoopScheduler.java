@@ -1,7 +1,6 @@
 package io.callswitch.transport;
 
 import io.callswitch.runtime.Scheduler;
-import io.callswitch.runtime.TokenBucket;
 import io.callswitch.runtime.Worker;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,7 +18,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -31,12 +29,11 @@ import org.jspecify.annotations.Nullable;
  * comes last, when every socket has been flushed.
  */
 public final class EventLoopScheduler implements Scheduler, AutoCloseable {
-    private static final int BURST_CYCLE_COUNT = 16;
     private static final String PACING_HANDLER_NAME = "pacing";
 
     private final String name;
     private final CycleLoop eventLoop;
-    private final TokenBucket cycleTokens;
+    private final Runnable cycleListener;
     private final RoundClock roundClock;
     private final RoundPacer pacer;
     private final RoundBarrier barrier;
@@ -52,12 +49,12 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     private EventLoopScheduler(
             String name,
-            long cycleIntervalMicros,
+            Runnable cycleListener,
             long roundIntervalMicros,
             @Nullable RoundClock coreClock,
             Consumer<Throwable> fatalErrorHandler) {
         this.name = name;
-        this.cycleTokens = new TokenBucket(BURST_CYCLE_COUNT, TimeUnit.MICROSECONDS.toNanos(cycleIntervalMicros));
+        this.cycleListener = cycleListener;
         this.roundClock = coreClock != null ? coreClock : new RoundClock(this::getMonotonicMicros, this::getWallMicros);
         this.pacer = new RoundPacer(roundClock, roundIntervalMicros, coreClock != null ? roundIntervalMicros / 4 : 0);
         this.barrier = new RoundBarrier(roundClock, pacer);
@@ -71,23 +68,27 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     /**
      * Starts a thread on which every cycle is a round.
      *
-     * @param cycleIntervalMicros the minimum mean interval between cycles, which saves a client's wake-ups, or 0
      * @param fatalErrorHandler receives any exception that escapes a task of this scheduler or of its workers
      */
-    public static EventLoopScheduler start(
-            String name, long cycleIntervalMicros, Consumer<Throwable> fatalErrorHandler) {
-        return new EventLoopScheduler(name, cycleIntervalMicros, 0, null, fatalErrorHandler);
+    public static EventLoopScheduler start(String name, Consumer<Throwable> fatalErrorHandler) {
+        return startWithCycleListener(name, () -> {}, fatalErrorHandler);
+    }
+
+    /** Like {@link #start}. {@code cycleListener} runs on the thread after each cycle, when its sockets are flushed. */
+    public static EventLoopScheduler startWithCycleListener(
+            String name, Runnable cycleListener, Consumer<Throwable> fatalErrorHandler) {
+        return new EventLoopScheduler(name, cycleListener, 0, null, fatalErrorHandler);
     }
 
     /** Starts a thread that runs one round per {@code intervalMicros} while it is busy. */
     public static EventLoopScheduler startWithRounds(
             String name, long intervalMicros, Consumer<Throwable> fatalErrorHandler) {
-        return new EventLoopScheduler(name, 0, intervalMicros, null, fatalErrorHandler);
+        return new EventLoopScheduler(name, () -> {}, intervalMicros, null, fatalErrorHandler);
     }
 
     /** Starts a thread whose rounds precede this one's by a quarter of the interval, so that the requests which it forwards join them. */
     public EventLoopScheduler startUpstreamThread(String threadName) {
-        return new EventLoopScheduler(threadName, 0, getRoundIntervalMicros(), roundClock, fatalErrorHandler);
+        return new EventLoopScheduler(threadName, () -> {}, getRoundIntervalMicros(), roundClock, fatalErrorHandler);
     }
 
     public RoundClock getRoundClock() {
@@ -270,8 +271,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
             worker.startTask();
             finishCycle();
         }
-        // A parked thread is not in epoll_wait, so neither packets nor submitted tasks cost a wake-up.
-        LockSupport.parkNanos(cycleTokens.reserveToken(System.nanoTime()));
+        cycleListener.run();
     }
 
     void runCycle() {

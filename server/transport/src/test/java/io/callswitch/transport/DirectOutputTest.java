@@ -32,7 +32,7 @@ class DirectOutputTest {
     private static SslContext serverContext;
 
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-    private final EventLoopScheduler scheduler = EventLoopScheduler.start("server", 0, fatalErrors::add);
+    private final EventLoopScheduler scheduler = EventLoopScheduler.start("server", fatalErrors::add);
     private Socket client;
     private Channel channel;
     private DirectOutput output;

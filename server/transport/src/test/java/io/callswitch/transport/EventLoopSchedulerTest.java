@@ -13,7 +13,7 @@ class EventLoopSchedulerTest {
 
     @AutoClose
     private final EventLoopScheduler scheduler =
-            EventLoopScheduler.start("core", 500, error -> steps.add("fatal " + error.getMessage()));
+            EventLoopScheduler.start("core", error -> steps.add("fatal " + error.getMessage()));
 
     @Test
     void flushesOnceAfterNestedCycleEndTasks() {

@@ -19,7 +19,7 @@ class InlineWorkerTest {
 
     @AutoClose
     private final EventLoopScheduler scheduler =
-            EventLoopScheduler.start("core", 0, error -> steps.add("fatal " + error.getMessage()));
+            EventLoopScheduler.start("core", error -> steps.add("fatal " + error.getMessage()));
 
     private final Worker worker = scheduler.createInlineWorker("standby");
 

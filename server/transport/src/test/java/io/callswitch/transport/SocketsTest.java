@@ -22,7 +22,7 @@ class SocketsTest {
         List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
         BlockingQueue<Long> acceptCycles = new LinkedBlockingQueue<>();
         Set<Long> distinctCycles = new HashSet<>();
-        try (var scheduler = EventLoopScheduler.start("listener", 0, fatalErrors::add)) {
+        try (var scheduler = EventLoopScheduler.start("listener", fatalErrors::add)) {
             var bootstrap = Sockets.createServerBootstrap(scheduler, _ -> {})
                     .handler(new ChannelInboundHandlerAdapter() {
                         @Override

@@ -24,7 +24,7 @@ final class LinkRelays implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LinkRelays.class);
 
     private final EventLoopScheduler scheduler =
-            EventLoopScheduler.start("link-relays", 0, error -> LOGGER.error("A link relay failed", error));
+            EventLoopScheduler.start("link-relays", error -> LOGGER.error("A link relay failed", error));
     private final Set<String> isolatedIds = new HashSet<>();
     private final Set<RelayedConnection> connections = new HashSet<>();
 

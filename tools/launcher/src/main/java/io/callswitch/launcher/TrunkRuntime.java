@@ -2,7 +2,6 @@ package io.callswitch.launcher;
 
 import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Network;
-import io.callswitch.server.ProcessLifecycle;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.peer.NetworkSettings;
 import io.callswitch.transport.peer.PeerCredentials;
@@ -12,8 +11,6 @@ import java.util.List;
 
 /** A trunk's thread and its connections to every switch node. An exception that escapes a task ends the process. */
 public final class TrunkRuntime implements AutoCloseable {
-    private static final long CYCLE_INTERVAL_MICROS = 500;
-
     private final EventLoopScheduler scheduler;
     private final PeerNetwork network;
     private final List<String> switchNodeIds;
@@ -21,7 +18,7 @@ public final class TrunkRuntime implements AutoCloseable {
     TrunkRuntime(TrunkConfig config) {
         String peerId = Trunks.toPeerId(config.trunk());
         var credentials = new PeerCredentials(peerId, config.clusterId(), config.key(), config.tls());
-        scheduler = EventLoopScheduler.start(peerId, CYCLE_INTERVAL_MICROS, ProcessLifecycle::haltAfterFatalError);
+        scheduler = ClientSchedulers.startScheduler(peerId);
         network = new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), config.switchNodes());
         switchNodeIds = List.copyOf(config.switchNodes().keySet());
         scheduler.execute(() -> config.switchNodes().forEach((id, address) -> network.addPeer(id, address.toString())));

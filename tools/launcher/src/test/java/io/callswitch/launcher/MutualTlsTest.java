@@ -25,7 +25,7 @@ class MutualTlsTest {
     private final SimulatedMetrics metrics = new SimulatedMetrics();
 
     @AutoClose
-    private final EventLoopScheduler scheduler = EventLoopScheduler.start("peers", 0, fatalErrors::add);
+    private final EventLoopScheduler scheduler = EventLoopScheduler.start("peers", fatalErrors::add);
 
     @TempDir
     Path root;

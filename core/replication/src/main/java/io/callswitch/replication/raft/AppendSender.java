@@ -24,6 +24,7 @@ public final class AppendSender {
     private final Source source;
     private final FollowerProgress progress;
     private final LongFunction<@Nullable EntryRecord> cache;
+    private final Runnable commitAnnouncement = this::announceCommits;
 
     private int sessionNumber;
     private boolean probeRequested = true;
@@ -106,9 +107,7 @@ public final class AppendSender {
     public void flush() {
         sendPendingEntries();
         flushProbe();
-        if (group.needsImmediateCommits()) {
-            announceCommits();
-        }
+        group.getPacing().offerCommitAnnouncement(commitAnnouncement);
     }
 
     private void announceCommits() {

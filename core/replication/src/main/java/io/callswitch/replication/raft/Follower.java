@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * {@code syncedIndex}, so what the leader counts survives a power loss.
  */
 final class Follower implements Role {
-    /** Entries that nobody waits for are applied together, to share cache misses. A tick applies the rest. */
-    private static final int APPLY_BATCH_SIZE = 64;
-
     private final Replica replica;
     private final GroupContext group;
     private final NodeContext node;
@@ -81,9 +78,10 @@ final class Follower implements Role {
 
     @Override
     public void handleMessage(Peer sender, GroupMessage message) {
-        switch (message.getBodyCase()) {
-            case SNAPSHOT_CHUNK -> handleSnapshotChunk(message.getSnapshotChunk());
-            default -> relaying.handleMessage(sender, message);
+        if (message.hasSnapshotChunk()) {
+            handleSnapshotChunk(message.getSnapshotChunk());
+        } else {
+            relaying.handleMessage(sender, message);
         }
     }
 
@@ -236,11 +234,8 @@ final class Follower implements Role {
 
     /** Defers only while {@code lastIndex} is uncommitted, because another append then follows. */
     private int getApplyThreshold(long lastIndex) {
-        boolean deferrable = log.getCommitIndex() < lastIndex
-                && !group.needsImmediateCommits()
-                && !(group.hasHadLearners() && relaying.hasLearners())
-                && hasAppliedBacklog();
-        return deferrable ? APPLY_BATCH_SIZE : 1;
+        boolean deferrable = log.getCommitIndex() < lastIndex && !relaying.hasLearners() && hasAppliedBacklog();
+        return deferrable ? group.getPacing().getApplyBatchSize() : 1;
     }
 
     private void handleSnapshotChunk(SnapshotChunk chunk) {
@@ -265,7 +260,7 @@ final class Follower implements Role {
             sendAcknowledgment(source);
         } else {
             matchIndex = index;
-            group.runAfterSync(() -> replica.handleSync(new AppendSynced(this, source, index)));
+            group.getPacing().runAfterSync(() -> replica.handleSync(new AppendSynced(this, source, index)));
         }
     }
 

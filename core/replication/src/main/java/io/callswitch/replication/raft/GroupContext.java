@@ -13,25 +13,19 @@ public final class GroupContext {
     private final NodeContext node;
     private final RaftLog log;
     private final int groupId;
-    private final Replica replica;
+    private final ReplicaScheduler.Registration registration;
 
     private @Nullable StateMachine stateMachine;
-    private boolean immediateCommits;
-    private boolean hasHadLearners;
+    private @Nullable Pacing pacing;
     private boolean voter;
     private boolean desiredMember;
     private boolean closed;
-
-    // Whether the replica is in each queue of the ReplicaScheduler.
-    boolean flushRequested;
-    boolean retryRequested;
-    boolean ticksRequested;
 
     GroupContext(NodeContext node, int groupId, RaftLog log, Replica replica) {
         this.node = node;
         this.groupId = groupId;
         this.log = log;
-        this.replica = replica;
+        this.registration = node.replicaScheduler.registerReplica(replica);
         updateMembership();
     }
 
@@ -49,34 +43,15 @@ public final class GroupContext {
 
     void setStateMachine(StateMachine stateMachine) {
         this.stateMachine = stateMachine;
-        this.immediateCommits = stateMachine.needsImmediateCommits();
+        this.pacing = node.policies.getPacing(stateMachine);
     }
 
     StateMachine getStateMachine() {
         return Objects.requireNonNull(stateMachine);
     }
 
-    Replica getReplica() {
-        return replica;
-    }
-
-    /** Returns whether the group's entries and commits are sent and synced at once, and not with the node's round. */
-    boolean needsImmediateCommits() {
-        return immediateCommits;
-    }
-
-    /** Runs {@code callback} once the appended entries are durable. */
-    void runAfterSync(Runnable callback) {
-        if (immediateCommits) {
-            node.storage.runAfterSync(callback);
-        } else {
-            node.storage.runAfterRoundSync(callback);
-        }
-    }
-
-    /** Returns whether any configuration of this process has had a learner, for which this replica may be a relay. */
-    boolean hasHadLearners() {
-        return hasHadLearners;
+    Pacing getPacing() {
+        return Objects.requireNonNull(pacing);
     }
 
     /** Reads this replica's membership from the latest configuration. */
@@ -84,7 +59,6 @@ public final class GroupContext {
         Members members = log.getMembers();
         GroupMember member = members.findMember(node.nodeId, node.storage.getStorageId());
         voter = member != null && member.getVoter();
-        hasHadLearners |= members.getAll().size() > members.getVoters().size();
         desiredMember = member != null && (voter || members.isDesiredLearner(node.nodeId));
     }
 
@@ -126,16 +100,16 @@ public final class GroupContext {
 
     /** Flushes the replica at the end of this cycle, and ticks it until it is idle. */
     public void requestFlush() {
-        node.replicaScheduler.requestFlush(this);
+        registration.requestFlush();
     }
 
     /** Flushes the replica shortly, when a peer's buffer or the storage may have room again. */
     void requestRetry() {
-        node.replicaScheduler.requestRetry(this);
+        registration.requestRetry();
     }
 
     /** Ticks the replica until it is idle. */
     void requestTicks() {
-        node.replicaScheduler.requestTicks(this);
+        registration.requestTicks();
     }
 }

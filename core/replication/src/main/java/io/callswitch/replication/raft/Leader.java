@@ -28,6 +28,7 @@ final class Leader implements Role {
     private final GroupContext group;
     private final NodeContext node;
     private final RaftLog log;
+    private final Pacing pacing;
     private final Replicators replicators = new Replicators();
     private final PendingReads reads = new PendingReads();
     private final LeadershipTransfer transfer;
@@ -60,6 +61,7 @@ final class Leader implements Role {
         this.group = group;
         this.node = group.getNode();
         this.log = group.getLog();
+        this.pacing = group.getPacing();
         this.firstIndex = log.getLastIndex() + 1;
         this.releasedIndex = log.getLastIndex();
         this.router = relaying.createRouter(replicators::getReplicatedIndex);
@@ -98,10 +100,8 @@ final class Leader implements Role {
         long index = log.getLastIndex();
         router.addProposedBytes(payload.size());
         commitObserver.onProposed(index);
-        if (group.needsImmediateCommits()) {
-            group.requestFlush();
-        } else if (index == releasedIndex + 1) {
-            node.replicaScheduler.releaseAtRoundEnd(this);
+        if (index == releasedIndex + 1) {
+            pacing.scheduleRelease(this::releaseEntries);
         }
         return index;
     }
@@ -185,9 +185,7 @@ final class Leader implements Role {
             syncedIndex = index;
             if (index > log.getCommitIndex()) {
                 advanceCommitIndex();
-                if (group.needsImmediateCommits()) {
-                    group.requestFlush();
-                }
+                pacing.offerCommitAnnouncement(group::requestFlush);
             }
         }
     }
@@ -211,9 +209,6 @@ final class Leader implements Role {
             resumeProposals();
         }
         membership.flush();
-        if (group.needsImmediateCommits()) {
-            releaseEntries();
-        }
         replicators.flush(reads.closeBatch());
         transfer.flush();
     }
@@ -274,7 +269,7 @@ final class Leader implements Role {
         if (!closed && index > releasedIndex) {
             releasedIndex = index;
             group.requestFlush();
-            group.runAfterSync(() -> replica.handleSync(new ProposalsSynced(this, index)));
+            pacing.runAfterSync(() -> replica.handleSync(new ProposalsSynced(this, index)));
         }
     }
 

@@ -117,9 +117,7 @@ final class Replica implements ReplicatedLog {
 
     /** Does the work that the inputs of this cycle have caused. */
     void flush() {
-        if (group.hasHadLearners()) {
-            relaying.flush();
-        }
+        relaying.flush();
         applier.applyCommittedEntries();
         role.flush();
         checkInvariants();

@@ -16,12 +16,10 @@ final class ReplicaScheduler {
     private final Scheduler scheduler;
     private final long partMicros;
     private final CycleEndTask flushTask;
-    private final Runnable releaseTask = this::releaseEntries;
     private final Runnable sliceTask = this::tickSlice;
-    private final Queue<Leader> releaseQueue = new ArrayDeque<>();
-    private final Queue<GroupContext> flushQueue = new ArrayDeque<>();
-    private final Queue<GroupContext> retryQueue = new ArrayDeque<>();
-    private final Queue<GroupContext> tickQueue = new ArrayDeque<>();
+    private final Queue<Registration> flushQueue = new ArrayDeque<>();
+    private final Queue<Registration> retryQueue = new ArrayDeque<>();
+    private final Queue<Registration> tickQueue = new ArrayDeque<>();
     private long tickStartMicros;
     private int totalTickCount;
     private int dueTickCount;
@@ -38,37 +36,8 @@ final class ReplicaScheduler {
         return tickQueue.size();
     }
 
-    void releaseAtRoundEnd(Leader leader) {
-        if (releaseQueue.isEmpty()) {
-            scheduler.runAtRoundEnd(releaseTask);
-        }
-        releaseQueue.add(leader);
-    }
-
-    void requestFlush(GroupContext group) {
-        if (!group.flushRequested) {
-            group.flushRequested = true;
-            flushQueue.add(group);
-            flushTask.requestRun();
-        }
-        requestTicks(group);
-    }
-
-    void requestRetry(GroupContext group) {
-        if (!group.retryRequested) {
-            group.retryRequested = true;
-            if (retryQueue.isEmpty()) {
-                scheduler.schedule(RETRY_MICROS, this::retryReplicas);
-            }
-            retryQueue.add(group);
-        }
-    }
-
-    void requestTicks(GroupContext group) {
-        if (!group.ticksRequested) {
-            group.ticksRequested = true;
-            tickQueue.add(group);
-        }
+    Registration registerReplica(Replica replica) {
+        return new Registration(replica);
     }
 
     /** A commit ends the node's part in a round, so the ticks that run after its output delay no entry. */
@@ -112,33 +81,74 @@ final class ReplicaScheduler {
     private void tickReplicas(int replicaCount) {
         dueTickCount -= replicaCount;
         for (int i = 0; i < replicaCount; i++) {
-            GroupContext group = tickQueue.remove();
-            group.ticksRequested = false;
-            if (group.getReplica().onTick()) {
-                requestTicks(group);
-            }
-        }
-    }
-
-    private void releaseEntries() {
-        while (!releaseQueue.isEmpty()) {
-            releaseQueue.remove().releaseEntries();
+            tickQueue.remove().tick();
         }
     }
 
     private void flushReplicas() {
         while (!flushQueue.isEmpty()) {
-            GroupContext group = flushQueue.remove();
-            group.flushRequested = false;
-            group.getReplica().flush();
+            flushQueue.remove().flush();
         }
     }
 
     private void retryReplicas() {
         while (!retryQueue.isEmpty()) {
-            GroupContext group = retryQueue.remove();
-            group.retryRequested = false;
-            requestFlush(group);
+            retryQueue.remove().retry();
+        }
+    }
+
+    /** One replica's requests, each of which is in its queue at most once. */
+    final class Registration {
+        private final Replica replica;
+        private boolean flushRequested;
+        private boolean retryRequested;
+        private boolean ticksRequested;
+
+        private Registration(Replica replica) {
+            this.replica = replica;
+        }
+
+        void requestFlush() {
+            if (!flushRequested) {
+                flushRequested = true;
+                flushQueue.add(this);
+                flushTask.requestRun();
+            }
+            requestTicks();
+        }
+
+        void requestRetry() {
+            if (!retryRequested) {
+                retryRequested = true;
+                if (retryQueue.isEmpty()) {
+                    scheduler.schedule(RETRY_MICROS, ReplicaScheduler.this::retryReplicas);
+                }
+                retryQueue.add(this);
+            }
+        }
+
+        void requestTicks() {
+            if (!ticksRequested) {
+                ticksRequested = true;
+                tickQueue.add(this);
+            }
+        }
+
+        private void flush() {
+            flushRequested = false;
+            replica.flush();
+        }
+
+        private void retry() {
+            retryRequested = false;
+            requestFlush();
+        }
+
+        private void tick() {
+            ticksRequested = false;
+            if (replica.onTick()) {
+                requestTicks();
+            }
         }
     }
 }

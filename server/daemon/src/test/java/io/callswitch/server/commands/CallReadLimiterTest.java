@@ -14,7 +14,7 @@ class CallReadLimiterTest {
     void startsAFewReadsOfEachApplicationAndRefusesPastItsQueue() {
         List<String> startedApplications = new ArrayList<>();
         List<Result<String>> results = new ArrayList<>();
-        try (EventLoopScheduler core = EventLoopScheduler.start("core", 0, _ -> {})) {
+        try (EventLoopScheduler core = EventLoopScheduler.start("core", _ -> {})) {
             var limiter = new CallReadLimiter(core);
             // One task, so that no timeout runs in between.
             core.runAndWait(() -> {

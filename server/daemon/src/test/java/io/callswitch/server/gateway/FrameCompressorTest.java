@@ -20,7 +20,7 @@ class FrameCompressorTest {
     @ValueSource(booleans = {false, true})
     void closesTheContextOfAnEndedThread(boolean onWorker) throws InterruptedException {
         var result = new CompletableFuture<ThreadState>();
-        try (var scheduler = EventLoopScheduler.start("delivery", 0, result::completeExceptionally)) {
+        try (var scheduler = EventLoopScheduler.start("delivery", result::completeExceptionally)) {
             scheduler.execute(() -> {
                 if (onWorker) {
                     scheduler.createWorker("render").submit(ThreadState::new, result::complete);

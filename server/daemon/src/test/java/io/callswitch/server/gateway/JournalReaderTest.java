@@ -34,7 +34,7 @@ class JournalReaderTest {
 
     private Result<Lease<Journal>> readMissingJournal(long entriesPerRead) {
         var response = new CompletableFuture<Result<Lease<Journal>>>();
-        try (EventLoopScheduler core = EventLoopScheduler.start("core", 0, response::completeExceptionally)) {
+        try (EventLoopScheduler core = EventLoopScheduler.start("core", response::completeExceptionally)) {
             var reader = new JournalReader(
                     core,
                     0,

@@ -13,8 +13,7 @@ class ResponseWriterTest {
     private static final byte[] ONE_MEBIBYTE = new byte[1 << 20];
 
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
-    private final EventLoopScheduler scheduler =
-            EventLoopScheduler.start("delivery", 0, finished::completeExceptionally);
+    private final EventLoopScheduler scheduler = EventLoopScheduler.start("delivery", finished::completeExceptionally);
     private final ResponseWriter writer = new ResponseWriter(scheduler);
     private final Object result = new Object();
     private int renderCount;

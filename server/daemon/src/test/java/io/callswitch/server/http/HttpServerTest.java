@@ -64,7 +64,7 @@ class HttpServerTest {
     private static final int MAX_CONNECTIONS = 100;
 
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-    private final EventLoopScheduler scheduler = EventLoopScheduler.start("http", 0, fatalErrors::add);
+    private final EventLoopScheduler scheduler = EventLoopScheduler.start("http", fatalErrors::add);
     private final TokenRegistry registry = new TokenRegistry();
     private final AtomicLong clockOffsetNanos = new AtomicLong();
     private final ApplicationQuotas quotas =

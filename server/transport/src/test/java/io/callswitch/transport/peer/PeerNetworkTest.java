@@ -226,7 +226,7 @@ class PeerNetworkTest {
 
         Peer(PeerCredentials credentials, int requestedPort) {
             id = credentials.peerId();
-            scheduler = EventLoopScheduler.start(id, 0, fatalErrors::add);
+            scheduler = EventLoopScheduler.start(id, fatalErrors::add);
             network = new PeerNetwork(scheduler, credentials, settings, Map.of());
             for (var channel : List.of(REQUESTS, TRUNK)) {
                 network.registerReceiver(channel, (sender, message) -> messages.add(sender + ":" + message.getValue()));

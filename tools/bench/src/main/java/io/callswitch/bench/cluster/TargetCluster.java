@@ -3,10 +3,10 @@ package io.callswitch.bench.cluster;
 import io.callswitch.bench.workload.Workload;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.ClientBuilder;
+import io.callswitch.launcher.ClientSchedulers;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.launcher.LocalCluster;
-import io.callswitch.server.ProcessLifecycle;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.Sockets;
@@ -24,14 +24,13 @@ import tools.jackson.databind.JsonNode;
 
 /** The cluster under test, and the clients that operate and monitor it. */
 public final class TargetCluster implements AutoCloseable {
-    private static final long CYCLE_INTERVAL_MICROS = 500;
     private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(3);
 
     private final ClusterFile clusterFile;
     private final @Nullable LocalCluster localCluster;
     private final String runId = "bench-" + Integer.toHexString(new SecureRandom().nextInt());
     private final List<URI> entryNodeUrls;
-    private final EventLoopScheduler scheduler = startScheduler("control");
+    private final EventLoopScheduler scheduler = ClientSchedulers.startScheduler("control");
     private final CallswitchClient client;
     private final Map<String, CallswitchClient> clientsByNodeId = new LinkedHashMap<>();
 
@@ -53,11 +52,6 @@ public final class TargetCluster implements AutoCloseable {
                                 .requestTimeout(SCRAPE_TIMEOUT)
                                 .failoverTimeout(SCRAPE_TIMEOUT)
                                 .build()));
-    }
-
-    /** Starts an event loop that batches its wake-ups under load. */
-    public static EventLoopScheduler startScheduler(String name) {
-        return EventLoopScheduler.start(name, CYCLE_INTERVAL_MICROS, ProcessLifecycle::haltAfterFatalError);
     }
 
     public ClusterFile getClusterFile() {

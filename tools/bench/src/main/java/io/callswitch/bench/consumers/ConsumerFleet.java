@@ -13,6 +13,7 @@ import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
+import io.callswitch.launcher.ClientSchedulers;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.transport.EventLoopScheduler;
 import java.net.URI;
@@ -67,7 +68,7 @@ public final class ConsumerFleet implements AutoCloseable {
         otherCallsStalls = new OtherCallsStalls(cluster.getSwitchNodeIds());
         observer = new FeedObserver(clock, otherCallsStalls);
         for (int index = 0; index <= threadCount; index++) {
-            EventLoopScheduler scheduler = TargetCluster.startScheduler("consumers-" + index);
+            EventLoopScheduler scheduler = ClientSchedulers.startScheduler("consumers-" + index);
             threads.add(new ConsumerThread(
                     scheduler,
                     cluster.configureClient(scheduler, plan.workload().retries())

@@ -37,7 +37,7 @@ final class PublisherThread implements AutoCloseable {
             long roundMicros,
             TrafficPlan plan) {
         this.roundMicros = roundMicros;
-        scheduler = EventLoopScheduler.start("publishers-" + threadIndex, 0, ProcessLifecycle::haltAfterFatalError);
+        scheduler = EventLoopScheduler.start("publishers-" + threadIndex, ProcessLifecycle::haltAfterFatalError);
         // Number 0 is skipped, because the cluster's real switch node owns shard 0.
         int firstNumber = 1 + threadIndex * PUBLISHER_COUNT;
         var secrets = new NodeSecrets(cluster.secret(), cluster.trunkSecret(), Map.of());
