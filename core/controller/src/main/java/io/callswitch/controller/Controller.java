@@ -2,6 +2,7 @@ package io.callswitch.controller;
 
 import io.callswitch.controller.proto.Availability;
 import io.callswitch.controller.proto.ControllerMessage;
+import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
@@ -148,6 +149,11 @@ public final class Controller implements ClusterView {
     /** Creates the state machine of the controller group. */
     public StateMachine createStateMachine() {
         return replica.createStateMachine();
+    }
+
+    /** Returns the replicated state as this node has applied it. */
+    public ControllerState getState() {
+        return replica.getState();
     }
 
     public ClusterAdmin getAdmin() {

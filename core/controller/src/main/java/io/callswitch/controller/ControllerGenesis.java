@@ -3,6 +3,7 @@ package io.callswitch.controller;
 import com.google.protobuf.ByteString;
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.controller.proto.SettingValue;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.storage.Storage;
@@ -13,9 +14,15 @@ public final class ControllerGenesis {
     private final ControllerChange firstChange;
 
     public ControllerGenesis(List<ClusterNode> nodes, int shardCount, List<TokenRecord> tokens) {
+        this(nodes, shardCount, tokens, List.of());
+    }
+
+    public ControllerGenesis(
+            List<ClusterNode> nodes, int shardCount, List<TokenRecord> tokens, List<SettingValue> settings) {
         firstChange = ControllerChange.newBuilder()
                 .setTopology(TopologyChanges.createTopology(nodes, shardCount))
                 .addAllAddedTokens(tokens)
+                .addAllSettings(settings)
                 .build();
     }
 

@@ -17,6 +17,7 @@ import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ public final class CallQueries {
 
     private final Scheduler core;
     private final Feed feed;
+    private final DeliverySettings settings;
+    private final DeliveryMetrics metrics;
 
     // Separate, so that a journal does not wait for snapshots of all calls.
     private final QueryQueue<Snapshot> snapshotQueue;
@@ -46,11 +49,18 @@ public final class CallQueries {
     CallQueries(Scheduler core, Feed feed, DeliverySettings settings, DeliveryMetrics metrics) {
         this.core = core;
         this.feed = feed;
-        snapshotQueue = new QueryQueue<>("snapshot", core, feed, settings, metrics, Snapshot::byteCount);
-        journalQueue = new QueryQueue<>("journal", core, feed, settings, metrics, CallQueries::countBytes);
-        listQueue = new QueryQueue<>("subscription list", core, feed, settings, metrics, SubscriptionPage::byteCount);
+        this.settings = settings;
+        this.metrics = metrics;
+        snapshotQueue = createQueue("snapshot", Snapshot::byteCount);
+        journalQueue = createQueue("journal", CallQueries::countBytes);
+        listQueue = createQueue("subscription list", SubscriptionPage::byteCount);
         snapshotWorker = core.createWorker("snapshot-query");
         journalWorker = core.createWorker("journal-query");
+    }
+
+    /** Returns a queue for one kind of query, with its own limits. {@code sizeFunction} estimates a result's memory. */
+    public <T> QueryQueue<T> createQueue(String name, ToLongFunction<T> sizeFunction) {
+        return new QueryQueue<>(name, core, feed, settings, metrics, sizeFunction);
     }
 
     public void readSnapshot(

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Admits the queries of one kind, on the core thread. Each application runs a few at a time, and only while the results
  * that its clients have not yet received are within its part of the memory budget. Its equal queries share one result.
  */
-final class QueryQueue<T> {
+public final class QueryQueue<T> {
     static final int MAX_RUNNING_QUERIES = 4;
     static final long WAIT_TIMEOUT_MICROS = 15_000_000;
 
@@ -60,7 +60,7 @@ final class QueryQueue<T> {
      * Runs {@code reader} once this replica has every event that the feed had committed at this call. Readers with equal
      * {@code parameters} must be interchangeable at one offset. May be called from any thread.
      */
-    void submitQuery(
+    public void submitQuery(
             String application,
             Object parameters,
             Consumer<Consumer<Result<T>>> reader,

@@ -1,5 +1,6 @@
 package io.callswitch.feed;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.OperationBatch;
@@ -22,6 +23,7 @@ import io.callswitch.runtime.Environment;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One node's replica of the feed. It connects the state machine and the event store to the network and the timers. */
@@ -188,7 +190,25 @@ public final class FeedReplica implements Feed {
         return subscriptions;
     }
 
-    private OffsetMap getOffsets() {
+    /** Reads every live call for a backup. Unlike {@link #readLiveCalls}, it causes no further work afterwards. */
+    public void readAllLiveCallsOnce(Consumer<Result<LiveCallsSnapshot>> callback) {
+        if (availability.admitRequest(callback)) {
+            OffsetMap offsets = getOffsets();
+            store.readAllLiveCallsOnce(result -> callback.accept(result.map(offsets::toPublicSnapshot)));
+        }
+    }
+
+    /** Captures the {@code FeedSnapshot} at the end offset. Any thread may encode it. */
+    public Supplier<ByteString> captureSnapshot() {
+        return machine.getState().captureSnapshot();
+    }
+
+    /** Returns a lower bound of the age of every expired event. */
+    public long getMinExpiredAgeMicros() {
+        return machine.getState().getMinExpiredAgeMicros();
+    }
+
+    public OffsetMap getOffsets() {
         return machine.getState().getOffsets();
     }
 

@@ -166,6 +166,10 @@ final class FeedState {
         floorOffset = Math.max(floorOffset, offset);
     }
 
+    long getMinExpiredAgeMicros() {
+        return timeline.getMinAgeMicros(floorOffset, getNowMicros());
+    }
+
     /** Returns the last offset that is older than {@code retentionMicros}. */
     long findExpiredOffset(long retentionMicros) {
         return timeline.findLastOffsetBefore(getNowMicros() - retentionMicros, endOffset);

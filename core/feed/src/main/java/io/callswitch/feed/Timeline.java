@@ -52,6 +52,12 @@ final class Timeline {
         return Math.max(0, nowMicros - sample.getTimeMicros());
     }
 
+    /** Returns a lower bound of the age of the event at {@code offset}. */
+    long getMinAgeMicros(long offset, long nowMicros) {
+        long ageMicros = getAgeMicros(offset, nowMicros);
+        return Math.max(0, ageMicros - ageMicros / AGE_TO_INTERVAL_RATIO - SAMPLE_INTERVAL_MICROS);
+    }
+
     /** Returns an offset up to which every event was sequenced no later than {@code timeMicros}. */
     long findLastOffsetBefore(long timeMicros, long endOffset) {
         long offset = 0;

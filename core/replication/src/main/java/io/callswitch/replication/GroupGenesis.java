@@ -1,10 +1,13 @@
 package io.callswitch.replication;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.proto.GroupConfiguration;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.raft.Members;
 import io.callswitch.replication.raft.RaftLog;
+import io.callswitch.replication.recovery.RecoveryState;
+import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.Storage;
 import io.callswitch.storage.proto.LogEntry;
 import java.util.List;
@@ -28,9 +31,7 @@ public final class GroupGenesis {
      */
     public static void writeGroup(
             Storage storage, int groupId, List<Member> members, @Nullable ByteString firstPayload) {
-        LogEntry configurationEntry = createMembers(groupId, members).toEntry(TERM);
-        RaftLog log = createLog(storage, groupId);
-        log.appendEntry(configurationEntry);
+        RaftLog log = createLog(storage, groupId, members, TERM);
         if (firstPayload != null) {
             log.appendEntry(
                     LogEntry.newBuilder().setTerm(TERM).setPayload(firstPayload).build());
@@ -39,12 +40,32 @@ public final class GroupGenesis {
         log.saveCommitIndex();
     }
 
-    private static RaftLog createLog(Storage storage, int groupId) {
+    /**
+     * Writes a group of a restored cluster, which continues as after a recovery to {@code generation}. Its state is {@code
+     * snapshot}, or empty. Every node also needs {@link RecoveryState#storeRestoredSeeds}.
+     */
+    public static void writeRestoredGroup(
+            Storage storage, int groupId, List<Member> members, Generation generation, @Nullable ByteString snapshot) {
+        RaftLog log = createLog(storage, groupId, members, generation.getFirstTerm());
+        log.commitThrough(log.getLastIndex());
+        log.saveCommitIndex();
+        if (snapshot != null) {
+            var header = new GroupStore.SnapshotHeader(
+                    log.getLastIndex(),
+                    log.getLastTerm(),
+                    log.getMembers().getConfiguration().toByteString());
+            log.getStore().saveSnapshot(header, () -> snapshot, () -> {});
+        }
+    }
+
+    private static RaftLog createLog(Storage storage, int groupId, List<Member> members, long term) {
+        LogEntry configurationEntry = createMembers(groupId, members).toEntry(term);
         var log = new RaftLog(groupId, storage.openGroup(groupId));
         if (log.getTerm() != 0) {
             throw new IllegalStateException("Group %d already exists, in term %d".formatted(groupId, log.getTerm()));
         }
-        log.setTermAndVote(TERM, 0);
+        log.setTermAndVote(term, 0);
+        log.appendEntry(configurationEntry);
         return log;
     }
 

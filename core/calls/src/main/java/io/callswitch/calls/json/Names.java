@@ -2,11 +2,12 @@ package io.callswitch.calls.json;
 
 import static io.callswitch.calls.json.RequestJson.createInvalidRequest;
 
+import io.callswitch.protocol.ProblemException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Validates the numbers and labels that a call stores, which reach trunks, screens and bills. Empty means absent. */
-final class Names {
+public final class Names {
     /** Other format characters, such as the zero-width joiner, are part of the spelling of some languages. */
     private static final Pattern FORBIDDEN_IN_LABEL =
             Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\x{61C}\\x{200E}\\x{200F}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
@@ -49,6 +50,17 @@ final class Names {
                     field + " must be a phone number or an address, but is " + FieldReader.quoteValue(number) + ".");
         }
         return PHONE_NUMBER.matcher(keys).matches() ? keys : address;
+    }
+
+    /** Returns the form in which searches compare numbers: normalized, and without a plus sign. */
+    public static String toComparableNumber(String number) {
+        try {
+            String normalized = normalizeNumber("number", number);
+            return normalized.startsWith("+") ? normalized.substring(1) : normalized;
+        } catch (ProblemException _) {
+            // Release 0.1.0 stored numbers that are invalid today.
+            return number;
+        }
     }
 
     /** Holds for digits after an optional plus sign, and for printable ASCII that starts with a letter, such as an agent id. */

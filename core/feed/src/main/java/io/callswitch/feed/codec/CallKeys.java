@@ -33,7 +33,7 @@ public final class CallKeys {
     }
 
     /** Converts the id from {@code start} to {@code end}. An owner has formatted it, so its spelling is not checked. */
-    static long toCallKey(byte[] array, int start, int end) {
+    public static long toCallKey(byte[] array, int start, int end) {
         long shard = 0;
         int position = start + 1;
         for (; position < end && array[position] != '-'; position++) {

@@ -193,12 +193,20 @@ public final class SegmentLog {
                     "No replica holds offsets {} to {}; every cursor before them expires",
                     getLastOffset() + 1,
                     firstOffset - 1);
-            checkpoints.installEmptyIfAbsent(firstOffset);
-            run.restartAt(
-                    firstOffset,
-                    firstOffset == run.getDetachedOffset() ? null : new Lineage(),
-                    directory::quarantineSegment);
+            restartWithoutCalls(firstOffset);
         }
+    }
+
+    void restartWithoutCalls(long firstOffset) {
+        checkpoints.installEmptyIfAbsent(firstOffset);
+        run.restartAt(
+                firstOffset,
+                firstOffset == run.getDetachedOffset() ? null : new Lineage(),
+                directory::quarantineSegment);
+    }
+
+    void syncAndClose() {
+        run.getActive().syncAndClose();
     }
 
     /** Quarantines the events that are not part of the history with these {@code generations}. */

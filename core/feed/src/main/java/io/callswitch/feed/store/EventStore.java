@@ -225,7 +225,11 @@ public final class EventStore {
     }
 
     public void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
-        liveCalls.readLiveCalls(filter, callback);
+        liveCalls.readLiveCalls(filter, /* keepsFollowing= */ true, callback);
+    }
+
+    public void readAllLiveCallsOnce(Consumer<Result<LiveCallsSnapshot>> callback) {
+        liveCalls.readLiveCalls(Filter.getDefaultInstance(), /* keepsFollowing= */ false, callback);
     }
 
     /** Answers another replica's request. An incomplete store serves the events before its first gap. */

@@ -93,13 +93,14 @@ final class LiveCallsReader {
                 "feed_live_calls_loaded", "1 while the live calls are in memory.", () -> position == null ? 0 : 1);
     }
 
-    void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
+    /** If {@code keepsFollowing}, the calls follow the feed at any rate from now on, so that later reads are fast. */
+    void readLiveCalls(Filter filter, boolean keepsFollowing, Consumer<Result<LiveCallsSnapshot>> callback) {
         if (waitingQueries.size() >= MAX_WAITING_QUERIES) {
             callback.accept(Result.ofError(
                     ErrorCode.OVERLOADED, MAX_WAITING_QUERIES + " reads are waiting for the live calls"));
             return;
         }
-        if (!queried) {
+        if (keepsFollowing && !queried) {
             queried = true;
             scheduler.scheduleRepeating(TICK_MICROS, this::followFeed);
         }

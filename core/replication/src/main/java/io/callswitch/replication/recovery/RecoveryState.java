@@ -5,6 +5,7 @@ import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.peer.RecoveryGossip;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupSeed;
+import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StoredSeeds;
 import io.callswitch.replication.raft.Members;
@@ -50,6 +51,18 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
         this.storage = storage;
         this.copiedStorageId = FileBinding.isCopy(environment.disk()) ? storage.getStorageId() : 0;
         seeds.defaultReturnValue(GroupSeed.getDefaultInstance());
+    }
+
+    /** Records in a new data directory that a restore has started {@code groupIds} in {@code generation}. */
+    public static void storeRestoredSeeds(Storage storage, List<Integer> groupIds, Generation generation) {
+        var stored = StoredSeeds.newBuilder();
+        for (int groupId : groupIds) {
+            stored.addSeeds(GroupSeed.newBuilder()
+                    .setGroupId(groupId)
+                    .setGeneration(generation.number())
+                    .setCause(RecoveryCause.COPIED_DIRECTORIES));
+        }
+        storage.putValue(STORAGE_KEY, stored.build().toByteString());
     }
 
     @Override

@@ -1,0 +1,35 @@
+package io.callswitch.feed.segment;
+
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.FeedSettings;
+import io.callswitch.feed.proto.FeedGeneration;
+import io.callswitch.runtime.Disk;
+import java.util.List;
+
+/** Fills the event store of a data directory that no node has opened yet. Offsets are those of the store. */
+public final class SegmentImporter {
+    private final SegmentLog log;
+
+    /** Starts a store that belongs to the history with {@code generations}, and has no live call at {@code floorOffset}. */
+    public SegmentImporter(Disk disk, FeedSettings settings, List<FeedGeneration> generations, long floorOffset) {
+        log = new SegmentLog(disk, settings, /* servesSnapshots= */ false);
+        if (floorOffset > log.getLastOffset()) {
+            log.restartWithoutCalls(floorOffset + 1);
+        }
+        // Without these markers, the first start would discard the events after the last generation's start.
+        log.discardSupersededEvents(generations);
+    }
+
+    public void appendEvents(EventBatch batch) {
+        log.appendEvents(List.of(batch));
+    }
+
+    /** Makes the store durable and closes its files. It must end at {@code expectedEndOffset}. */
+    public void finishImport(long expectedEndOffset) {
+        if (log.getLastOffset() != expectedEndOffset) {
+            throw new IllegalStateException(
+                    "The imported events end at offset " + log.getLastOffset() + ", expected " + expectedEndOffset);
+        }
+        log.syncAndClose();
+    }
+}
