@@ -33,7 +33,7 @@ final class CallContentRules {
 
     private void applyLegEvent(CallModel call, Event event) {
         String legId = event.legId();
-        if (call.complete && !call.legIds.contains(legId)) {
+        if (call.complete && !call.hasLeg(legId)) {
             findings.report(
                     Rule.LEG_NOT_IN_CALL, event + " names leg " + legId + ", which has hung up or is elsewhere");
             return;
@@ -41,7 +41,7 @@ final class CallContentRules {
         ReleaseCauses.Cause hangupCause =
                 event.type().equals("leg.hangup") ? call.releaseCauses.applyHangup(event) : null;
         if (hangupCause != null) {
-            call.legIds.remove(legId);
+            call.removeLeg(legId);
         }
         legUpdates.add(
                 new LegUpdate(legId, (legs, commandNumber) -> legs.applyEvent(event, commandNumber, hangupCause)));

@@ -21,7 +21,7 @@ final class CallLedger {
     private final EventWindow window;
     private final CallContentRules contentRules;
     private final CallResultRules resultRules;
-    private final Map<String, CallModel> liveCalls = new HashMap<>();
+    private final IdMap<CallModel> liveCalls = new IdMap<>();
     private final FinishedIds closedCalls;
 
     CallLedger(Findings findings, CheckerSettings settings, EventWindow window, CallContentRules contentRules) {
@@ -34,13 +34,13 @@ final class CallLedger {
 
     EventSummary applyEvent(Event event) {
         List<Subject> subjects = new ArrayList<>(1);
-        CallModel call = liveCalls.get(event.callId());
+        CallModel call = liveCalls.findValue(event.callId());
         if (call == null && reportIfClosed(event.callId(), event)) {
             subjects.add(new Subject(createLineage(event, List.of()), event.agentIds(), event.queue()));
         } else {
             if (call == null) {
                 call = event.type().equals("call.joined") ? joinCalls(event, subjects) : createCall(event);
-                liveCalls.put(event.callId(), call);
+                liveCalls.putValue(event.callId(), call);
             }
             subjects.addFirst(new Subject(call.lineage, event.agentIds(), event.queue()));
             advanceCall(call, event);
@@ -58,7 +58,7 @@ final class CallLedger {
     /** Summarizes an event of another checker's call, and checks only that no call of this ledger has its call id. */
     EventSummary applyDelegatedEvent(Event event) {
         if (event.sequence() == 1 && !reportIfClosed(event.callId(), event)) {
-            if (liveCalls.containsKey(event.callId())) {
+            if (liveCalls.findValue(event.callId()) != null) {
                 findings.report(Rule.SEQUENCE_MISMATCH, event + " reuses the id of a live call");
             }
             closedCalls.putValue(event.callId(), DELEGATED);
@@ -161,14 +161,14 @@ final class CallLedger {
             target.legIds.addAll(related.legIds());
             target.pendingSplit = split;
             split.pendingTargetIds().add(related.callId());
-            if (reportIfClosed(related.callId(), event) || liveCalls.putIfAbsent(related.callId(), target) != null) {
-                findings.report(Rule.TARGET_BEFORE_SPLIT, event + " follows events of its target " + related.callId());
-            }
+            if (reportIfClosed(related.callId(), event) || liveCalls.findValue(related.callId()) != null) {
+ findings.report(Rule.TARGET_BEFORE_SPLIT, event + " follows events of its target " + related.callId());
+ } else { liveCalls.putValue(related.callId(), target); }
         }
     }
 
     private CallModel supersedeSource(RelatedCall related, Event event) {
-        CallModel source = liveCalls.get(related.callId());
+        CallModel source = liveCalls.findValue(related.callId());
         if (source == null) {
             source = new CallModel(new Lineage(related.callId(), related.interactionId(), List.of()), false);
             if (reportIfClosed(related.callId(), event) || !window.isComplete()) {
@@ -211,7 +211,7 @@ final class CallLedger {
     }
 
     private void closeCall(String callId, int status) {
-        liveCalls.remove(callId);
+        liveCalls.removeValue(callId);
         closedCalls.putValue(callId, status);
     }
 

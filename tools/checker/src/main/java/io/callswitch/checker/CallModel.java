@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** What the events so far say about one live call. */
 final class CallModel {
     final Lineage lineage;
-    final Set<String> legIds = new LinkedHashSet<>();
+    /** Only {@link #removeLeg} may remove an element. */
+ final Set<String> legIds = new LinkedHashSet<>();
     /** The leg of each open activity, or an empty string for one of the whole call. */
     final Map<Activity, String> activities = new LinkedHashMap<>();
     /** False if the call or an ancestor is older than the history, so that it may have unknown legs and activities. */
@@ -37,9 +38,30 @@ final class CallModel {
     @Nullable
     Split pendingSplit;
 
-    CallModel(Lineage lineage, boolean complete) {
+    /** The hashes of two of {@code legIds}, or 0. Most calls have no more, and reading the set takes six cache misses. */
+    private long recentLegHash;
+
+    private long earlierLegHash;
+
+CallModel(Lineage lineage, boolean complete) {
         this.lineage = lineage;
         this.complete = complete;
+    }
+
+    /** {@code legId} must not be empty. */
+    boolean hasLeg(String legId) {
+        long hash = IdMap.hashId(legId);
+        if (hash != recentLegHash && hash != earlierLegHash && legIds.contains(legId)) {
+            earlierLegHash = recentLegHash;
+            recentLegHash = hash;
+        }
+        return hash == recentLegHash || hash == earlierLegHash;
+    }
+
+    void removeLeg(String legId) {
+        legIds.remove(legId);
+        recentLegHash = 0;
+        earlierLegHash = 0;
     }
 
     /** The activities of a split's source that no target has claimed yet, and the targets that have yet to start. */

@@ -12,6 +12,9 @@ final class CallResultRules {
     private final Findings findings;
     private final Map<String, Party> parties = new HashMap<>();
 
+/** The live legs whose latest gather is sensitive. Few are, so the lookup for each digit and transcript is cheap. */
+private final Map<String, Masking> maskings = new HashMap<>();
+
     CallResultRules(Findings findings) {
         this.findings = findings;
     }
@@ -33,13 +36,12 @@ final class CallResultRules {
             case "call.enqueued" -> startStay(call, event);
             case "call.dequeued" -> checkStay(call, event);
             case "gather.started" -> {
-                getParty(event.legId()).maskedDigitCount =
-                        event.data().sensitive() ? event.data().maxDigits() : 0;
-                getParty(event.legId()).terminator = event.data().terminator();
+                maskings.remove(event.legId());
+if (event.data().sensitive()) { maskings.put(event.legId(), new Masking(event.data())); }
             }
             case "gather.finished", "masking.stopped" -> {
                 if (!event.requestId().isEmpty()) {
-                    getParty(event.legId()).maskedDigitCount = 0;
+                    maskings.remove(event.legId());
                 }
             }
             case "dtmf.received", "speech.transcribed" -> checkMasking(event);
@@ -69,7 +71,7 @@ final class CallResultRules {
     }
 
     private void removeParty(CallModel call, Event event) {
-        parties.remove(event.legId());
+        parties.remove(event.legId()); maskings.remove(event.legId());
         boolean talked =
                 event.data().answeredAt() != null && event.data().reason().equals("hangup");
         if (talked && call.legIds.size() == 1 && getParty(call.legIds.iterator().next()).releasedIfAlone) {
@@ -103,16 +105,16 @@ final class CallResultRules {
     }
 
     private void checkMasking(Event event) {
-        Party party = parties.get(event.legId());
-        if (party == null || party.maskedDigitCount == 0) {
+        Masking masking = maskings.get(event.legId());
+        if (masking == null || masking.remainingDigitCount == 0) {
             return;
         }
         String digit = event.data().digit();
-        if (digit != null && digit.equals(party.terminator)) {
-            party.maskedDigitCount = 0;
+        if (digit != null && digit.equals(masking.terminator)) {
+            masking.remainingDigitCount = 0;
             return;
         }
-        party.maskedDigitCount -= digit == null ? 0 : 1;
+        masking.remainingDigitCount -= digit == null ? 0 : 1;
         if (!MASK.equals(digit == null ? event.data().text() : digit)) {
             findings.report(Rule.SENSITIVE_INPUT_SAVED, event + " is not masked");
         }
@@ -126,9 +128,12 @@ final class CallResultRules {
     private static final class Party {
         boolean releasedIfAlone;
         boolean everEnqueued;
-        int maskedDigitCount;
+        }
 
-        @Nullable
-        String terminator;
+private static final class Masking {
+ final @Nullable String terminator;
+ int remainingDigitCount;
+
+ Masking(Event.Data gather) { terminator = gather.terminator(); remainingDigitCount = gather.maxDigits(); }
     }
 }

@@ -16,7 +16,7 @@ final class FinishedIds {
     }
 
     int getValue(String id) {
-        long key = hashId(id);
+        long key = IdMap.hashId(id);
         int value = current.get(key);
         return value == ABSENT ? previous.get(key) : value;
     }
@@ -28,14 +28,8 @@ final class FinishedIds {
             previous = current;
             current = recycled;
         }
-        current.put(hashId(id), value);
+        current.put(IdMap.hashId(id), value);
     }
 
-    private static long hashId(String id) {
-        long hash = id.length();
-        for (int index = 0; index < id.length(); index++) {
-            hash = HashCommon.mix(HashCommon.mix(hash) + id.charAt(index));
-        }
-        return hash;
-    }
+    
 }

@@ -13,7 +13,7 @@ final class LegLedger {
     private final EventWindow window;
 
     private final int phoneWindow;
-    private final Map<String, LegModel> liveLegs = new LinkedHashMap<>();
+    private final IdMap<LegModel> liveLegs = new IdMap<>();
     private final SequencedMap<String, LegModel> legsAwaitingPhone = new LinkedHashMap<>();
     private final Map<String, PhoneRecord> phonesAwaitingHangup = new LinkedHashMap<>();
     private final FinishedIds endedLegs;
@@ -37,12 +37,12 @@ final class LegLedger {
     }
 
     boolean hasEnded(String legId) {
-        return !liveLegs.containsKey(legId) && endedLegs.getValue(legId) == ENDED;
+        return liveLegs.findValue(legId) == null && endedLegs.getValue(legId) == ENDED;
     }
 
     boolean hasMissingEvents() {
         return !phonesAwaitingHangup.isEmpty()
-                || liveLegs.values().stream()
+                || liveLegs.getValues().stream()
                         .anyMatch(leg -> lacksCreation(leg) || leg.getSignals().hasMissingEvents());
     }
 
@@ -84,7 +84,7 @@ final class LegLedger {
     }
 
     void confirmSignals(String legId, long signalSequence, long commandCount) {
-        LegModel leg = liveLegs.get(legId);
+        LegModel leg = liveLegs.findValue(legId);
         if (leg != null) {
             leg.getSignals().confirmThrough(signalSequence, commandCount);
         }
@@ -103,14 +103,14 @@ final class LegLedger {
     }
 
     void finish() {
-        liveLegs.forEach((legId, leg) -> {
+        liveLegs.getValues().forEach(leg -> {
             if (lacksCreation(leg)) {
-                findings.report(Rule.SIGNAL_LOST, "leg " + legId + " has confirmed signals, but no event creates it");
+                findings.report(Rule.SIGNAL_LOST, "leg " + leg.getLegId() + " has confirmed signals, but no event creates it");
             }
             leg.getSignals().checkConfirmedBefore(Long.MAX_VALUE);
         });
         for (String legId : phonesAwaitingHangup.keySet()) {
-            if (window.isComplete() || liveLegs.containsKey(legId)) {
+            if (window.isComplete() || liveLegs.findValue(legId) != null) {
                 findings.report(Rule.PHONE_WITHOUT_HANGUP, "the phone of leg " + legId + " ended with no leg.hangup");
             } else {
                 findings.countUnverified(UnverifiedCause.PHONE_WINDOW);
@@ -123,7 +123,7 @@ final class LegLedger {
     }
 
     private void endLeg(String legId, LegModel leg) {
-        liveLegs.remove(legId);
+        liveLegs.removeValue(legId);
         endedLegs.putValue(legId, ENDED);
         PhoneRecord phone = phonesAwaitingHangup.remove(legId);
         if (phone != null) {
@@ -137,6 +137,8 @@ final class LegLedger {
     }
 
     private LegModel getLeg(String legId) {
-        return liveLegs.computeIfAbsent(legId, _ -> new LegModel(findings));
+        LegModel leg = liveLegs.findValue(legId);
+if (leg == null) { leg = new LegModel(legId, findings); liveLegs.putValue(legId, leg); }
+return leg;
     }
 }

@@ -7,22 +7,25 @@ import java.util.Set;
 
 /** What one leg's events say, against which its bill and its phone's record are checked. */
 final class LegModel {
-    private final Findings findings;
+    private final String legId;
+private final Findings findings;
     private final SignalTracker signals;
-    private final Set<String> audiblePlaybackIds = new LinkedHashSet<>();
-    private final Set<String> completedPlaybackIds = new LinkedHashSet<>();
+    private final List<String> audiblePlaybackIds = new ArrayList<>(0);
+    private final List<String> completedPlaybackIds = new ArrayList<>(0);
     private LegState state = LegState.UNKNOWN;
     private BillRules bill;
     private boolean created;
     private boolean playbacksKnown;
 
-    LegModel(Findings findings) {
+    LegModel(String legId, Findings findings) { this.legId = legId;
         this.findings = findings;
         signals = new SignalTracker(findings);
         bill = new BillRules(findings, 0);
     }
 
-    SignalTracker getSignals() {
+    String getLegId() { return legId; }
+
+SignalTracker getSignals() {
         return signals;
     }
 
@@ -65,17 +68,17 @@ final class LegModel {
 
     /** Checks a phone's record, after the leg's hangup. */
     void checkPhone(PhoneRecord phone) {
-        String legId = phone.legId();
         bill.checkPhone(phone);
         List<String> heardIds = phone.heardPlaybackIds();
         Set<String> distinctHeardIds = new HashSet<>(heardIds);
+Set<String> audibleIds = new LinkedHashSet<>(audiblePlaybackIds);
         if (distinctHeardIds.size() < heardIds.size()
                 || !distinctHeardIds.containsAll(completedPlaybackIds)
-                || (playbacksKnown && !audiblePlaybackIds.containsAll(heardIds))) {
+                || (playbacksKnown && !audibleIds.containsAll(heardIds))) {
             findings.report(
                     Rule.PLAYBACK_MISMATCH,
                     "the phone of leg %s heard %s, but the events start %s and complete %s"
-                            .formatted(legId, heardIds, audiblePlaybackIds, completedPlaybackIds));
+                            .formatted(legId, heardIds, audibleIds, completedPlaybackIds));
         }
     }
 }

@@ -21,8 +21,11 @@ final class SignalTracker {
             "hangup", "leg.hangup");
 
     private final Findings findings;
-    private final NavigableMap<Long, PendingSignal> pendingSignals = new TreeMap<>();
-    private final Set<LegState> statesSinceLastSignal = EnumSet.of(LegState.UNKNOWN);
+    /** A list in ascending order of sequence, which is nearly always empty or has one element. */
+private @Nullable PendingSignal firstPending;
+
+/** A bit for each {@link LegState} that the leg has had since its last signal. */
+private int stateBits = toBit(LegState.UNKNOWN);
     private long lastAppliedSequence;
 
     SignalTracker(Findings findings) {
@@ -36,40 +39,47 @@ final class SignalTracker {
     }
 
     void addSignal(Observation.Signal signal) {
-        if (signal.signalSequence() > lastAppliedSequence) {
-            pendingSignals.putIfAbsent(signal.signalSequence(), new PendingSignal(signal, UNCONFIRMED));
+        if (signal.signalSequence() <= lastAppliedSequence) { return; }
+        PendingSignal previous = null;
+        PendingSignal next = firstPending;
+        while (next != null && next.getSequence() <= signal.signalSequence()) {
+            previous = next;
+            next = next.next;
+        }
+        if (previous == null) {
+            firstPending = new PendingSignal(signal, next);
+        } else if (previous.getSequence() < signal.signalSequence()) {
+            previous.next = new PendingSignal(signal, next);
         }
     }
 
     void confirmThrough(long signalSequence, long commandCount) {
-        pendingSignals
-                .headMap(signalSequence, true)
-                .replaceAll((_, pending) ->
-                        new PendingSignal(pending.signal, Math.min(pending.commandCountAtConfirmation, commandCount)));
+        for (var pending = firstPending; pending != null && pending.getSequence() <= signalSequence; pending = pending.next) {
+            pending.commandCountAtConfirmation = Math.min(pending.commandCountAtConfirmation, commandCount);
+        }
     }
 
     boolean hasConfirmedSignals() {
-        return !pendingSignals.isEmpty()
-                && pendingSignals.firstEntry().getValue().commandCountAtConfirmation != UNCONFIRMED;
+        return firstPending != null && firstPending.commandCountAtConfirmation != UNCONFIRMED;
     }
 
     void resetState(LegState state) {
-        statesSinceLastSignal.clear();
-        statesSinceLastSignal.add(state);
+        stateBits = toBit(state);
     }
 
     void applyEvent(Event event, LegState newState) {
         long sequence = event.signalSequence();
         if (sequence == 0) {
-            statesSinceLastSignal.add(newState);
+            stateBits |= toBit(newState);
             return;
         }
         if (sequence <= lastAppliedSequence) {
             findings.report(
                     Rule.SIGNAL_REPEATED, event + " applies signal " + sequence + " after " + lastAppliedSequence);
         }
-        while (!pendingSignals.isEmpty() && pendingSignals.firstKey() <= sequence) {
-            Observation.Signal signal = pendingSignals.pollFirstEntry().getValue().signal;
+        while (firstPending != null && firstPending.getSequence() <= sequence) {
+ Observation.Signal signal = firstPending.signal;
+ firstPending = firstPending.next;
             if (signal.signalSequence() < sequence) {
                 checkOmission(signal);
             } else if (!getEventType(signal).equals(event.type())
@@ -84,7 +94,7 @@ final class SignalTracker {
 
     /** Checks the signals that were confirmed before the first attempt of command {@code commandNumber}. */
     void checkConfirmedBefore(long commandNumber) {
-        for (PendingSignal pending : pendingSignals.values()) {
+        for (var pending = firstPending; pending != null; pending = pending.next) {
             if (pending.commandCountAtConfirmation < commandNumber) {
                 checkOmission(pending.signal);
             }
@@ -92,14 +102,12 @@ final class SignalTracker {
     }
 
     boolean hasMissingEvents() {
-        return pendingSignals.values().stream()
-                .anyMatch(
-                        pending -> pending.commandCountAtConfirmation != UNCONFIRMED && requiresEvent(pending.signal));
+        return Stream.iterate(firstPending, Objects::nonNull, pending -> pending.next).anyMatch(pending -> pending.commandCountAtConfirmation != UNCONFIRMED && requiresEvent(pending.signal));
     }
 
     private void checkOmission(Observation.Signal signal) {
         if (requiresEvent(signal)) {
-            findings.report(Rule.SIGNAL_LOST, signal + " has no event, in the states " + statesSinceLastSignal);
+            findings.report(Rule.SIGNAL_LOST, signal + " has no event, in the states " + listStates());
         }
     }
 
@@ -107,7 +115,7 @@ final class SignalTracker {
     private boolean requiresEvent(Observation.Signal signal) {
         String eventType = getEventType(signal);
         return !eventType.equals(PLAYBACK_FINISHED)
-                && statesSinceLastSignal.stream()
+                && listStates().stream()
                         .allMatch(state -> state != LegState.UNKNOWN && state.permitsEvent(eventType));
     }
 
@@ -115,5 +123,20 @@ final class SignalTracker {
         return EVENT_TYPES.getOrDefault(signal.type(), "");
     }
 
-    private record PendingSignal(Observation.Signal signal, long commandCountAtConfirmation) {}
+    private List<LegState> listStates() {
+ return Stream.of(LegState.values()).filter(state -> (stateBits & toBit(state)) != 0).toList();
+}
+
+@SuppressWarnings("EnumOrdinal") // The bits are never stored.
+private static int toBit(LegState state) { return 1 << state.ordinal(); }
+
+private static final class PendingSignal {
+ final Observation.Signal signal;
+ long commandCountAtConfirmation = UNCONFIRMED;
+ @Nullable PendingSignal next;
+
+ PendingSignal(Observation.Signal signal, @Nullable PendingSignal next) { this.signal = signal; this.next = next; }
+
+ long getSequence() { return signal.signalSequence(); }
+}
 }
