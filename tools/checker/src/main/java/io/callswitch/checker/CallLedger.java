@@ -3,10 +3,8 @@ package io.callswitch.checker;
 import io.callswitch.checker.Event.RelatedCall;
 import io.callswitch.checker.EventSummary.Subject;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -162,8 +160,10 @@ final class CallLedger {
             target.pendingSplit = split;
             split.pendingTargetIds().add(related.callId());
             if (reportIfClosed(related.callId(), event) || liveCalls.findValue(related.callId()) != null) {
- findings.report(Rule.TARGET_BEFORE_SPLIT, event + " follows events of its target " + related.callId());
- } else { liveCalls.putValue(related.callId(), target); }
+                findings.report(Rule.TARGET_BEFORE_SPLIT, event + " follows events of its target " + related.callId());
+            } else {
+                liveCalls.putValue(related.callId(), target);
+            }
         }
     }
 

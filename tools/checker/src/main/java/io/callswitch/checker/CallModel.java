@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class CallModel {
     final Lineage lineage;
     /** Only {@link #removeLeg} may remove an element. */
- final Set<String> legIds = new LinkedHashSet<>();
+    final Set<String> legIds = new LinkedHashSet<>();
     /** The leg of each open activity, or an empty string for one of the whole call. */
     final Map<Activity, String> activities = new LinkedHashMap<>();
     /** False if the call or an ancestor is older than the history, so that it may have unknown legs and activities. */
@@ -43,7 +43,7 @@ final class CallModel {
 
     private long earlierLegHash;
 
-CallModel(Lineage lineage, boolean complete) {
+    CallModel(Lineage lineage, boolean complete) {
         this.lineage = lineage;
         this.complete = complete;
     }

@@ -12,8 +12,8 @@ final class CallResultRules {
     private final Findings findings;
     private final Map<String, Party> parties = new HashMap<>();
 
-/** The live legs whose latest gather is sensitive. Few are, so the lookup for each digit and transcript is cheap. */
-private final Map<String, Masking> maskings = new HashMap<>();
+    /** The live legs whose latest gather is sensitive. Few are, so the lookup for each digit and transcript is cheap. */
+    private final Map<String, Masking> maskings = new HashMap<>();
 
     CallResultRules(Findings findings) {
         this.findings = findings;
@@ -37,7 +37,9 @@ private final Map<String, Masking> maskings = new HashMap<>();
             case "call.dequeued" -> checkStay(call, event);
             case "gather.started" -> {
                 maskings.remove(event.legId());
-if (event.data().sensitive()) { maskings.put(event.legId(), new Masking(event.data())); }
+                if (event.data().sensitive()) {
+                    maskings.put(event.legId(), new Masking(event.data()));
+                }
             }
             case "gather.finished", "masking.stopped" -> {
                 if (!event.requestId().isEmpty()) {
@@ -71,7 +73,8 @@ if (event.data().sensitive()) { maskings.put(event.legId(), new Masking(event.da
     }
 
     private void removeParty(CallModel call, Event event) {
-        parties.remove(event.legId()); maskings.remove(event.legId());
+        parties.remove(event.legId());
+        maskings.remove(event.legId());
         boolean talked =
                 event.data().answeredAt() != null && event.data().reason().equals("hangup");
         if (talked && call.legIds.size() == 1 && getParty(call.legIds.iterator().next()).releasedIfAlone) {
@@ -128,12 +131,15 @@ if (event.data().sensitive()) { maskings.put(event.legId(), new Masking(event.da
     private static final class Party {
         boolean releasedIfAlone;
         boolean everEnqueued;
+    }
+
+    private static final class Masking {
+        final @Nullable String terminator;
+        int remainingDigitCount;
+
+        Masking(Event.Data gather) {
+            terminator = gather.terminator();
+            remainingDigitCount = gather.maxDigits();
         }
-
-private static final class Masking {
- final @Nullable String terminator;
- int remainingDigitCount;
-
- Masking(Event.Data gather) { terminator = gather.terminator(); remainingDigitCount = gather.maxDigits(); }
     }
 }

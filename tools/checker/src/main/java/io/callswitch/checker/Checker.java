@@ -1,13 +1,12 @@
 package io.callswitch.checker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Judges what clients send and receive, while it happens. Thread-safe, with no thread of its own.
@@ -17,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checker {
     private static final long NOT_STARTED = Long.MIN_VALUE;
-    private static final int PARALLEL_BATCH_SIZE = 512;
+    private static final int PARALLEL_BATCH_SIZE = 2048;
+    private static final int MAX_DELIVERY_BATCH_SIZE = 128;
 
     private final Findings findings = new Findings();
     private final HistorySink history;
     private final boolean knowsAllLineages;
+    private final int deliveryBatchSize;
     private final EventWindow window;
     private final Stages stages;
     private final Pipeline pipeline;
@@ -63,6 +64,7 @@ public final class Checker {
             @Nullable Predicate<String> isDelegated,
             int batchSize) {
         knowsAllLineages = isDelegated == null;
+        deliveryBatchSize = Math.min(batchSize, MAX_DELIVERY_BATCH_SIZE);
         history = new HistorySink(historyOutput);
         window = new EventWindow(settings);
         stages = new Stages(settings, findings, history, window, isDelegated);
@@ -110,7 +112,13 @@ public final class Checker {
 
     /** Records the HTTP status and JSON body of an attempt. An attempt with no response needs no call. */
     public void recordResponse(String requestId, int status, byte[] body) {
-        pipeline.submitInput(new Input.Response(new Observation.Response(requestId, status, new String(body, UTF_8))));
+        recordResponse(requestId, status, PublicJson.parseResponse(body));
+    }
+
+    /** Does the same for a body that the client has already parsed, and does not modify afterwards. */
+    public void recordResponse(String requestId, int status, JsonNode body) {
+        pipeline.submitInput(new Input.Response(
+                requestId, CommandLedger.Response.fromBody(status, body), history.isEnabled() ? body.toString() : ""));
     }
 
     /**
@@ -145,6 +153,7 @@ public final class Checker {
 
     /** Returns the first violations of each rule so far. Like the queries below, it waits for the executor. */
     public List<Violation> getViolations() {
+        copyConsumers().forEach(ConsumerRecorder::verifyDeliveries);
         return pipeline.queryAfterFlush(findings::getExamples);
     }
 
@@ -155,7 +164,12 @@ public final class Checker {
     }
 
     /** Returns whether every consumer has received its events through {@code offset}. */
-    public synchronized boolean hasDeliveredThrough(long offset) {
+    public boolean hasDeliveredThrough(long offset) {
+        copyConsumers().forEach(ConsumerRecorder::verifyDeliveries);
+        return haveStreamsReached(offset);
+    }
+
+    private synchronized boolean haveStreamsReached(long offset) {
         return pipeline.queryAfterFlush(() -> offset <= getHeadOffset()
                 && streams.stream().allMatch(stream -> stream.findUndeliveredOffset(offset) == 0));
     }
@@ -198,6 +212,10 @@ public final class Checker {
         }
         streams.add(stream);
         return stream;
+    }
+
+    int getDeliveryBatchSize() {
+        return deliveryBatchSize;
     }
 
     /** Submits an event to the rules if it is the next one. */

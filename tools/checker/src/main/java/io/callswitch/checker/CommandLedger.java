@@ -159,8 +159,7 @@ final class CommandLedger {
 
         private static final Set<Integer> REFUSAL_STATUSES = Set.of(401, 403, 410, 429, 503);
 
-        static Response parse(int status, String json) {
-            JsonNode body = PublicJson.parseResponse(json);
+        static Response fromBody(int status, JsonNode body) {
             int magnitude = ((body.hashCode() * 31 + status) & Integer.MAX_VALUE) | (1 << 30);
             return new Response(
                     status,

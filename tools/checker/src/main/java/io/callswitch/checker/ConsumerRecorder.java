@@ -17,6 +17,10 @@ public final class ConsumerRecorder {
     private final boolean unfiltered;
     private final LongArrayList unwrittenOffsets = new LongArrayList();
     private final IntArrayList unwrittenHashes = new IntArrayList();
+    /** The offset and the content hash of each delivery that {@code stream} has yet to get. A batch shares its cache misses. */
+    private final long[] unverifiedDeliveries;
+
+    private int unverifiedLength;
     private Acknowledgments acknowledgments = new Acknowledgments();
     private StreamVerifier stream;
     private long position;
@@ -34,6 +38,7 @@ public final class ConsumerRecorder {
         this.history = history;
         this.id = id;
         name = start.name();
+        unverifiedDeliveries = new long[2 * checker.getDeliveryBatchSize()];
         filter = start.filter();
         unfiltered = filter.equals(EventFilter.ALL);
         position = start.afterOffset();
@@ -137,8 +142,19 @@ public final class ConsumerRecorder {
             }
             setPosition(offset);
             highestDeliveredOffset = Math.max(highestDeliveredOffset, offset);
-            stream.addDelivery(offset, contentHash, connectionNumber);
+            unverifiedDeliveries[unverifiedLength++] = offset;
+            unverifiedDeliveries[unverifiedLength++] = contentHash;
+            if (unverifiedLength == unverifiedDeliveries.length) {
+                verifyDeliveries();
+            }
         }
+    }
+
+    synchronized void verifyDeliveries() {
+        for (int index = 0; index < unverifiedLength; index += 2) {
+            stream.addDelivery(unverifiedDeliveries[index], (int) unverifiedDeliveries[index + 1], connectionNumber);
+        }
+        unverifiedLength = 0;
     }
 
     synchronized long getDeliveryCount() {
@@ -150,6 +166,7 @@ public final class ConsumerRecorder {
     }
 
     synchronized void flushDeliveries() {
+        verifyDeliveries();
         if (!unwrittenOffsets.isEmpty()) {
             history.write(new Observation.Deliveries(id, unwrittenOffsets, unwrittenHashes));
             unwrittenOffsets.clear();

@@ -6,40 +6,24 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
 
 /**
  * Parses an event's JSON token by token, which takes half the time of data binding. Malformed input causes a
  * {@code JacksonException}, an {@link IllegalArgumentException} or a {@link java.time.DateTimeException}.
  */
-record EventParser(JsonParser parser) {
-    private static final JsonFactory FACTORY = new JsonFactory();
-    private static final Data EMPTY_DATA = new EventParser(openParser(new byte[] {'{', '}'})).readData();
+record EventParser(JsonReader reader) {
+    private static final Data EMPTY_DATA = new EventParser(new JsonReader(new byte[] {'{', '}'})).readData();
 
     static Event parseEvent(byte[] json) {
-        try (JsonParser parser = openParser(json)) {
-            Event event = new EventParser(parser).readEvent(/* skipData= */ false);
-            if (parser.nextToken() != null) {
-                throw new IllegalArgumentException("the event is followed by " + parser.currentToken());
-            }
-            return event;
-        }
+        var reader = new JsonReader(json);
+        Event event = new EventParser(reader).readEvent(/* skipData= */ false);
+        reader.requireEnd();
+        return event;
     }
 
     /** Parses the fields that identify an event and that filters read. It stops at {@code data}, the last field. */
     static Event parseEnvelope(byte[] json) {
-        try (JsonParser parser = openParser(json)) {
-            return new EventParser(parser).readEvent(/* skipData= */ true);
-        }
-    }
-
-    private static JsonParser openParser(byte[] json) {
-        JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), json);
-        parser.nextToken();
-        return parser;
+        return new EventParser(new JsonReader(json)).readEvent(/* skipData= */ true);
     }
 
     private Event readEvent(boolean skipData) {
@@ -58,29 +42,29 @@ record EventParser(JsonParser parser) {
         String requestId = "";
         long signalSequence = 0;
         Data data = null;
-        requireToken(JsonToken.START_OBJECT);
-        while (advanceToValue()) {
-            if (skipData && parser.currentName().equals("data")) {
+        reader.beginObject();
+        for (String name = reader.readName(); name != null; name = reader.readName()) {
+            if (skipData && name.equals("data")) {
                 data = EMPTY_DATA;
                 break;
             }
-            switch (parser.currentName()) {
-                case "offset" -> offset = parser.getLongValue();
-                case "call_id" -> callId = readString();
-                case "sequence" -> sequence = parser.getLongValue();
-                case "epoch" -> epoch = parser.getLongValue();
-                case "owner" -> owner = readString();
-                case "type" -> type = readString();
-                case "time" -> time = readString();
-                case "interaction_id" -> interactionId = readString();
-                case "leg_id" -> legId = readString();
-                case "agent_ids" -> agentIds = readList(this::readString);
-                case "queue" -> queue = readString();
-                case "other_queue" -> otherQueue = readString();
-                case "request_id" -> requestId = readString();
-                case "signal_sequence" -> signalSequence = parser.getLongValue();
+            switch (name) {
+                case "offset" -> offset = reader.readLong();
+                case "call_id" -> callId = reader.readString();
+                case "sequence" -> sequence = reader.readLong();
+                case "epoch" -> epoch = reader.readLong();
+                case "owner" -> owner = reader.readSymbol();
+                case "type" -> type = reader.readSymbol();
+                case "time" -> time = reader.readString();
+                case "interaction_id" -> interactionId = reader.readString();
+                case "leg_id" -> legId = reader.readString();
+                case "agent_ids" -> agentIds = readList(reader::readString);
+                case "queue" -> queue = reader.readSymbol();
+                case "other_queue" -> otherQueue = reader.readSymbol();
+                case "request_id" -> requestId = reader.readString();
+                case "signal_sequence" -> signalSequence = reader.readLong();
                 case "data" -> data = readData();
-                default -> parser.skipChildren();
+                default -> reader.skipValue();
             }
         }
         if (callId == null || owner == null || type == null || time == null || data == null) {
@@ -135,18 +119,18 @@ record EventParser(JsonParser parser) {
         String gatherId = null;
         String recordingId = null;
         String stayId = null;
-        requireToken(JsonToken.START_OBJECT);
-        while (advanceToValue()) {
-            switch (parser.currentName()) {
-                case "reason" -> reason = readString();
-                case "occurred_at" -> occurredAt = Timestamps.parseInstant(readString());
-                case "created_at" -> createdAt = Timestamps.parseInstant(readString());
-                case "ringing_at" -> ringingAt = Timestamps.parseInstant(readString());
-                case "answered_at" -> answeredAt = Timestamps.parseInstant(readString());
-                case "ended_at" -> endedAt = Timestamps.parseInstant(readString());
-                case "talk_ms" -> talkMs = parser.getLongValue();
-                case "estimated" -> estimated = parser.getBooleanValue();
-                case "expires_at" -> expiresAt = Timestamps.parseInstant(readString());
+        reader.beginObject();
+        for (String name = reader.readName(); name != null; name = reader.readName()) {
+            switch (name) {
+                case "reason" -> reason = reader.readSymbol();
+                case "occurred_at" -> occurredAt = Timestamps.parseInstant(reader.readString());
+                case "created_at" -> createdAt = Timestamps.parseInstant(reader.readString());
+                case "ringing_at" -> ringingAt = Timestamps.parseInstant(reader.readString());
+                case "answered_at" -> answeredAt = Timestamps.parseInstant(reader.readString());
+                case "ended_at" -> endedAt = Timestamps.parseInstant(reader.readString());
+                case "talk_ms" -> talkMs = reader.readLong();
+                case "estimated" -> estimated = reader.readBoolean();
+                case "expires_at" -> expiresAt = Timestamps.parseInstant(reader.readString());
                 case "sources" -> sources = readList(this::readRelatedCall);
                 case "targets" -> targets = readList(this::readRelatedCall);
                 case "legs" -> legs = readList(this::readData);
@@ -155,20 +139,20 @@ record EventParser(JsonParser parser) {
                 case "recording" -> recording = readData();
                 case "queue_stay" -> queueStay = readData();
                 case "call" -> call = readData();
-                case "conference_id" -> conferenceId = readString();
-                case "leg_id" -> legId = readString();
-                case "keep_alone" -> keepAlone = parser.getBooleanValue();
-                case "abandoned" -> abandoned = parser.getBooleanValue();
-                case "sensitive" -> sensitive = parser.getBooleanValue();
-                case "max_digits" -> maxDigits = parser.getIntValue();
-                case "terminator" -> terminator = readString();
-                case "digit" -> digit = readString();
-                case "text" -> text = readString();
-                case "playback_id" -> playbackId = readString();
-                case "gather_id" -> gatherId = readString();
-                case "recording_id" -> recordingId = readString();
-                case "stay_id" -> stayId = readString();
-                default -> parser.skipChildren();
+                case "conference_id" -> conferenceId = reader.readString();
+                case "leg_id" -> legId = reader.readString();
+                case "keep_alone" -> keepAlone = reader.readBoolean();
+                case "abandoned" -> abandoned = reader.readBoolean();
+                case "sensitive" -> sensitive = reader.readBoolean();
+                case "max_digits" -> maxDigits = Math.clamp(reader.readLong(), Integer.MIN_VALUE, Integer.MAX_VALUE);
+                case "terminator" -> terminator = reader.readString();
+                case "digit" -> digit = reader.readString();
+                case "text" -> text = reader.readString();
+                case "playback_id" -> playbackId = reader.readString();
+                case "gather_id" -> gatherId = reader.readString();
+                case "recording_id" -> recordingId = reader.readString();
+                case "stay_id" -> stayId = reader.readString();
+                default -> reader.skipValue();
             }
         }
         return new Data(
@@ -211,49 +195,27 @@ record EventParser(JsonParser parser) {
         String interactionId = "";
         List<String> agentIds = List.of();
         String queue = "";
-        requireToken(JsonToken.START_OBJECT);
-        while (advanceToValue()) {
-            switch (parser.currentName()) {
-                case "call_id" -> callId = readString();
-                case "last_sequence" -> lastSequence = parser.getLongValue();
-                case "leg_ids" -> legIds = readList(this::readString);
-                case "interaction_id" -> interactionId = readString();
-                case "agent_ids" -> agentIds = readList(this::readString);
-                case "queue" -> queue = readString();
-                default -> parser.skipChildren();
+        reader.beginObject();
+        for (String name = reader.readName(); name != null; name = reader.readName()) {
+            switch (name) {
+                case "call_id" -> callId = reader.readString();
+                case "last_sequence" -> lastSequence = reader.readLong();
+                case "leg_ids" -> legIds = readList(reader::readString);
+                case "interaction_id" -> interactionId = reader.readString();
+                case "agent_ids" -> agentIds = readList(reader::readString);
+                case "queue" -> queue = reader.readSymbol();
+                default -> reader.skipValue();
             }
         }
         return new RelatedCall(callId, lastSequence, legIds, interactionId, agentIds, queue);
     }
 
-    /** Moves to the next property's value that is not null. Returns false at the end of the object. */
-    private boolean advanceToValue() {
-        while (parser.nextName() != null) {
-            if (parser.nextToken() != JsonToken.VALUE_NULL) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     private <T> List<T> readList(Supplier<T> readElement) {
-        requireToken(JsonToken.START_ARRAY);
+        reader.beginArray();
         List<T> elements = new ArrayList<>(2);
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
+        while (reader.advanceToElement()) {
             elements.add(readElement.get());
         }
         return List.copyOf(elements);
-    }
-
-    private String readString() {
-        requireToken(JsonToken.VALUE_STRING);
-        return parser.getString();
-    }
-
-    private void requireToken(JsonToken expected) {
-        if (parser.currentToken() != expected) {
-            throw new IllegalArgumentException("expected " + expected + " at "
-                    + parser.streamReadContext().pathAsPointer() + ", but got " + parser.currentToken());
-        }
     }
 }

@@ -65,7 +65,9 @@ final class FilterIndex {
         for (String agentId : subject.agentIds()) {
             keys.add(new FilterKey(Field.AGENT_ID, agentId));
         }
-        keys.addAll(subject.lineage().findKeys(watchedLineageKeys));
+        if (!watchedLineageKeys.isEmpty()) {
+            keys.addAll(subject.lineage().findKeys(watchedLineageKeys));
+        }
         return keys;
     }
 

@@ -1,6 +1,5 @@
 package io.callswitch.checker;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /** A non-zero value for each recent id, keyed by a 64-bit hash. The older of two generations is dropped as a whole. */
@@ -30,6 +29,4 @@ final class FinishedIds {
         }
         current.put(IdMap.hashId(id), value);
     }
-
-    
 }

@@ -21,11 +21,16 @@ abstract sealed class Input {
     }
 
     static final class Response extends Input {
-        final Observation.Response observation;
-        CommandLedger.@Nullable Response parsed;
+        final String requestId;
+        final CommandLedger.Response parsed;
 
-        Response(Observation.Response observation) {
-            this.observation = observation;
+        /** Empty unless a history is written. */
+        final String body;
+
+        Response(String requestId, CommandLedger.Response parsed, String body) {
+            this.requestId = requestId;
+            this.parsed = parsed;
+            this.body = body;
         }
     }
 

@@ -105,7 +105,8 @@ final class LegLedger {
     void finish() {
         liveLegs.getValues().forEach(leg -> {
             if (lacksCreation(leg)) {
-                findings.report(Rule.SIGNAL_LOST, "leg " + leg.getLegId() + " has confirmed signals, but no event creates it");
+                findings.report(
+                        Rule.SIGNAL_LOST, "leg " + leg.getLegId() + " has confirmed signals, but no event creates it");
             }
             leg.getSignals().checkConfirmedBefore(Long.MAX_VALUE);
         });
@@ -138,7 +139,10 @@ final class LegLedger {
 
     private LegModel getLeg(String legId) {
         LegModel leg = liveLegs.findValue(legId);
-if (leg == null) { leg = new LegModel(legId, findings); liveLegs.putValue(legId, leg); }
-return leg;
+        if (leg == null) {
+            leg = new LegModel(legId, findings);
+            liveLegs.putValue(legId, leg);
+        }
+        return leg;
     }
 }

@@ -1,5 +1,6 @@
 package io.callswitch.checker;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.Set;
 /** What one leg's events say, against which its bill and its phone's record are checked. */
 final class LegModel {
     private final String legId;
-private final Findings findings;
+    private final Findings findings;
     private final SignalTracker signals;
     private final List<String> audiblePlaybackIds = new ArrayList<>(0);
     private final List<String> completedPlaybackIds = new ArrayList<>(0);
@@ -17,15 +18,18 @@ private final Findings findings;
     private boolean created;
     private boolean playbacksKnown;
 
-    LegModel(String legId, Findings findings) { this.legId = legId;
+    LegModel(String legId, Findings findings) {
+        this.legId = legId;
         this.findings = findings;
         signals = new SignalTracker(findings);
         bill = new BillRules(findings, 0);
     }
 
-    String getLegId() { return legId; }
+    String getLegId() {
+        return legId;
+    }
 
-SignalTracker getSignals() {
+    SignalTracker getSignals() {
         return signals;
     }
 
@@ -71,7 +75,7 @@ SignalTracker getSignals() {
         bill.checkPhone(phone);
         List<String> heardIds = phone.heardPlaybackIds();
         Set<String> distinctHeardIds = new HashSet<>(heardIds);
-Set<String> audibleIds = new LinkedHashSet<>(audiblePlaybackIds);
+        Set<String> audibleIds = new LinkedHashSet<>(audiblePlaybackIds);
         if (distinctHeardIds.size() < heardIds.size()
                 || !distinctHeardIds.containsAll(completedPlaybackIds)
                 || (playbacksKnown && !audibleIds.containsAll(heardIds))) {

@@ -18,7 +18,7 @@ final class PublicJson {
     private PublicJson() {}
 
     /** Returns a missing node if {@code json} is malformed. */
-    static JsonNode parseResponse(String json) {
+    static JsonNode parseResponse(byte[] json) {
         try {
             return MAPPER.readTree(json);
         } catch (JacksonException _) {

@@ -1,10 +1,10 @@
 package io.callswitch.checker;
 
-import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Matches one leg's signals with its events. A signal may lack an event only if the leg's state could explain that. */
 final class SignalTracker {
@@ -22,10 +22,11 @@ final class SignalTracker {
 
     private final Findings findings;
     /** A list in ascending order of sequence, which is nearly always empty or has one element. */
-private @Nullable PendingSignal firstPending;
+    private @Nullable PendingSignal firstPending;
 
-/** A bit for each {@link LegState} that the leg has had since its last signal. */
-private int stateBits = toBit(LegState.UNKNOWN);
+    /** A bit for each {@link LegState} that the leg has had since its last signal. */
+    private int stateBits = toBit(LegState.UNKNOWN);
+
     private long lastAppliedSequence;
 
     SignalTracker(Findings findings) {
@@ -39,7 +40,9 @@ private int stateBits = toBit(LegState.UNKNOWN);
     }
 
     void addSignal(Observation.Signal signal) {
-        if (signal.signalSequence() <= lastAppliedSequence) { return; }
+        if (signal.signalSequence() <= lastAppliedSequence) {
+            return;
+        }
         PendingSignal previous = null;
         PendingSignal next = firstPending;
         while (next != null && next.getSequence() <= signal.signalSequence()) {
@@ -54,7 +57,9 @@ private int stateBits = toBit(LegState.UNKNOWN);
     }
 
     void confirmThrough(long signalSequence, long commandCount) {
-        for (var pending = firstPending; pending != null && pending.getSequence() <= signalSequence; pending = pending.next) {
+        for (var pending = firstPending;
+                pending != null && pending.getSequence() <= signalSequence;
+                pending = pending.next) {
             pending.commandCountAtConfirmation = Math.min(pending.commandCountAtConfirmation, commandCount);
         }
     }
@@ -78,8 +83,8 @@ private int stateBits = toBit(LegState.UNKNOWN);
                     Rule.SIGNAL_REPEATED, event + " applies signal " + sequence + " after " + lastAppliedSequence);
         }
         while (firstPending != null && firstPending.getSequence() <= sequence) {
- Observation.Signal signal = firstPending.signal;
- firstPending = firstPending.next;
+            Observation.Signal signal = firstPending.signal;
+            firstPending = firstPending.next;
             if (signal.signalSequence() < sequence) {
                 checkOmission(signal);
             } else if (!getEventType(signal).equals(event.type())
@@ -102,7 +107,9 @@ private int stateBits = toBit(LegState.UNKNOWN);
     }
 
     boolean hasMissingEvents() {
-        return Stream.iterate(firstPending, Objects::nonNull, pending -> pending.next).anyMatch(pending -> pending.commandCountAtConfirmation != UNCONFIRMED && requiresEvent(pending.signal));
+        return Stream.iterate(firstPending, Objects::nonNull, pending -> pending.next)
+                .anyMatch(
+                        pending -> pending.commandCountAtConfirmation != UNCONFIRMED && requiresEvent(pending.signal));
     }
 
     private void checkOmission(Observation.Signal signal) {
@@ -115,8 +122,7 @@ private int stateBits = toBit(LegState.UNKNOWN);
     private boolean requiresEvent(Observation.Signal signal) {
         String eventType = getEventType(signal);
         return !eventType.equals(PLAYBACK_FINISHED)
-                && listStates().stream()
-                        .allMatch(state -> state != LegState.UNKNOWN && state.permitsEvent(eventType));
+                && listStates().stream().allMatch(state -> state != LegState.UNKNOWN && state.permitsEvent(eventType));
     }
 
     private static String getEventType(Observation.Signal signal) {
@@ -124,19 +130,30 @@ private int stateBits = toBit(LegState.UNKNOWN);
     }
 
     private List<LegState> listStates() {
- return Stream.of(LegState.values()).filter(state -> (stateBits & toBit(state)) != 0).toList();
-}
+        return Stream.of(LegState.values())
+                .filter(state -> (stateBits & toBit(state)) != 0)
+                .toList();
+    }
 
-@SuppressWarnings("EnumOrdinal") // The bits are never stored.
-private static int toBit(LegState state) { return 1 << state.ordinal(); }
+    @SuppressWarnings("EnumOrdinal") // The bits are never stored.
+    private static int toBit(LegState state) {
+        return 1 << state.ordinal();
+    }
 
-private static final class PendingSignal {
- final Observation.Signal signal;
- long commandCountAtConfirmation = UNCONFIRMED;
- @Nullable PendingSignal next;
+    private static final class PendingSignal {
+        final Observation.Signal signal;
+        long commandCountAtConfirmation = UNCONFIRMED;
 
- PendingSignal(Observation.Signal signal, @Nullable PendingSignal next) { this.signal = signal; this.next = next; }
+        @Nullable
+        PendingSignal next;
 
- long getSequence() { return signal.signalSequence(); }
-}
+        PendingSignal(Observation.Signal signal, @Nullable PendingSignal next) {
+            this.signal = signal;
+            this.next = next;
+        }
+
+        long getSequence() {
+            return signal.signalSequence();
+        }
+    }
 }

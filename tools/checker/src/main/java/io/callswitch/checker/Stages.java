@@ -1,7 +1,6 @@
 package io.callswitch.checker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import java.time.DateTimeException;
 import java.util.ArrayList;
@@ -50,9 +49,7 @@ final class Stages {
     }
 
     void parseInput(Input input) {
-        if (input instanceof Input.Response response) {
-            response.parsed = CommandLedger.Response.parse(response.observation.status(), response.observation.body());
-        } else if (input instanceof Input.FeedEvent event) {
+        if (input instanceof Input.FeedEvent event) {
             try {
                 parseEvent(event);
             } catch (JacksonException | IllegalArgumentException | DateTimeException cause) {
@@ -83,8 +80,7 @@ final class Stages {
                 }
                 client.commandNumber = commands.getCommandCount();
             }
-            case Input.Response response ->
-                commands.addResponse(response.observation.requestId(), requireNonNull(response.parsed));
+            case Input.Response response -> commands.addResponse(response.requestId, response.parsed);
             case Input.FeedEvent event ->
                 checkEvent(event, parsed -> {
                     if (!parsed.requestId().isEmpty()) {
@@ -133,7 +129,8 @@ final class Stages {
             history.write(
                     switch (input) {
                         case Input.Client client -> client.observation;
-                        case Input.Response response -> response.observation;
+                        case Input.Response response ->
+                            new Observation.Response(response.requestId, response.parsed.status(), response.body);
                         case Input.FeedEvent event -> new Observation.EventContent(new String(event.json, UTF_8));
                     });
         }
