@@ -251,3 +251,26 @@ tests:
             exp_annotations:
               summary: failing keeps over 100 MiB of quarantined data.
               description: Once every node is online, delete it as docs/operators/operations.md describes. The node never does.
+  - interval: 1m
+    input_series:
+      - series: 'callswitch_certificate_expiry_timestamp_seconds{instance="failing", listener="peer"}'
+        values: 2500000x20
+      - series: 'callswitch_certificate_expiry_timestamp_seconds{instance="healthy", listener="peer"}'
+        values: 2700000x20
+      - {series: 'callswitch_invalid_credential_files{instance="failing"}', values: 1x20}
+      - {series: 'callswitch_invalid_credential_files{instance="healthy"}', values: 0x14 1}
+    alert_rule_test:
+      - alertname: CallswitchCertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: failing, listener: peer}
+            exp_annotations:
+              summary: The peer certificate of failing expires within 30 days.
+              description: Renew it as docs/operators/security.md describes.
+      - alertname: CallswitchCredentialsInvalid
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: failing}
+            exp_annotations:
+              summary: failing cannot load its changed configuration or certificate.
+              description: It keeps the previous one, but would fail to restart. Its log names the file and the cause.

@@ -131,3 +131,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} uses over 80% of its file descriptors."
           description: Raise LimitNOFILE, or add gateways.
+      - alert: CallswitchCertificateExpiring
+        expr: callswitch_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.listener }} certificate of {{ $labels.instance }} expires within 30 days."
+          description: Renew it as docs/operators/security.md describes.
+      - alert: CallswitchCredentialsInvalid
+        expr: callswitch_invalid_credential_files > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its changed configuration or certificate."
+          description: It keeps the previous one, but would fail to restart. Its log names the file and the cause.

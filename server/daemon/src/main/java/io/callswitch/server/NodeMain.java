@@ -45,7 +45,7 @@ public final class NodeMain {
         }
         waitForFreeSpace(config.dataDir());
         HeapPages.prepareHeap();
-        NodeServer server = new NodeServer(config, ProcessLifecycle::haltAfterFatalError);
+        NodeServer server = new NodeServer(config, configFiles, ProcessLifecycle::haltAfterFatalError);
         server.startServing();
         ProcessLifecycle.runUntilTerminated(server::handOffAndWait);
     }

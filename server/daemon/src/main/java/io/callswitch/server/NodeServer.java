@@ -31,13 +31,9 @@ import io.callswitch.server.monitoring.HealthRoutes;
 import io.callswitch.server.monitoring.MetricsRoute;
 import io.callswitch.server.monitoring.PrometheusMetrics;
 import io.callswitch.transport.EventLoopScheduler;
-import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.peer.NetworkSettings;
-import io.callswitch.transport.peer.NodeSecrets;
-import io.callswitch.transport.peer.PeerCredentials;
 import io.callswitch.transport.peer.PeerNetwork;
-import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -56,6 +52,7 @@ final class NodeServer implements AutoCloseable {
     private static final long HANDOFF_MARGIN_MICROS = 1_000_000;
 
     private final NodeConfig config;
+    private final NodeCredentials credentials;
     private final int maxConnections;
     private final EventLoopScheduler core;
     private final List<EventLoopScheduler> deliverySchedulers = new ArrayList<>();
@@ -68,7 +65,7 @@ final class NodeServer implements AutoCloseable {
     private volatile boolean closing;
 
     /** Recovers the data directory. */
-    NodeServer(NodeConfig config, Consumer<Throwable> onFatalError) {
+    NodeServer(NodeConfig config, List<Path> configFiles, Consumer<Throwable> onFatalError) {
         Consumer<Throwable> fatalErrorHandler = error -> {
             // A scheduler's last cycle can still submit tasks to its closed workers.
             if (!(closing && error instanceof RejectedExecutionException)) {
@@ -76,6 +73,7 @@ final class NodeServer implements AutoCloseable {
             }
         };
         this.config = config;
+        credentials = new NodeCredentials(config, configFiles);
         maxConnections = DescriptorBudget.readProcessLimit()
                 .limitConnections(config.http().maxConnections());
         if (maxConnections < config.http().maxConnections()) {
@@ -91,16 +89,15 @@ final class NodeServer implements AutoCloseable {
             }
         }
         NodeConfig.Cluster cluster = config.cluster();
-        var secrets = new NodeSecrets(cluster.secret(), cluster.trunkSecret(), cluster.minTrunkKeyVersions());
-        var credentials = new PeerCredentials(config.nodeId(), cluster.id(), secrets, config.tls());
         network = new PeerNetwork(
                 core,
-                credentials,
+                credentials.getPeerCredentials(),
                 NetworkSettings.createDefault(),
                 config.peer().dialAddresses());
         var environment = new Environment(config.nodeId(), core, network, disk, metrics);
         node = core.callAndWait(() -> {
             network.registerMetrics(metrics);
+            credentials.registerMetrics(metrics);
             // Seeds come first, so that the addresses in the node's stored state replace them.
             cluster.seeds().forEach((nodeId, address) -> network.addPeer(nodeId, address.toString()));
             var roles = NodeRole.toRoles(config.roles());
@@ -136,6 +133,7 @@ final class NodeServer implements AutoCloseable {
         deliverySchedulers.forEach(EventLoopScheduler::close);
         core.close();
         disk.close();
+        credentials.close();
     }
 
     /** Hands off what the node leads, closes its sockets, and returns when that has finished or timed out. */
@@ -158,15 +156,14 @@ final class NodeServer implements AutoCloseable {
         var tokens = new TokenAuthenticator(node.getController().getTokens());
         var access = new AccessControl(
                 tokens,
-                new Tickets(config.cluster().secret(), tokens, InstantSource.system()),
+                new Tickets(credentials::getClusterSecrets, tokens, InstantSource.system()),
                 new ApplicationQuotas(
                         maxConnections,
                         config.quotas().maxConnections(),
                         config.quotas().maxRequestsPerSecond(),
                         System::nanoTime));
-        TlsFiles tls = config.tls();
         var options = new HttpServer.Options(
-                tls == null ? null : tls.createServerContext(ClientAuth.NONE),
+                credentials.getHttpIdentity(),
                 config.http().corsOrigins(),
                 config.http().requestTimeout(),
                 maxConnections);

@@ -82,7 +82,7 @@ final class WarmUp {
             new Genesis(List.of(member), SHARD_COUNT, tokens, new SecureRandom())
                     .writeNode(NAME, disk, config.internal().storage());
         }
-        try (var server = new NodeServer(config, WarmUp::logFailure);
+        try (var server = new NodeServer(config, /* configFiles= */ List.of(), WarmUp::logFailure);
                 var client =
                         new WarmUpClient(new HostPort(ANY_LOOPBACK_PORT.host(), server.startHttpServer()), token)) {
             new WarmUpTraffic(client).sendTraffic(config.roles().contains(NodeRole.GATEWAY));
@@ -96,8 +96,20 @@ final class WarmUp {
                         ? List.of(NodeRole.values())
                         : List.of(NodeRole.SWITCH, NodeRole.SEQUENCER),
                 directory,
-                new NodeConfig.Cluster(NAME, Secrets.generateSecret(), Secrets.generateSecret(), Map.of(), Map.of()),
-                new NodeConfig.Http(ANY_LOOPBACK_PORT, List.of(), WarmUpClient.TIMEOUT, 100),
+                new NodeConfig.Cluster(
+                        NAME,
+                        Secrets.generateSecret(),
+                        /* previousSecret= */ null,
+                        Secrets.generateSecret(),
+                        Map.of(),
+                        Map.of()),
+                new NodeConfig.Http(
+                        ANY_LOOPBACK_PORT,
+                        List.of(),
+                        WarmUpClient.TIMEOUT,
+                        100,
+                        /* certificate= */ null,
+                        /* privateKey= */ null),
                 new NodeConfig.Peer(ANY_LOOPBACK_PORT, Map.of()),
                 /* tls= */ null,
                 /* allowPlaintext= */ false,

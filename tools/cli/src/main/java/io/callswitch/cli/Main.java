@@ -12,6 +12,7 @@ import io.callswitch.cli.cluster.NodeCommand;
 import io.callswitch.cli.cluster.PhonesCommand;
 import io.callswitch.cli.cluster.RecoverCommand;
 import io.callswitch.cli.cluster.RemoveNodeCommand;
+import io.callswitch.cli.cluster.RenewCertificatesCommand;
 import io.callswitch.cli.cluster.StatusCommand;
 import io.callswitch.cli.cluster.TokenCommand;
 import io.callswitch.cli.cluster.UndrainCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.Command;
             AddNodeCommand.class,
             RemoveNodeCommand.class,
             AddTrunkCommand.class,
+            RenewCertificatesCommand.class,
             RecoverCommand.class,
             TokenCommand.class,
             CallCommand.class,

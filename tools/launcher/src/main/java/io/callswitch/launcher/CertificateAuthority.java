@@ -46,6 +46,9 @@ record CertificateAuthority(Path directory) {
     /** The longest validity that Apple's TLS clients accept. */
     private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(825);
 
+    /** Each certificate is shorter by a random part of this, so that a missed renewal does not stop all nodes at once. */
+    private static final Duration EXPIRY_SPREAD = Duration.ofDays(60);
+
     private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
 
     Path getCertificateFile() {
@@ -82,7 +85,9 @@ record CertificateAuthority(Path directory) {
                     new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(authority.getSubjectPublicKeyInfo());
             KeyPair keys = generateKeyFile(target.privateKey());
             X509v3CertificateBuilder builder = createBuilder(
-                            new X500Name("CN=" + commonName), keys, CERTIFICATE_VALIDITY)
+                            new X500Name("CN=" + commonName),
+                            keys,
+                            CERTIFICATE_VALIDITY.minusSeconds(new SecureRandom().nextLong(EXPIRY_SPREAD.toSeconds())))
                     .addExtension(Extension.authorityKeyIdentifier, false, authorityKeyId)
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                     .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))

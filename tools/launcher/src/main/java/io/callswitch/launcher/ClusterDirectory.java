@@ -1,8 +1,10 @@
 package io.callswitch.launcher;
 
 import io.callswitch.transport.TlsFiles;
+import io.callswitch.transport.disk.FileOperations;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -42,6 +44,21 @@ public record ClusterDirectory(Path root) {
 
     Path getTrunkDirectory(String trunkName) {
         return root.resolve("trunks").resolve(trunkName);
+    }
+
+    List<String> listTrunkNames() {
+        Path trunksDirectory = getTrunkDirectory("");
+        if (!Files.exists(trunksDirectory)) {
+            return List.of();
+        }
+        return FileOperations.callUnchecked("list", trunksDirectory, () -> {
+            try (Stream<Path> paths = Files.list(trunksDirectory)) {
+                return paths.filter(Files::isDirectory)
+                        .map(path -> path.getFileName().toString())
+                        .sorted()
+                        .toList();
+            }
+        });
     }
 
     public Path getPhonesConfigFile() {

@@ -157,7 +157,12 @@ public final class ClusterInitializer {
 
     private static ObjectNode createSharedConfig(ClusterPlan plan, ClusterFile cluster) {
         var section = new NodeConfig.Cluster(
-                cluster.clusterId(), Secrets.generateSecret(), cluster.trunkSecret(), Map.of(), Map.of());
+                cluster.clusterId(),
+                Secrets.generateSecret(),
+                /* previousSecret= */ null,
+                cluster.trunkSecret(),
+                Map.of(),
+                Map.of());
         ObjectNode config = ConfigFiles.toTree(Map.of("cluster", section));
         if (cluster.tls() != null) {
             config.set("tls", ConfigFiles.toTree(ClusterDirectory.TLS_FILES));
@@ -215,7 +220,7 @@ public final class ClusterInitializer {
         PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
     }
 
-    private static void installTlsFiles(
+    static void installTlsFiles(
             TlsPlan plan, ClusterDirectory directory, Path targetDirectory, String name, String host) {
         TlsFiles target = ClusterDirectory.TLS_FILES.resolveAgainst(targetDirectory);
         switch (plan) {
@@ -249,7 +254,7 @@ public final class ClusterInitializer {
 
     private static void verifyProvidedFiles(TlsPlan plan, NodePlan node) {
         if (plan instanceof TlsPlan.Provided(TlsFiles files)) {
-            CertificateCheck.verifyIdentity(files, node);
+            CertificateCheck.verifyIdentity(files, node.id(), node.host());
         }
     }
 

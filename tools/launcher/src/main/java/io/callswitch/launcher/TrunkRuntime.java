@@ -3,21 +3,29 @@ package io.callswitch.launcher;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Network;
 import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.FileReloader;
+import io.callswitch.transport.TlsIdentity;
 import io.callswitch.transport.peer.NetworkSettings;
 import io.callswitch.transport.peer.PeerCredentials;
 import io.callswitch.transport.peer.PeerNetwork;
 import io.callswitch.transport.peer.TrunkKey;
+import io.netty.handler.ssl.ClientAuth;
 import java.util.List;
 
 /** A trunk's thread and its connections to every switch node. An exception that escapes a task ends the process. */
 public final class TrunkRuntime implements AutoCloseable {
+    private final FileReloader reloader = new FileReloader();
     private final EventLoopScheduler scheduler;
     private final PeerNetwork network;
     private final List<String> switchNodeIds;
 
     TrunkRuntime(TrunkConfig config) {
         String peerId = Trunks.toPeerId(config.trunk());
-        var credentials = new PeerCredentials(peerId, config.clusterId(), config.key(), config.tls());
+        var credentials = new PeerCredentials(
+                peerId,
+                config.clusterId(),
+                config.key(),
+                config.tls() == null ? null : TlsIdentity.watchFiles(reloader, config.tls(), ClientAuth.REQUIRE));
         scheduler = ClientSchedulers.startScheduler(peerId);
         network = new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), config.switchNodes());
         switchNodeIds = List.copyOf(config.switchNodes().keySet());
@@ -44,5 +52,6 @@ public final class TrunkRuntime implements AutoCloseable {
     @Override
     public void close() {
         scheduler.close();
+        reloader.close();
     }
 }

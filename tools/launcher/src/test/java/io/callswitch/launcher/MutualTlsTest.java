@@ -7,11 +7,14 @@ import io.callswitch.testkit.SimulatedMetrics;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
+import io.callswitch.transport.TlsIdentity;
 import io.callswitch.transport.peer.NetworkSettings;
 import io.callswitch.transport.peer.NodeSecrets;
 import io.callswitch.transport.peer.PeerCredentials;
 import io.callswitch.transport.peer.PeerNetwork;
+import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -55,8 +58,10 @@ class MutualTlsTest {
         var files = new TlsFiles(
                 getAuthority("trusted").getCertificateFile(), root.resolve(id + ".pem"), root.resolve(id + "-key.pem"));
         getAuthority(issuer).issueCertificate(id, List.of(host), files);
-        var credentials =
-                new PeerCredentials(id, "cluster", new NodeSecrets("node-secret", "trunk-secret", Map.of()), files);
+        var identity = new TlsIdentity(
+                files.createServerContext(ClientAuth.REQUIRE), files.createClientContext(), Instant.MAX);
+        var credentials = new PeerCredentials(
+                id, "cluster", new NodeSecrets("node-secret", "trunk-secret", Map.of()), () -> identity);
         return new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), Map.of());
     }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -30,28 +31,37 @@ public final class Tickets {
     private static final Set<String> UNSIGNED_PARAMETERS =
             Set.of(QUERY_PARAMETER, "after_offset", "heartbeat_ms", "instance_id", "attempt");
 
-    private static final Pattern SYNTAX = Pattern.compile("v1\\.(\\d{1,12})\\.(.+)\\.[\\w-]+");
+    private static final Pattern SYNTAX = Pattern.compile("v1\\.(\\d{1,12})\\.(.+)\\.([\\w~-]+)");
 
-    private final String clusterSecret;
+    private static final String SIGNATURE_SEPARATOR = "~";
+
+    private final Supplier<List<String>> clusterSecrets;
     private final TokenAuthenticator tokens;
     private final InstantSource clock;
 
-    public Tickets(String clusterSecret, TokenAuthenticator tokens, InstantSource clock) {
-        this.clusterSecret = clusterSecret;
+    public Tickets(Supplier<List<String>> clusterSecrets, TokenAuthenticator tokens, InstantSource clock) {
+        this.clusterSecrets = clusterSecrets;
         this.tokens = tokens;
         this.clock = clock;
     }
 
+    /** During a rotation, the ticket has one signature for each secret. */
     public String createTicket(String tokenId, Instant expiry, String path, Map<String, List<String>> query) {
         String claims = "v1." + expiry.getEpochSecond() + "." + tokenId;
+        return claims + "." + String.join(SIGNATURE_SEPARATOR, signClaims(claims, path, query));
+    }
+
+    private List<String> signClaims(String claims, String path, Map<String, List<String>> query) {
         List<String> signedFields = new ArrayList<>(List.of("ticket", claims, path));
         new TreeMap<>(query).forEach((name, values) -> {
             if (!UNSIGNED_PARAMETERS.contains(name)) {
                 values.forEach(value -> signedFields.addAll(List.of(name, value)));
             }
         });
-        byte[] signature = Hmac.signFields(clusterSecret, signedFields);
-        return claims + "." + Base64.getUrlEncoder().withoutPadding().encodeToString(signature);
+        return clusterSecrets.get().stream()
+                .map(secret ->
+                        Base64.getUrlEncoder().withoutPadding().encodeToString(Hmac.signFields(secret, signedFields)))
+                .toList();
     }
 
     /** Returns the sender of a request that carries {@code ticket}, or throws a {@link ProblemException}. */
@@ -62,9 +72,11 @@ public final class Tickets {
                     ErrorCode.UNAUTHORIZED, "The ticket is malformed. Get one from POST /v1/tickets.");
         }
         Instant expiry = Instant.ofEpochSecond(Long.parseLong(matcher.group(1)));
-        String expected = createTicket(matcher.group(2), expiry, path, query);
-        if (!MessageDigest.isEqual(
-                expected.getBytes(StandardCharsets.UTF_8), ticket.getBytes(StandardCharsets.UTF_8))) {
+        List<String> signatures = List.of(matcher.group(3).split(SIGNATURE_SEPARATOR, 2));
+        if (signClaims(ticket.substring(0, matcher.end(2)), path, query).stream()
+                .noneMatch(expected -> signatures.stream()
+                        .anyMatch(actual -> MessageDigest.isEqual(
+                                expected.getBytes(StandardCharsets.UTF_8), actual.getBytes(StandardCharsets.UTF_8))))) {
             throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket was not issued for this path and query.");
         }
         if (clock.instant().isAfter(expiry)) {

@@ -9,11 +9,13 @@ import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
+import io.callswitch.transport.peer.NodeSecrets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
@@ -64,7 +66,7 @@ public record NodeConfig(
             checkPresent(tls.privateKey(), "tls.private_key");
         } else if (!allowPlaintext) {
             String reason = " is not a loopback address; add the tls section, or set allow_plaintext: true";
-            checkKey(http.listen().isLoopback(), "http.listen", http.listen() + reason);
+            checkKey(http.listen().isLoopback() || http.certificate() != null, "http.listen", http.listen() + reason);
             checkKey(peer.listen().isLoopback(), "peer.listen", peer.listen() + reason);
         }
     }
@@ -77,7 +79,13 @@ public record NodeConfig(
                 "cluster",
                 Map.of("min_trunk_key_versions", Map.of(), "seeds", Map.of()),
                 "http",
-                new Http(new HostPort("127.0.0.1", 7401), List.of(), Duration.ofSeconds(5), 50_000),
+                new Http(
+                        new HostPort("127.0.0.1", 7401),
+                        List.of(),
+                        Duration.ofSeconds(5),
+                        50_000,
+                        /* certificate= */ null,
+                        /* privateKey= */ null),
                 "peer",
                 new Peer(new HostPort("127.0.0.1", 7402), Map.of()),
                 "allow_plaintext",
@@ -95,6 +103,14 @@ public record NodeConfig(
         ObjectNode defaultTree = ConfigFiles.toTree(defaults);
         defaultTree.putObject("cluster_settings");
         return ConfigFiles.readFiles(files, KeyAliases::readTree, defaultTree, NodeConfig.class);
+    }
+
+    /** Returns the files for HTTPS, or null for plain HTTP. Its own certificate is tested against no authority. */
+    public @Nullable TlsFiles getHttpTlsFiles() {
+        Path certificate = http.certificate();
+        return certificate == null
+                ? tls
+                : new TlsFiles(certificate, certificate, Objects.requireNonNull(http.privateKey()));
     }
 
     public ClusterSettings getSettingSeeds() {
@@ -119,6 +135,7 @@ public record NodeConfig(
     public record Cluster(
             String id,
             String secret,
+            @Nullable String previousSecret,
             String trunkSecret,
             Map<String, Integer> minTrunkKeyVersions,
 
@@ -129,6 +146,20 @@ public record NodeConfig(
             checkSecret(secret, "secret");
             checkSecret(trunkSecret, "trunk_secret");
             checkKey(!trunkSecret.equals(secret), "trunk_secret", "must differ from cluster.secret");
+            if (previousSecret != null) {
+                checkSecret(previousSecret, "previous_secret");
+                checkKey(
+                        !trunkSecret.equals(previousSecret),
+                        "previous_secret",
+                        "must differ from cluster.trunk_secret");
+            }
+        }
+
+        public NodeSecrets toSecrets() {
+            return new NodeSecrets(
+                    previousSecret == null ? List.of(secret) : List.of(secret, previousSecret),
+                    trunkSecret,
+                    minTrunkKeyVersions);
         }
 
         private static void checkSecret(String secret, String key) {
@@ -145,9 +176,19 @@ public record NodeConfig(
         }
     }
 
-    /** The listener for applications. */
-    public record Http(HostPort listen, List<String> corsOrigins, Duration requestTimeout, int maxConnections) {
+    /** The listener for applications. {@code certificate} and {@code privateKey} replace those of the {@code tls} section. */
+    public record Http(
+            HostPort listen,
+            List<String> corsOrigins,
+            Duration requestTimeout,
+            int maxConnections,
+            @Nullable Path certificate,
+            @Nullable Path privateKey) {
         public Http {
+            if (certificate != null || privateKey != null) {
+                checkPresent(certificate, "certificate");
+                checkPresent(privateKey, "private_key");
+            }
             for (String origin : corsOrigins) {
                 checkKey(
                         origin.matches("\\*|[a-z][a-z0-9+.-]*://[^/\\s]+"),

@@ -23,6 +23,7 @@ public final class Exchange {
     private final Request request;
     private final Router.Route route;
     private final @Nullable Principal principal;
+    private boolean audited;
 
     Exchange(HttpConnection connection, Request request, Router.Route route, @Nullable Principal principal) {
         this.connection = connection;
@@ -95,17 +96,31 @@ public final class Exchange {
     }
 
     public void respondContent(int status, CharSequence contentType, byte[] body) {
-        connection.sendResponse(request, Responses.createResponse(status, contentType, body));
+        respondContent(status, contentType, body, Map.of());
     }
 
     public void respondContent(int status, CharSequence contentType, byte[] body, Map<String, String> headers) {
         FullHttpResponse response = Responses.createResponse(status, contentType, body);
         headers.forEach(response.headers()::set);
+        auditResponse(status);
         connection.sendResponse(request, response);
     }
 
     public void respondProblem(Problem problem) {
+        auditResponse(problem.code().getStatus());
         connection.sendProblem(request, problem);
+    }
+
+    /** Writes this request, and later its status, to the {@link AuditLog}. Call it before the action starts. */
+    public void startAudit() {
+        audited = true;
+        AuditLog.logRequest(request, getPrincipal(), connection.getClientAddress());
+    }
+
+    private void auditResponse(int status) {
+        if (audited) {
+            AuditLog.logResponse(request, getPrincipal(), connection.getClientAddress(), status);
+        }
     }
 
     /** Sends the headers of a server-sent event stream. Its body is not chunked and ends when the socket closes. */

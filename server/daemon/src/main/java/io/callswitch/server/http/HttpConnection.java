@@ -25,7 +25,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -76,6 +78,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     DirectOutput createDirectOutput() {
         return new DirectOutput(channel);
+    }
+
+    String getClientAddress() {
+        return NetUtil.toSocketAddressString((InetSocketAddress) channel.remoteAddress());
     }
 
     boolean isOpen() {

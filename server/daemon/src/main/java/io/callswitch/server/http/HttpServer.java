@@ -6,6 +6,7 @@ import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.Sockets;
+import io.callswitch.transport.TlsIdentity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,11 +20,11 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.cors.CorsConfig;
 import io.netty.handler.codec.http.cors.CorsConfigBuilder;
 import io.netty.handler.codec.http.cors.CorsHandler;
-import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts client connections and spreads them over schedulers. Closing a scheduler closes its connections. */
@@ -55,7 +56,10 @@ public final class HttpServer {
      * @param requestTimeout the time from a request's first byte to its last
      */
     public record Options(
-            @Nullable SslContext sslContext, List<String> corsOrigins, Duration requestTimeout, int maxConnections) {}
+            @Nullable Supplier<TlsIdentity> tls,
+            List<String> corsOrigins,
+            Duration requestTimeout,
+            int maxConnections) {}
 
     public HttpServer(Options options, List<EventLoopScheduler> schedulers, Router router, AccessControl access) {
         this.options = options;
@@ -90,8 +94,8 @@ public final class HttpServer {
         Sockets.limitReadsPerCycle(channel);
         Sockets.setUnacknowledgedTimeout(channel, UNACKNOWLEDGED_TIMEOUT);
         ChannelPipeline pipeline = channel.pipeline();
-        if (options.sslContext() != null) {
-            pipeline.addLast(options.sslContext().newHandler(channel.alloc()));
+        if (options.tls() != null) {
+            pipeline.addLast(options.tls().get().serverContext().newHandler(channel.alloc()));
         }
         var timeouts = new RequestTimeouts(scheduler, options.requestTimeout());
         var decoderConfig = new HttpDecoderConfig()

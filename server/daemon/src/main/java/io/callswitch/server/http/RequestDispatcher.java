@@ -12,6 +12,7 @@ import java.util.List;
 /** Routes a request, authenticates it, charges its application's quotas and runs its handler. */
 record RequestDispatcher(Router router, AccessControl access) {
     void dispatchRequest(HttpConnection connection, Request request) {
+        Exchange exchange = null;
         try {
             Router.Route route = router.findRoute(request.method(), request.segments());
             Principal principal = route.needsAuthentication() ? authenticateRequest(connection, request) : null;
@@ -22,9 +23,14 @@ record RequestDispatcher(Router router, AccessControl access) {
             if (WebSocketUpgrade.isRequested(request)) {
                 WebSocketUpgrade.validateHeaders(request.headers());
             }
-            route.handler().handleRequest(new Exchange(connection, request, route, principal));
+            exchange = new Exchange(connection, request, route, principal);
+            route.handler().handleRequest(exchange);
         } catch (ProblemException exception) {
-            connection.sendProblem(request, exception.getProblem());
+            if (exchange == null) {
+                connection.sendProblem(request, exception.getProblem());
+            } else {
+                exchange.respondProblem(exception.getProblem());
+            }
         }
     }
 

@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
     private final List<Route> routes = new ArrayList<>();
 
-    /** Adds a route that needs {@code scope}. A segment {@code {name}} of {@code template} is a path parameter. */
+    /** Adds a route that needs {@code scope}. A segment {@code {name}} of {@code template} is a path parameter. An administrator's changes are audited. */
     public void addRoute(HttpMethod method, String template, Scope scope, RouteHandler handler) {
         addAuthenticatedRoute(method, template, exchange -> {
             exchange.getPrincipal().requireScope(scope);
+            if (scope == Scope.ADMIN && !method.equals(HttpMethod.GET)) {
+                exchange.startAudit();
+            }
             handler.handleRequest(exchange);
         });
     }

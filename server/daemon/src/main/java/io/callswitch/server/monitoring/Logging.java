@@ -8,6 +8,7 @@ import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
+import io.callswitch.server.http.AuditLog;
 import io.callswitch.server.http.Json;
 import java.nio.charset.StandardCharsets;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ public final class Logging {
         root.setLevel(ch.qos.logback.classic.Level.WARN);
         root.addAppender(queue);
         context.getLogger("io.callswitch").setLevel(ch.qos.logback.classic.Level.convertAnSLF4JLevel(level));
+        context.getLogger(AuditLog.LOGGER_NAME).setLevel(ch.qos.logback.classic.Level.INFO);
     }
 
     /** Writes the queued records, waiting for at most a second. */
@@ -67,6 +69,10 @@ public final class Logging {
                 generator.writeStringProperty("node", nodeId);
                 generator.writeStringProperty("message", event.getFormattedMessage());
                 generator.writeStringProperty("logger", event.getLoggerName());
+                if (event.getKeyValuePairs() != null) {
+                    event.getKeyValuePairs()
+                            .forEach(pair -> generator.writeStringProperty(pair.key, String.valueOf(pair.value)));
+                }
                 if (event.getThrowableProxy() != null) {
                     generator.writeStringProperty("exception", ThrowableProxyUtil.asString(event.getThrowableProxy()));
                 }

@@ -105,7 +105,7 @@ class NodeConfigTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            http: {lisen: 1} | http.lisen: unknown key; expected one of [cors_origins, listen,
+            http: {lisen: 1} | http.lisen: unknown key; expected one of [certificate, cors_origins, listen,
             http: {listen: nowhere} | http.listen: expected host:port
             http: {listen: 7401} | http.listen: expected host:port
             http: {listen: '0.0.0.0:1'} | http.listen: 0.0.0.0:1 is not a loopback address

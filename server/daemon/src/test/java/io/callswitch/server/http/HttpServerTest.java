@@ -80,7 +80,8 @@ class HttpServerTest {
                 TokenRegistry.createRecord("admin", "operator", Principal.ALL_SCOPES, 0),
                 TokenRegistry.createRecord("reader", "crm", List.of(Scope.EVENTS), 0)));
         var tokens = new TokenAuthenticator(registry);
-        var tickets = new Tickets("secret", tokens, () -> Instant.now().plusNanos(clockOffsetNanos.get()));
+        var tickets =
+                new Tickets(() -> List.of("secret"), tokens, () -> Instant.now().plusNanos(clockOffsetNanos.get()));
         var router = new Router();
         new TicketRoutes(tickets).register(router);
         router.addRoute(HttpMethod.POST, "/v1/echo", Scope.COMMANDS, exchange -> {

@@ -43,7 +43,7 @@ final class Handshake {
                 .setClusterId(credentials.clusterId())
                 .setPeerId(credentials.peerId())
                 .setProcessId(processId)
-                .setTrunkKeyVersion(credentials.secrets() instanceof TrunkKey key ? key.version() : 0)
+                .setTrunkKeyVersion(credentials.secrets().get() instanceof TrunkKey key ? key.version() : 0)
                 .setNonce(UUID.randomUUID().toString())
                 .setReleaseVersion(formats.getLocalRelease().version())
                 .setMinFormat(formats.getLocalRelease().minFormat())
@@ -81,9 +81,7 @@ final class Handshake {
             output.accept(isDialer() ? createProof(true) : createAnswer(remoteHello));
             return false;
         }
-        byte[] expectedSignature = createProof(!isDialer()).getSignature().toByteArray();
-        if (!MessageDigest.isEqual(
-                expectedSignature, PeerProof.parseFrom(payload).getSignature().toByteArray())) {
+        if (!haveCommonSignature(createProof(!isDialer()), PeerProof.parseFrom(payload))) {
             throw new ProtocolException(remoteHello.getPeerId() + " has a different secret");
         }
         if (!isDialer()) {
@@ -121,9 +119,17 @@ final class Handshake {
         List<String> fields = new ArrayList<>(List.of(ofDialer ? "dialer" : "listener", credentials.clusterId()));
         hellos.forEach(hello -> fields.addAll(List.of(hello.getPeerId(), hello.getProcessId(), hello.getNonce())));
         PeerHello dialer = hellos.getFirst();
-        String secret = credentials.secrets().getHandshakeSecret(dialer.getPeerId(), dialer.getTrunkKeyVersion());
-        return PeerProof.newBuilder()
-                .setSignature(ByteString.copyFrom(Hmac.signFields(secret, fields)))
-                .build();
+        PeerProof.Builder proof = PeerProof.newBuilder();
+        for (String secret :
+                credentials.secrets().get().getHandshakeSecrets(dialer.getPeerId(), dialer.getTrunkKeyVersion())) {
+            proof.addSignatures(ByteString.copyFrom(Hmac.signFields(secret, fields)));
+        }
+        return proof.build();
+    }
+
+    private static boolean haveCommonSignature(PeerProof expected, PeerProof actual) {
+        return expected.getSignaturesList().stream()
+                .anyMatch(signature -> actual.getSignaturesList().stream()
+                        .anyMatch(other -> MessageDigest.isEqual(signature.toByteArray(), other.toByteArray())));
     }
 }

@@ -11,11 +11,9 @@ import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.Failures;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.Sockets;
-import io.callswitch.transport.TlsFiles;
+import io.callswitch.transport.TlsIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.unix.Errors.NativeIoException;
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -26,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +46,7 @@ public final class PeerNetwork implements Network {
     private final NetworkSettings settings;
     private final PeerFormats formats;
     private final Map<String, HostPort> dialAddresses;
-    private final @Nullable SslContext dialerTls;
+    private final @Nullable Supplier<TlsIdentity> tls;
     private final String processId = UUID.randomUUID().toString();
     private final Map<Integer, Registration<?>> registrationsByChannel = new HashMap<>();
     private final Map<String, PeerConnection> connections = new HashMap<>();
@@ -71,16 +70,15 @@ public final class PeerNetwork implements Network {
         this.settings = settings;
         this.formats = new PeerFormats(scheduler, settings.release(), this::closeConnection);
         this.dialAddresses = dialAddresses;
-        this.dialerTls = credentials.tls() == null ? null : credentials.tls().createClientContext();
+        this.tls = credentials.tls();
     }
 
     /** Starts accepting peers and returns the bound port. Call it from a thread other than the scheduler's. */
     public int listen(HostPort address) {
-        TlsFiles files = credentials.tls();
-        SslContext tls = files == null ? null : files.createServerContext(ClientAuth.REQUIRE);
+
         var bootstrap = Sockets.createServerBootstrap(scheduler, socket -> {
             if (tls != null) {
-                socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+                socket.pipeline().addLast(tls.get().serverContext().newHandler(socket.alloc()));
             }
             addConnectionHandler(socket, null);
         });
@@ -139,8 +137,9 @@ public final class PeerNetwork implements Network {
             previous.stop();
         }
         var dialer = new PeerDialer(scheduler, target, () -> connections.containsKey(nodeId), socket -> {
-            if (dialerTls != null) {
-                socket.pipeline().addLast(dialerTls.newHandler(socket.alloc(), target.host(), target.port()));
+            if (tls != null) {
+                socket.pipeline()
+                        .addLast(tls.get().clientContext().newHandler(socket.alloc(), target.host(), target.port()));
             }
             addConnectionHandler(socket, nodeId);
         });

@@ -14,8 +14,8 @@ public record TrunkKey(int version, String secret) implements PeerSecrets {
     }
 
     @Override
-    public String getHandshakeSecret(String dialerId, int keyVersion) {
-        return secret;
+    public List<String> getHandshakeSecrets(String dialerId, int keyVersion) {
+        return List.of(secret);
     }
 
     @Override
