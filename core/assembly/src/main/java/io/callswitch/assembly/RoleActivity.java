@@ -38,6 +38,16 @@ record RoleActivity(
     }
 
     @Override
+    public long getDeliveredOffset() {
+        return gateway == null ? getFeedOffset() : gateway.getDeliveredOffset();
+    }
+
+    @Override
+    public long getTrunkDelayMicros() {
+        return shards == null ? 0 : shards.getTrunkDelayMicros();
+    }
+
+    @Override
     public List<String> getWarnings() {
         List<String> warnings = new ArrayList<>(feed == null ? List.of() : feed.getWarnings());
         if (disk.isLow()) {

@@ -18,6 +18,16 @@ public interface NodeActivity {
     /** Returns the last offset of the local feed replica, or 0 if there is none. */
     long getFeedOffset();
 
+    /** Returns the last offset that the node has sent to its live streams. */
+    default long getDeliveredOffset() {
+        return getFeedOffset();
+    }
+
+    /** Returns how long a trunk's message and its answer take, or 0 if the node has no trunk. */
+    default long getTrunkDelayMicros() {
+        return 0;
+    }
+
     /** Returns the conditions that an operator should act on. */
     List<String> getWarnings();
 }

@@ -60,6 +60,17 @@ public final class Gateway {
         return metrics.openStreams.intValue();
     }
 
+    /** Returns the last offset that every loop with streams has sent to them. Must be called on the core thread. */
+    public long getDeliveredOffset() {
+        long offset = feed.getEndOffset();
+        for (DeliveryLoop loop : loops) {
+            if (loop.getFanOut().isBusy()) {
+                offset = Math.min(offset, loop.getFanOut().getOffset());
+            }
+        }
+        return offset;
+    }
+
     public CallQueries getQueries() {
         return queries;
     }

@@ -33,7 +33,7 @@ final class LiveFanOut {
     private long pendingBytes;
     private long sentBytes;
     private long totalWriteCount;
-    private long offset;
+    private volatile long offset;
     private volatile boolean active;
 
     /** The size of the pages that the core thread has submitted since it last requested a fan-out. */
@@ -47,7 +47,7 @@ final class LiveFanOut {
         fanOutTask = new CycleEndTask(context.scheduler(), this::runFanOut);
     }
 
-    /** Returns the last offset of the latest fan-out. */
+    /** Returns the last offset of the latest fan-out. Thread-safe. */
     long getOffset() {
         return offset;
     }

@@ -87,6 +87,11 @@ public final class RaftReplication implements Replication {
     }
 
     @Override
+    public void replaceLeader(int groupId, String leaderId) {
+        host.replaceLeader(groupId, leaderId);
+    }
+
+    @Override
     public boolean isReady() {
         return exchange.isStarted()
                 && !getLogs().isEmpty()

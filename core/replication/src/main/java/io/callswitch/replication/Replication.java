@@ -39,6 +39,9 @@ public interface Replication {
     /** While true, this node campaigns later than its peers, so it wins only where no other replica can. */
     void setAvoidLeadership(boolean avoidLeadership);
 
+    /** Starts an election although {@code leaderId} is reachable. Has no effect unless the local replica is a voter that follows it. */
+    void replaceLeader(int groupId, String leaderId);
+
     /** Returns whether a group that this node leads, and that needs immediate commits, was slow since the previous call. */
     boolean pollSlowCommits();
 

@@ -218,6 +218,18 @@ class ElectionTest {
         assertThat(scenario.waitForLeader()).isEqualTo("c");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacesSlowLeaderWithoutItsHelp(boolean candidateIsBehind) {
+        LinkConditions slow = LinkConditions.createDefault().withDelay(300_000, 300_000);
+        scenario.network.setConditions("a", "b", slow);
+        scenario.commitEntries(candidateIsBehind ? 1 : 0);
+        scenario.network.setConditions("a", "c", slow);
+        scenario.getReplication("b").replaceLeader(GROUP, "a");
+        scenario.simulation.runFor(60_000);
+        assertThat(scenario.getLog(candidateIsBehind ? "c" : "b").canPropose()).isTrue();
+    }
+
     @Test
     void transfersLeadershipWithNoUnknownOutcome() {
         scenario.proposeEntry("a");

@@ -90,7 +90,7 @@ final class FaultSimulation {
         String otherId =
                 NODE_IDS.get((NODE_IDS.indexOf(nodeId) + random.nextInt(1, NODE_IDS.size())) % NODE_IDS.size());
         int groupId = GROUP_IDS.get(random.nextInt(GROUP_IDS.size()));
-        switch (random.nextInt(23)) {
+        switch (random.nextInt(24)) {
             case 0 -> machine.crash();
             case 1 -> machine.losePower();
             case 2 -> machine.pause();
@@ -116,6 +116,7 @@ final class FaultSimulation {
             }
             case 16 -> scenario.getReplication(nodeId).setAvoidLeadership(random.nextBoolean());
             case 17, 18 -> scenario.network.heal();
+            case 21 -> scenario.getReplication(nodeId).replaceLeader(groupId, otherId);
             case 20 -> setStateMachinesBlocked(nodeId, true);
             case 19 -> healMachine(nodeId);
             default -> NODE_IDS.forEach(this::healMachine);

@@ -93,6 +93,11 @@ public final class ShardHost implements StateMachine.Factory {
         return (int) owners.values().stream().filter(ShardOwner::isRecovering).count();
     }
 
+    /** Returns the delay that all trunks observe at this node. */
+    public long getTrunkDelayMicros() {
+        return node.trunks().getMinRoundTripMicros();
+    }
+
     public int getOwnedShardCount() {
         return owners.size();
     }

@@ -53,6 +53,9 @@ public interface Storage {
     /** Returns how long the running write and sync has taken so far, or 0 if there is none. */
     long getSyncDelayMicros();
 
+    /** Returns the age of the running sync, or the duration of the previous one if that is longer and has only just ended. */
+    long getRecentSyncMicros();
+
     /** Returns whether the unsynced changes have reached their bound, so that callers must not append entries. */
     boolean isBacklogged();
 

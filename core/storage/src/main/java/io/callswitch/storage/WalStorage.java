@@ -159,6 +159,11 @@ public final class WalStorage implements Storage {
     }
 
     @Override
+    public long getRecentSyncMicros() {
+        return writer.getRecentSyncMicros();
+    }
+
+    @Override
     public boolean isBacklogged() {
         return writer.isBacklogged();
     }

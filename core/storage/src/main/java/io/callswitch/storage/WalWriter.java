@@ -48,6 +48,8 @@ final class WalWriter {
     private long sealBatchNumber;
     private int checkpointBytes;
     private long syncStartMicros;
+    private long lastSyncMicros;
+    private long lastSyncEndMicros;
     private long syncCount;
     private long syncMicros;
     private long writtenBytes;
@@ -102,6 +104,11 @@ final class WalWriter {
 
     long getSyncDelayMicros() {
         return syncing ? scheduler.getMonotonicMicros() - syncStartMicros : 0;
+    }
+
+    long getRecentSyncMicros() {
+        boolean recent = scheduler.getMonotonicMicros() - lastSyncEndMicros < lastSyncMicros;
+        return Math.max(getSyncDelayMicros(), recent ? lastSyncMicros : 0);
     }
 
     boolean isBacklogged() {
@@ -239,7 +246,9 @@ final class WalWriter {
 
     private void handleSyncCompletion(long endLocation) {
         syncCount++;
-        syncMicros += getSyncDelayMicros();
+        lastSyncMicros = getSyncDelayMicros();
+        lastSyncEndMicros = syncStartMicros + lastSyncMicros;
+        syncMicros += lastSyncMicros;
         writtenBytes += syncingBytes;
         syncingBytes = 0;
         syncing = false;

@@ -84,11 +84,13 @@ final class Leaderless implements Role {
         setTimer(timing.getFailureMicros() / 2 + getRankDelayMicros());
     }
 
-    /** Backs off if this replica has refused another candidate of its own term. */
+    /** Backs off after refusing another candidate of this term, and campaigns soon after refusing one for its shorter log. */
     void onVoteRefused(long term) {
         if (term == log.getTerm() && log.getVotedStorageId() == node.storage.getStorageId()) {
             node.incrementCounter(Counter.SPLIT_VOTES);
             setTimer(getBackoffMicros());
+        } else if (term == log.getTerm() && log.getVotedStorageId() == 0) {
+            setTimer(timing.campaignStepMicros());
         }
     }
 

@@ -91,6 +91,17 @@ public final class ReplicaHost implements PeerExchange.Listener {
         return replicas;
     }
 
+    /** Campaigns with no pre-vote, if the local replica is a voter that follows {@code leaderId}. */
+    public void replaceLeader(int groupId, String leaderId) {
+        Replica replica = replicasById.get(groupId);
+        if (replica != null
+                && node.peers.getOrAddPeer(leaderId).leadsGroup(groupId, replica.getTerm())
+                && replica.isCaughtUp()
+                && replica.canCampaign()) {
+            replica.becomeLeaderless().startVote(/* byTransfer= */ false);
+        }
+    }
+
     @Override
     public void onGroupMessage(Peer sender, MessageView message) {
         int groupId = message.getGroupId();

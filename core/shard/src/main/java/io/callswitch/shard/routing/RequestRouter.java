@@ -73,6 +73,7 @@ public final class RequestRouter {
             public void onConnected(String peerId) {
                 if (!Trunks.isTrunk(peerId)) {
                     channel.announceInstance(peerId);
+                    expireAttempts(peerId);
                 }
             }
         });
@@ -313,6 +314,17 @@ public final class RequestRouter {
             pending.queue.completeRequest(pending.sentAtMicros, scheduler.getMonotonicMicros());
         }
         pending.callback.accept(reply);
+    }
+
+    /** Makes the next tick resend the attempts that an earlier connection or route to {@code nodeId} may have lost. */
+    private void expireAttempts(String nodeId) {
+        for (Route route : routes.values()) {
+            for (PendingRequest pending : route.requests.values()) {
+                if (nodeId.equals(pending.nodeId)) {
+                    pending.resendAtMicros = Long.MIN_VALUE;
+                }
+            }
+        }
     }
 
     private void handleLeaderChange(int groupId) {

@@ -42,6 +42,9 @@ final class Trunk {
     @Nullable
     TrunkProgress progress;
 
+    /** The round trip of the last progress request, whose report waits behind the trunk's signals. */
+    long roundTripMicros;
+
     long instanceId;
 
     /** The monotonic time after which no directive can have reached a process before {@link #instanceId}. */

@@ -188,6 +188,15 @@ public final class TrunkEndpoint {
         return replication.getClusterTimeMicros() - getTrunk(trunkName).getMicrosSinceContact();
     }
 
+    /** Returns the shortest recent round trip to a trunk, or 0 if there is none. A longer one is that trunk's own delay. */
+    public long getMinRoundTripMicros() {
+        return trunks.values().stream()
+                .filter(trunk -> trunk.linkInactiveMicros <= 2 * PROGRESS_INTERVAL_MICROS)
+                .mapToLong(trunk -> trunk.roundTripMicros)
+                .min()
+                .orElse(0);
+    }
+
     /** Returns the latest progress of each trunk. */
     public List<TrunkProgress> listProgress() {
         return trunks.values().stream()
@@ -330,6 +339,7 @@ public final class TrunkEndpoint {
             relayMessage(request.getNodeId(), trunk, TrunkMessage.newBuilder().addProgressReports(report));
             return;
         }
+        trunk.roundTripMicros = replication.getClusterTimeMicros() - request.getTimeMicros();
         owners.handleProgress(trunk.recordProgress(report), report);
     }
 
