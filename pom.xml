@@ -18,6 +18,8 @@
     <module>core/shard</module>
     <module>core/feed</module>
     <module>core/delivery</module>
+    <module>core/history</module>
+    <module>core/backup</module>
     <module>core/assembly</module>
     <module>server/transport</module>
     <module>server/console</module>

@@ -27,7 +27,12 @@
     </dependency>
     <dependency>
       <groupId>io.callswitch</groupId>
-      <artifactId>callswitch-delivery</artifactId>
+      <artifactId>callswitch-history</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-backup</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,6 +1,7 @@
 package io.callswitch.assembly;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.backup.RestoredCluster;
 import io.callswitch.controller.ControllerGenesis;
 import io.callswitch.controller.ControllerGenesis.InitialGroup;
 import io.callswitch.feed.recovery.OffsetMap;
@@ -8,6 +9,7 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.GroupGenesis;
+import io.callswitch.replication.recovery.RecoveryState;
 import io.callswitch.runtime.Disk;
 import io.callswitch.storage.Storage;
 import io.callswitch.storage.StorageSettings;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Creates a cluster by writing the first record of every group into its members' empty data directories. */
 public final class Genesis {
@@ -25,11 +28,27 @@ public final class Genesis {
     static final long BOOT_COUNT = 1;
 
     private final ControllerGenesis controller;
+    private final @Nullable RestoredCluster restored;
     private final RandomGenerator random;
     private final Map<String, Long> storageIds = new HashMap<>();
 
     public Genesis(List<ClusterNode> nodes, int shardCount, List<TokenRecord> tokens, RandomGenerator random) {
-        controller = new ControllerGenesis(nodes, shardCount, tokens);
+        this(nodes, new ControllerGenesis(nodes, shardCount, tokens), /* restored= */ null, random);
+    }
+
+    /** Creates a cluster with the content of a backup, and with {@code addedTokens}. */
+    public Genesis(
+            List<ClusterNode> nodes, RestoredCluster restored, List<TokenRecord> addedTokens, RandomGenerator random) {
+        this(nodes, restored.createControllerGenesis(nodes, addedTokens), restored, random);
+    }
+
+    private Genesis(
+            List<ClusterNode> nodes,
+            ControllerGenesis controller,
+            @Nullable RestoredCluster restored,
+            RandomGenerator random) {
+        this.controller = controller;
+        this.restored = restored;
         this.random = random;
         nodes.forEach(node -> storageIds.put(node.getId(), random.nextLong(1, Long.MAX_VALUE)));
     }
@@ -37,13 +56,24 @@ public final class Genesis {
     /** Writes and syncs one node's data directory. */
     public void writeNode(String nodeId, Disk disk, StorageSettings settings) {
         WalStorage.format(disk, getStorageId(nodeId));
+        List<InitialGroup> groups = controller.getGroups().stream()
+                .filter(group ->
+                        group.voterIds().contains(nodeId) || group.learnerIds().contains(nodeId))
+                .toList();
+        // The events come first, so that an interrupted restore leaves a directory with no group.
+        if (restored != null && groups.stream().anyMatch(group -> group.groupId() == Groups.FEED)) {
+            restored.writeEventStore(disk);
+        }
         WalStorage.editOffline(disk, random, settings, storage -> {
             controller.writeState(storage);
-            for (InitialGroup group : controller.getGroups()) {
-                if (group.voterIds().contains(nodeId) || group.learnerIds().contains(nodeId)) {
-                    writeGroup(storage, group);
-                }
+            if (restored != null) {
+                List<Integer> groupIds = controller.getGroups().stream()
+                        .map(InitialGroup::groupId)
+                        .filter(groupId -> groupId != Groups.CONTROLLER)
+                        .toList();
+                RecoveryState.storeRestoredSeeds(storage, groupIds, restored.getGeneration());
             }
+            groups.forEach(group -> writeGroup(storage, group));
         });
     }
 
@@ -51,6 +81,11 @@ public final class Genesis {
         List<GroupGenesis.Member> members = new ArrayList<>();
         group.voterIds().forEach(id -> members.add(new GroupGenesis.Member(id, getStorageId(id), true)));
         group.learnerIds().forEach(id -> members.add(new GroupGenesis.Member(id, getStorageId(id), false)));
+        if (restored != null && group.groupId() != Groups.CONTROLLER) {
+            ByteString snapshot = group.groupId() == Groups.FEED ? restored.encodeFeedSnapshot() : null;
+            GroupGenesis.writeRestoredGroup(storage, group.groupId(), members, restored.getGeneration(), snapshot);
+            return;
+        }
         ByteString firstPayload = switch (group.groupId()) {
             case Groups.CONTROLLER -> controller.getFirstPayload();
             case Groups.FEED -> OffsetMap.createGenesisPayload();

@@ -1,9 +1,11 @@
 package io.callswitch.assembly;
 
+import io.callswitch.backup.BackupSource;
 import io.callswitch.controller.Controller;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedReplica;
+import io.callswitch.history.CallHistory;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.Groups;
@@ -22,6 +24,7 @@ import io.callswitch.storage.Storage;
 import io.callswitch.storage.WalStorage;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The deterministic core of one node, with any set of roles. It is created and used on its environment's scheduler. */
@@ -37,6 +40,7 @@ public final class Node {
     private final @Nullable ShardHost shards;
     private final @Nullable FeedReplica feed;
     private final @Nullable Gateway gateway;
+    private final @Nullable CallHistory history;
 
     /** Recovers the data directory and starts the node. {@code deliverySchedulers} run a gateway's fan-out. */
     public Node(
@@ -72,6 +76,9 @@ public final class Node {
                         /* servesSnapshots= */ roles.contains(Role.GATEWAY))
                 : null;
         gateway = feed != null && roles.contains(Role.GATEWAY) ? createGateway(feed, deliverySchedulers) : null;
+        history = feed != null && gateway != null
+                ? new CallHistory(environment, feed, gateway.getQueries(), settings.feed())
+                : null;
         controller.start(new RoleActivity(environment.nodeId(), diskBudget, shards, feed, gateway));
         replication.start(this::createStateMachine);
     }
@@ -88,6 +95,17 @@ public final class Node {
     /** Returns null unless the node has the gateway role. */
     public @Nullable Gateway getGateway() {
         return gateway;
+    }
+
+    /** Returns null unless the node has the gateway role. */
+    public @Nullable CallHistory getHistory() {
+        return history;
+    }
+
+    /** The node must have the gateway role. */
+    public BackupSource createBackupSource(String clusterId) {
+        return new BackupSource(
+                environment.scheduler(), Objects.requireNonNull(feed), controller, replication, clusterId);
     }
 
     /** Returns null unless the node has the sequencer or gateway role. */

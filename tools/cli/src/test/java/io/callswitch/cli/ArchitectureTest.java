@@ -56,6 +56,8 @@ class ArchitectureTest {
                 "shard",
                 "feed",
                 "delivery",
+                "history",
+                "backup",
                 "assembly",
                 "phones"
             })

@@ -13,11 +13,12 @@ public final class SegmentImporter {
     /** Starts a store that belongs to the history with {@code generations}, and has no live call at {@code floorOffset}. */
     public SegmentImporter(Disk disk, FeedSettings settings, List<FeedGeneration> generations, long floorOffset) {
         log = new SegmentLog(disk, settings, /* servesSnapshots= */ false);
-        if (floorOffset > log.getLastOffset()) {
-            log.restartWithoutCalls(floorOffset + 1);
-        }
+        long emptyEndOffset = log.getLastOffset();
         // Without these markers, the first start would discard the events after the last generation's start.
         log.discardSupersededEvents(generations);
+        if (floorOffset > emptyEndOffset) {
+            log.restartWithoutCalls(floorOffset + 1);
+        }
     }
 
     public void appendEvents(EventBatch batch) {

@@ -1,0 +1,296 @@
+package io.callswitch.assembly;
+
+import static io.callswitch.assembly.TestCluster.SECOND;
+import static io.callswitch.assembly.TestCluster.getErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.callswitch.backup.BackupSource;
+import io.callswitch.backup.BackupWriter;
+import io.callswitch.backup.RestoredCluster;
+import io.callswitch.controller.Controller;
+import io.callswitch.controller.TokenRegistry;
+import io.callswitch.delivery.StreamRequest;
+import io.callswitch.feed.Feed;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.protocol.proto.TokenRecord;
+import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.storage.StorageSettings;
+import io.callswitch.testkit.SimulatedDisk;
+import io.callswitch.testkit.SimulatedMachine;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** {@link DeliveredEvents} also fails each of these tests if one offset ever names two events. */
+class BackupTest {
+    private static final SubscriptionKey BILLING = new SubscriptionKey("finance", "billing");
+
+    private final TestCluster cluster = new TestCluster(1, 3, ReplicationSettings.createDefault());
+    private final TestTraffic traffic = new TestTraffic(cluster);
+    private final SimulatedMachine backupMachine = cluster.simulation.addMachine("backup");
+    private final SimulatedDisk backupDisk = backupMachine.getDisk();
+    private final List<ClusterNode> nodes =
+            cluster.getEntryNode().getController().getNodes();
+    private int requestCount;
+
+    @Test
+    void restoresABackupTakenUnderLoadTwiceAndReusesNothing() {
+        traffic.runActions(300);
+        long floorOffset = getFeed().getFloorOffset();
+        BackupWriter.Summary backup = runBackup("one", () -> traffic.runActions(20));
+        traffic.runActions(100);
+        cluster.simulation.runFor(10 * SECOND);
+        List<Event> savedEvents = cluster.readFeed("gateway-1").subList(0, (int) backup.eventCount());
+        assertThat(backup.endOffset()).isEqualTo(floorOffset + backup.eventCount());
+
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            String lostCallId = traffic.createCall().getCallId();
+            long lostOffset = getFeed().getEndOffset();
+            Set<String> usedCallIds = cluster.delivered.listDistinctEvents().stream()
+                    .map(Event::getCallId)
+                    .collect(Collectors.toSet());
+            restoreCluster();
+
+            List<Event> events = cluster.readFeed("gateway-4");
+            List<Event> closingEvents = TestStream.openAfter(cluster, backup.endOffset()).events;
+            assertThat(events)
+                    .isEqualTo(Stream.concat(savedEvents.stream(), closingEvents.stream())
+                            .toList());
+            DeliveredEvents.verifyJournals(events);
+            assertThat(closingEvents)
+                    .filteredOn(Event::hasBill)
+                    .isNotEmpty()
+                    .allMatch(event -> event.getBill().getEstimated() && event.getReason() == Event.Reason.DATA_LOSS);
+            assertThat(cluster.readLiveCalls("gateway-1")).isEmpty();
+            for (long offset : List.of(backup.endOffset() + 1, lostOffset)) {
+                assertThat(TestStream.openAfter(cluster, offset).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
+            }
+            assertThat(getErrorCode(cluster.sendCommand(
+                            lostCallId,
+                            traffic.createCommand(Command.Type.HANGUP).build())))
+                    .isEqualTo(ErrorCode.REQUEST_EXPIRED);
+            assertThat(Stream.generate(() -> traffic.createCall().getCallId()).limit(30))
+                    .doesNotContainAnyElementsOf(usedCallIds);
+        }
+    }
+
+    @Test
+    void restoresSubscriptionsTokensAndSettings() {
+        TokenRecord token = TokenRegistry.createRecord("secret", "finance", List.of(Scope.EVENTS), 1);
+        cluster.<Long>waitForValue(callback -> getController().getAdmin().addToken(token, callback));
+        setRetention(3600 * SECOND);
+        traffic.runActions(50);
+        Subscriptions subscriptions = getFeed().getSubscriptions();
+        cluster.<Subscription>waitForValue(
+                callback -> subscriptions.put(BILLING, Filter.getDefaultInstance(), true, 1, callback));
+        cluster.<Subscription>waitForValue(
+                callback -> subscriptions.seek(BILLING, getFeed().getFloorOffset() + 10, callback));
+        runBackup();
+        long lostEpoch = openSubscription().consumerEpoch;
+
+        restoreCluster();
+
+        List<Event> events = cluster.readFeed("gateway-1");
+        TestStream stream = openSubscription();
+        assertThat(stream.events).isEqualTo(events.subList(10, events.size()));
+        assertThat(stream.consumerEpoch).isGreaterThan(lostEpoch);
+        assertThat(getController().getTokens().authenticate("secret")).isEqualTo(token);
+        assertThat(getController().getSettings().getValue(ClusterSetting.EVENT_RETENTION))
+                .isEqualTo(3600 * SECOND);
+    }
+
+    @Test
+    void copiesOnlyNewEventsAndEndsACallWhoseEventsHaveExpired() {
+        setRetention(60 * SECOND);
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            backupDisk.wipe();
+            String oldLegId = traffic.createCall().getLegId();
+            cluster.simulation.runFor(5 * SECOND);
+            long firstEndOffset = runBackup().endOffset();
+            assertThat(runBackup().copiedEventCount()).isZero();
+            traffic.createCall();
+            cluster.simulation.runFor(5 * SECOND);
+            assertThat(runBackup().copiedEventCount())
+                    .isPositive()
+                    .isEqualTo(getFeed().getEndOffset() - firstEndOffset);
+            cluster.simulation.runFor(70 * SECOND);
+            traffic.createCall();
+            cluster.simulation.runFor(5 * SECOND);
+            runBackup();
+            assertThat(listEventFiles()).hasSize(1);
+
+            restoreCluster();
+            cluster.loseDisks(List.of("gateway-2"));
+            cluster.waitUntilServing();
+
+            assertThat(TestStream.openAfter(cluster, 0).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
+            assertThat(cluster.readFeed("gateway-2"))
+                    .isEqualTo(cluster.readFeed("gateway-1"))
+                    .filteredOn(event -> event.getLegId().equals(oldLegId))
+                    .extracting(Event::getType)
+                    .containsExactly(EventType.LEG_HANGUP);
+        }
+    }
+
+    @Test
+    void keepsThePreviousBackupThroughAPowerLossAtEveryStep() {
+        traffic.runActions(50);
+        long previousEndOffset = runBackup().endOffset();
+        SimulatedDisk.Backup previousFiles = backupDisk.createBackup();
+        traffic.runActions(50);
+        cluster.simulation.runFor(10 * SECOND);
+        long startCount = backupDisk.getOperationCount();
+        long endOffset = runBackup().endOffset();
+        long operationCount = backupDisk.getOperationCount() - startCount;
+
+        for (long count = 0; count < operationCount; count++) {
+            backupDisk.restoreBackup(previousFiles);
+            backupDisk.losePowerAfterOperations(count);
+            assertThatThrownBy(this::runBackup)
+                    .matches(error -> error.getClass().getSimpleName().equals("PowerLossError"));
+            backupMachine.losePower();
+
+            assertThat(readWholeBackup()).isIn(previousEndOffset, endOffset);
+            runBackup();
+            assertThat(readWholeBackup()).isEqualTo(endOffset);
+        }
+        assertThat(operationCount).isGreaterThan(8);
+    }
+
+    @Test
+    void namesADamagedOrMissingFileAndCopiesItAgain() {
+        assertThatThrownBy(this::readWholeBackup).hasMessageContaining("no finished backup");
+        traffic.runActions(50);
+        runBackup();
+        traffic.runActions(50);
+        runBackup();
+        String fileName = listEventFiles().getFirst();
+
+        backupDisk.flipBit(fileName, 200, 0);
+        assertThatThrownBy(this::readWholeBackup).hasMessageContaining(fileName + " is damaged");
+        backupDisk.delete(fileName);
+        assertThatThrownBy(this::readWholeBackup).hasMessageContaining("lacks the file");
+        assertThat(runBackup().endOffset()).isEqualTo(readWholeBackup());
+    }
+
+    @Test
+    void refusesToMixTheEventsOfTwoHistories() {
+        backupDisk.openFile("notes.txt").close();
+        assertThatThrownBy(this::runBackup).hasMessageContaining("not empty");
+        backupDisk.wipe();
+        Map<String, SimulatedDisk.Backup> snapshots = new LinkedHashMap<>();
+        nodes.forEach(
+                node -> snapshots.put(node.getId(), getMachine(node).getDisk().createBackup()));
+        traffic.runActions(20);
+        cluster.simulation.runFor(5 * SECOND);
+        long endOffset = runBackup().endOffset();
+        assertThatThrownBy(() -> runBackup("other", () -> {})).hasMessageContaining("this is cluster other");
+
+        nodes.forEach(node -> getMachine(node).crash());
+        // A heartbeat that is still in flight would reveal the rollback to the nodes.
+        cluster.simulation.runFor(SECOND);
+        snapshots.forEach(cluster::restoreDisk);
+        cluster.waitUntilServing();
+        assertThatThrownBy(this::runBackup).hasMessageContaining("rolled back");
+
+        cluster.loseDisks(List.of("gateway-2", "gateway-3"));
+        cluster.recoverGroups();
+        assertThatThrownBy(this::runBackup).hasMessageContaining("before a recovery");
+        assertThat(readWholeBackup()).isEqualTo(endOffset);
+    }
+
+    private BackupWriter.Summary runBackup() {
+        return runBackup("one", () -> {});
+    }
+
+    /** Sends each request to the next gateway. */
+    private BackupWriter.Summary runBackup(String clusterId, Runnable beforeRequest) {
+        var gateways = new BackupWriter.Cluster() {
+            @Override
+            public byte[] readEvents(long afterOffset) {
+                return cluster.waitForValue(callback -> selectSource().readEvents(afterOffset, callback));
+            }
+
+            @Override
+            public byte[] readState() {
+                return cluster.waitForValue(selectSource()::readState);
+            }
+
+            private BackupSource selectSource() {
+                beforeRequest.run();
+                return cluster.getNode(cluster.gatewayIds.get(++requestCount % cluster.gatewayIds.size()))
+                        .createBackupSource(clusterId);
+            }
+        };
+        return new BackupWriter(backupDisk, gateways).writeBackup(_ -> {});
+    }
+
+    /** Returns the backup's end offset. */
+    private long readWholeBackup() {
+        var restored = new RestoredCluster(backupDisk, backupMachine.getWallMicros());
+        restored.writeEventStore(
+                cluster.simulation.addMachine("restore-" + ++requestCount).getDisk());
+        return restored.getState().getFeed().getEndOffset();
+    }
+
+    private void restoreCluster() {
+        var genesis = new Genesis(
+                nodes,
+                new RestoredCluster(backupDisk, backupMachine.getWallMicros()),
+                List.of(),
+                cluster.simulation.getRandom());
+        for (ClusterNode node : nodes) {
+            SimulatedMachine machine = getMachine(node);
+            machine.crash();
+            machine.getDisk().wipe();
+            genesis.writeNode(node.getId(), machine.getDisk(), StorageSettings.createSmall());
+            machine.losePower();
+        }
+        nodes.forEach(node -> cluster.startNode(node.getId()));
+        cluster.waitUntilServing();
+    }
+
+    private void setRetention(long micros) {
+        var settings = ClusterSettings.DEFAULTS.withValue(ClusterSetting.EVENT_RETENTION, micros);
+        cluster.<Long>waitForValue(callback -> getController().getAdmin().changeSettings(settings, callback));
+    }
+
+    private TestStream openSubscription() {
+        return TestStream.openStream(cluster, new StreamRequest.Durable(BILLING, "", 0), OptionalLong.empty());
+    }
+
+    private List<String> listEventFiles() {
+        return backupDisk.listDirectory("").stream()
+                .filter(name -> name.endsWith(".events"))
+                .toList();
+    }
+
+    private SimulatedMachine getMachine(ClusterNode node) {
+        return cluster.simulation.getMachine(node.getId());
+    }
+
+    private Controller getController() {
+        return cluster.getEntryNode().getController();
+    }
+
+    private Feed getFeed() {
+        return cluster.getFeed("gateway-1");
+    }
+}

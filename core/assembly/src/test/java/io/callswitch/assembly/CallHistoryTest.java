@@ -1,0 +1,374 @@
+package io.callswitch.assembly;
+
+import static io.callswitch.assembly.TestCluster.SECOND;
+import static io.callswitch.assembly.TestCluster.getErrorCode;
+import static io.callswitch.assembly.TestCluster.getValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.calls.Calls;
+import io.callswitch.delivery.Lease;
+import io.callswitch.feed.Feed;
+import io.callswitch.history.CallHistory;
+import io.callswitch.history.CallPage;
+import io.callswitch.history.CallQuery;
+import io.callswitch.history.CallSummary;
+import io.callswitch.history.SearchField;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Bill;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Leg;
+import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.testkit.SimulatedMachine;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares searches with a scan of the decoded events. A run of the index has 128 postings here. */
+class CallHistoryTest {
+    private static final String GATEWAY_ID = "gateway-4";
+
+    /** A call of which only such events are retained is not found. */
+    private static final Set<EventType> UNINDEXED_TYPES =
+            Set.of(EventType.LEG_RINGING, EventType.DTMF_SENT, EventType.SPEECH_TRANSCRIBED);
+
+    /** Release 0.1.0 stored numbers as they were written. */
+    private static final Map<String, String> NUMBERS_BY_SPELLING = new TreeMap<>(Map.of(
+            "+14155550100", "14155550100",
+            "+1 (415) 555-0100", "14155550100",
+            "1.415.555.0100", "14155550100",
+            "+44 (0)20 7946 0958", "442079460958",
+            "+442079460958", "442079460958",
+            "sip:a.b@example.com", "sip:a.b@example.com",
+            "sip:ab@example.com", "sip:ab@example.com"));
+
+    private final TestCluster cluster = new TestCluster(1, 3, ReplicationSettings.createDefault());
+    private final TestTraffic traffic = new TestTraffic(cluster);
+    private final RandomGenerator random = cluster.simulation.getRandom();
+
+    private static final class ExpectedCall {
+        final Set<Map.Entry<SearchField, String>> values = new HashSet<>();
+        final Set<String> legIds = new TreeSet<>();
+        CallState.Status status = CallState.Status.ACTIVE;
+        long startMicros;
+    }
+
+    @Test
+    void findsWhatAScanFindsAlthoughOwnersClocksDiffer() {
+        cluster.simulation.getMachine("switch-2").jumpWallClock(-SECOND / 5);
+        runCalls(150);
+
+        verifySearches();
+        List<Event> events = cluster.readFeed(GATEWAY_ID);
+        for (int count = 0; count < 50; count++) {
+            long timeMicros = selectElement(events).getTimeMicros() - random.nextInt(2);
+            long earlierCount = events.stream()
+                    .takeWhile(event -> event.getTimeMicros() <= timeMicros)
+                    .count();
+            assertThat(getValue(findOffset(timeMicros))).isEqualTo(getFeed().getFloorOffset() + earlierCount);
+        }
+        assertThat(getValue(findOffset(0))).isEqualTo(getFeed().getFloorOffset());
+        assertThat(getValue(findOffset(Long.MAX_VALUE))).isEqualTo(getFeed().getEndOffset());
+    }
+
+    @Test
+    void reportsThePartiesAndTheHangupThatEndedACall() {
+        CommandResult call = getValue(cluster.sendCommand(
+                "", traffic.createOriginate().setQueue("sales").build()));
+        sendCommand(call, traffic.createCommand(Command.Type.DIAL).setTo("201").setAgentId("a1"));
+        cluster.simulation.runFor(5 * SECOND);
+        CallSummary live = findCalls(Map.of(SearchField.AGENT_ID, "a1")).getFirst();
+        sendCommand(
+                call,
+                traffic.createCommand(Command.Type.HANGUP)
+                        .setLegId(call.getLegId())
+                        .setCause(31));
+        cluster.simulation.runFor(SECOND);
+        CallSummary ended = findCalls(Map.of(SearchField.NUMBER, "2-0-1")).getFirst();
+
+        assertThat(live.getEnd().status()).isEqualTo(CallState.Status.ACTIVE);
+        assertThat(live.getParties())
+                .hasSize(2)
+                .allMatch(party -> party.bill().getLeg().getAnsweredAtMicros() > 0);
+        assertThat(ended.getAgentIds()).containsExactly("a1");
+        assertThat(ended.getQueues()).containsExactly("sales");
+        assertThat(ended.getEnd().status()).isEqualTo(CallState.Status.ENDED);
+        assertThat(ended.getEnd().bill().getCause()).isEqualTo(31);
+        assertThat(ended.getEnd().bill().getHungUpBy()).isEqualTo(Bill.Initiator.APPLICATION);
+        assertThat(ended.getParties())
+                .extracting(CallSummary.Party::endReason)
+                .containsExactly(Event.Reason.HANGUP, Event.Reason.PEER_HANGUP);
+    }
+
+    @Test
+    void findsEveryCallAfterPowerLossesAndOnARebuiltGateway() {
+        for (int count = 0; count < 8; count++) {
+            runCalls(10);
+            traffic.runActions(random.nextInt(100));
+            getMachine().losePower();
+            traffic.runActions(50);
+            cluster.startNode(GATEWAY_ID);
+            cluster.waitUntilServing();
+        }
+        verifySearches();
+
+        cluster.loseDisks(List.of(GATEWAY_ID));
+        cluster.waitUntilServing();
+        verifySearches();
+    }
+
+    @Test
+    void keepsItsFilesThroughARestart() {
+        runCalls(40);
+        List<String> fileNames = listIndexFiles();
+
+        restartGateway();
+
+        assertThat(listIndexFiles()).hasSizeGreaterThan(4).containsAll(fileNames);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".postings", ".summary", "checkpoint"})
+    void rebuildsACorruptIndex(String fileSuffix) {
+        runCalls(40);
+        String fileName = listIndexFiles().stream()
+                .filter(name -> name.endsWith(fileSuffix))
+                .findFirst()
+                .orElseThrow();
+        getMachine().getDisk().flipBit("history/" + fileName, 20, 0);
+        restartGateway();
+
+        if (fileSuffix.equals(".postings")) {
+            assertThat(getErrorCode(findPage(new CallQuery(Map.of(), 0, Long.MAX_VALUE, CallQuery.FIRST_PAGE, 1000))))
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+        verifySearches();
+    }
+
+    @Test
+    void findsOnlyRetainedEventsAndRefusesAnExpiredTime() {
+        runCalls(40);
+        long expiredMicros = cluster.readFeed(GATEWAY_ID).getLast().getTimeMicros() - 1;
+        List<String> expiredFiles = listIndexFiles().stream()
+                .filter(name -> name.endsWith(".postings"))
+                .toList();
+        var retention = ClusterSettings.DEFAULTS.withValue(ClusterSetting.EVENT_RETENTION, 60 * SECOND);
+        cluster.<Long>waitForValue(
+                callback -> cluster.getEntryNode().getController().getAdmin().changeSettings(retention, callback));
+        cluster.simulation.runFor(70 * SECOND);
+        long idleMicros = getMachine().getWallMicros() - 30 * SECOND;
+        runCalls(40);
+
+        assertThat(findCalls(Map.of())).anyMatch(CallSummary::isTruncated);
+        assertThat(listIndexFiles()).doesNotContainAnyElementsOf(expiredFiles);
+        assertThat(getErrorCode(findOffset(expiredMicros))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertThat(getValue(findOffset(idleMicros))).isEqualTo(getFeed().getFloorOffset());
+        verifySearches();
+        cluster.loseDisks(List.of(GATEWAY_ID));
+        cluster.waitUntilServing();
+        verifySearches();
+    }
+
+    @Test
+    void followsTheNewOrderOfEventsAfterARecovery() {
+        runCalls(10);
+        cluster.simulation.getMachine("gateway-1").crash();
+        runCalls(40);
+        getMachine().crash();
+        cluster.loseDisks(List.of("gateway-2", "gateway-3"));
+        cluster.startNode("gateway-1");
+        cluster.recoverGroups();
+        cluster.startNode(GATEWAY_ID);
+        cluster.waitUntilServing();
+
+        verifySearches();
+    }
+
+    private void runCalls(int count) {
+        List<String> spellings = List.copyOf(NUMBERS_BY_SPELLING.keySet());
+        for (int index = 0; index < count; index++) {
+            Command.Builder creation =
+                    traffic.createOriginate().setTo(selectElement(spellings)).setInteractionId("i" + random.nextInt(3));
+            CommandResult call = getValue(cluster.sendCommand("", creation.build()));
+            traffic.runActions(4);
+            sendCommand(call, traffic.createCommand(Command.Type.ENQUEUE).setQueue("q" + random.nextInt(3)));
+            sendCommand(
+                    call,
+                    traffic.createCommand(Command.Type.DIAL)
+                            .setTo(selectElement(spellings))
+                            .setAgentId("a" + random.nextInt(3)));
+        }
+        cluster.simulation.runFor(5 * SECOND);
+    }
+
+    /** The random actions may have closed the call, so the command can fail. */
+    private void sendCommand(CommandResult call, Command.Builder command) {
+        cluster.sendCommand(call.getCallId(), command.build());
+    }
+
+    private void verifySearches() {
+        List<Event> events = cluster.readFeed(GATEWAY_ID);
+        Map<String, ExpectedCall> calls = scanEvents(events);
+        List<Map<SearchField, String>> searches = new ArrayList<>(List.of(
+                Map.of(),
+                Map.of(SearchField.AGENT_ID, "a0"),
+                Map.of(SearchField.AGENT_ID, "q0"),
+                Map.of(SearchField.QUEUE, "q1"),
+                Map.of(SearchField.INTERACTION_ID, "i2"),
+                new EnumMap<>(Map.of(
+                        SearchField.NUMBER, "+14155550100", SearchField.AGENT_ID, "a1", SearchField.QUEUE, "q2"))));
+        NUMBERS_BY_SPELLING.keySet().forEach(spelling -> searches.add(Map.of(SearchField.NUMBER, spelling)));
+        List<Long> startTimes = calls.values().stream()
+                .map(call -> call.startMicros)
+                .filter(micros -> micros > 0)
+                .toList();
+        for (Map<SearchField, String> values : searches) {
+            long[] range = LongStream.generate(() -> selectElement(startTimes))
+                    .limit(2)
+                    .sorted()
+                    .toArray();
+            verifySearch(calls, values, CallQuery.NO_FROM_TIME, CallQuery.NO_TO_TIME);
+            verifySearch(calls, values, range[0], range[1]);
+        }
+    }
+
+    private void verifySearch(
+            Map<String, ExpectedCall> calls, Map<SearchField, String> values, long fromMicros, long toMicros) {
+        List<String> expected = new ArrayList<>();
+        List<String> expectedInOrder = new ArrayList<>();
+        calls.forEach((callId, call) -> {
+            if (call.startMicros >= fromMicros
+                    && call.startMicros < toMicros
+                    && values.entrySet().stream()
+                            .allMatch(
+                                    entry -> call.values.contains(normalizeValue(entry.getKey(), entry.getValue())))) {
+                expected.addFirst(callId + call.status + call.startMicros + call.legIds);
+                if (call.startMicros != 0) {
+                    expectedInOrder.addFirst(expected.getFirst());
+                }
+            }
+        });
+        List<String> found = findCalls(values, fromMicros, toMicros).stream()
+                .map(call -> call.getCallId()
+                        + call.getEnd().status()
+                        + call.getStart().timeMicros()
+                        + call.getParties().stream()
+                                .map(CallSummary.Party::legId)
+                                .sorted()
+                                .toList())
+                .toList();
+        assertThat(found).as("%s", values).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(found).filteredOn(expectedInOrder::contains).isEqualTo(expectedInOrder);
+    }
+
+    private static Map<String, ExpectedCall> scanEvents(List<Event> events) {
+        Map<String, ExpectedCall> calls = new LinkedHashMap<>();
+        for (Event event : events) {
+            if (!calls.containsKey(event.getCallId()) && UNINDEXED_TYPES.contains(event.getType())) {
+                continue;
+            }
+            ExpectedCall call = calls.computeIfAbsent(event.getCallId(), _ -> new ExpectedCall());
+            CallState state = event.getCall();
+            call.startMicros = event.getSequence() == 1 ? event.getTimeMicros() : call.startMicros;
+            call.values.add(Map.entry(SearchField.INTERACTION_ID, event.getInteractionId()));
+            call.values.add(Map.entry(SearchField.QUEUE, event.getQueue()));
+            event.getAgentIdsList().forEach(agentId -> call.values.add(Map.entry(SearchField.AGENT_ID, agentId)));
+            Stream<Leg> legs = Stream.concat(
+                    state.getLegsList().stream(),
+                    Stream.of(event.getNewLeg().getLeg(), event.getBill().getLeg()));
+            Stream.concat(
+                            legs.flatMap(leg -> Stream.of(leg.getFrom(), leg.getTo())),
+                            Stream.of(state.getFrom(), state.getTo(), state.getCaller()))
+                    .forEach(number -> call.values.add(normalizeValue(SearchField.NUMBER, number)));
+            call.legIds.addAll(Calls.getLegIds(state));
+            if (event.hasNewLeg() || event.hasBill()) {
+                call.legIds.add(event.getLegId());
+            }
+            if (event.getType() == EventType.CALL_ENDED || (event.getSequence() == 0 && !event.hasCall())) {
+                call.status = CallState.Status.ENDED;
+            }
+            event.getSourcesList()
+                    .forEach(source -> calls.getOrDefault(source.getCallId(), new ExpectedCall()).status =
+                            CallState.Status.SUPERSEDED);
+        }
+        return calls;
+    }
+
+    private static Map.Entry<SearchField, String> normalizeValue(SearchField field, String value) {
+        return Map.entry(field, NUMBERS_BY_SPELLING.getOrDefault(value, value));
+    }
+
+    private List<CallSummary> findCalls(Map<SearchField, String> values) {
+        return findCalls(values, CallQuery.NO_FROM_TIME, CallQuery.NO_TO_TIME);
+    }
+
+    private List<CallSummary> findCalls(Map<SearchField, String> values, long fromMicros, long toMicros) {
+        List<CallSummary> calls = new ArrayList<>();
+        for (long cursor = CallQuery.FIRST_PAGE; cursor != 0; ) {
+            int limit = random.nextInt(1, 60);
+            CallPage page = getValue(findPage(new CallQuery(values, fromMicros, toMicros, cursor, limit)));
+            assertThat(page.calls()).hasSizeBetween(page.nextCursor() == 0 ? Math.min(1, calls.size()) : limit, limit);
+            calls.addAll(page.calls());
+            cursor = page.nextCursor();
+        }
+        return calls;
+    }
+
+    private Result<CallPage> findPage(CallQuery query) {
+        Result<Lease<CallPage>> result =
+                cluster.waitForCallback(callback -> getHistory().findCalls("test", query, callback));
+        return result.map(lease -> {
+            lease.release().run();
+            return lease.value();
+        });
+    }
+
+    private Result<Long> findOffset(long timeMicros) {
+        return cluster.waitForCallback(callback -> getHistory().findOffsetAtTime("test", timeMicros, callback));
+    }
+
+    private void restartGateway() {
+        getMachine().crash();
+        cluster.startNode(GATEWAY_ID);
+        cluster.waitUntilServing();
+    }
+
+    private <T> T selectElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    private List<String> listIndexFiles() {
+        return getMachine().getDisk().listDirectory("history");
+    }
+
+    private CallHistory getHistory() {
+        return Objects.requireNonNull(cluster.getNode(GATEWAY_ID).getHistory());
+    }
+
+    private Feed getFeed() {
+        return cluster.getFeed(GATEWAY_ID);
+    }
+
+    private SimulatedMachine getMachine() {
+        return cluster.simulation.getMachine(GATEWAY_ID);
+    }
+}

@@ -1,0 +1,170 @@
+package io.callswitch.backup;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.backup.proto.BackupState;
+import io.callswitch.backup.proto.EventChunk;
+import io.callswitch.calls.CallContext;
+import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.LiveCall;
+import io.callswitch.calls.LiveCalls;
+import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
+import io.callswitch.controller.ControllerGenesis;
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.FeedSettings;
+import io.callswitch.feed.proto.FeedGeneration;
+import io.callswitch.feed.proto.FeedSnapshot;
+import io.callswitch.feed.proto.OffsetHistory;
+import io.callswitch.feed.recovery.OffsetMap;
+import io.callswitch.feed.segment.SegmentImporter;
+import io.callswitch.protocol.EventBlockBuilder;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.TokenRecord;
+import io.callswitch.protocol.recovery.Generation;
+import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.Messages;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The first state of a cluster that is restored from a backup. Its feed and shards start a new generation, as after a
+ * recovery, so their first leaders choose offsets and call numbers that no cluster has used. The shards are empty. The
+ * feed has the backup's events, and then the events that end every call that was live. Every method blocks.
+ */
+public final class RestoredCluster {
+    private final BackupDirectory directory;
+    private final BackupState state;
+    private final Generation generation;
+    private final int endedCallCount;
+    private final EventBatch closingEvents;
+    private final FeedSnapshot feedSnapshot;
+
+    public RestoredCluster(Disk backupDisk, long nowMicros) {
+        directory = new BackupDirectory(backupDisk);
+        if (!backupDisk.exists(BackupDirectory.STATE_NAME)) {
+            throw new BackupException("The directory holds no finished backup.");
+        }
+        state = directory.readLastRecord(BackupDirectory.STATE_NAME, BackupState.parser());
+        BackupDirectory.requireKnownFormat(state.getOrigin());
+        long coveredOffset = directory.findCoveredOffset(BackupDirectory.getStartOffset(state));
+        if (coveredOffset < state.getFeed().getEndOffset()) {
+            throw new BackupException("The backup lacks the file with offset " + (coveredOffset + 1)
+                    + ". Use another copy, or repeat the backup.");
+        }
+        generation = new Generation(state.getGeneration()).getNext();
+        List<LiveCall> liveCalls = computeLiveCalls();
+        endedCallCount = liveCalls.size();
+        closingEvents = endCalls(liveCalls, Math.max(nowMicros, state.getTimeMicros()));
+        feedSnapshot = createFeedSnapshot();
+    }
+
+    public BackupState getState() {
+        return state;
+    }
+
+    public Generation getGeneration() {
+        return generation;
+    }
+
+    public int getEndedCallCount() {
+        return endedCallCount;
+    }
+
+    public ControllerGenesis createControllerGenesis(List<ClusterNode> nodes, List<TokenRecord> addedTokens) {
+        List<TokenRecord> tokens = Stream.concat(state.getTokensList().stream(), addedTokens.stream())
+                .toList();
+        return new ControllerGenesis(nodes, state.getShardCount(), tokens, state.getSettingsList());
+    }
+
+    public ByteString encodeFeedSnapshot() {
+        return feedSnapshot.toByteString();
+    }
+
+    /** Writes the events of one replica of the feed. Several threads may each write one. */
+    public void writeEventStore(Disk nodeDisk) {
+        var offsets = new OffsetMap(feedSnapshot.getOffsetHistory());
+        var importer = new SegmentImporter(
+                nodeDisk,
+                FeedSettings.createDefault(),
+                offsets.history().getGenerationsList(),
+                offsets.toStored(feedSnapshot.getFloorOffset()));
+        readEvents(feedSnapshot.getFloorOffset(), batch -> importer.appendEvents(offsets.toStoredBatch(batch)));
+        importer.appendEvents(offsets.toStoredBatch(closingEvents));
+        importer.finishImport(offsets.toStored(feedSnapshot.getEndOffset()));
+    }
+
+    private List<LiveCall> computeLiveCalls() {
+        var calls = new LiveCalls();
+        state.getLiveCallsList().forEach(calls::applyEvent);
+        readEvents(
+                state.getLiveCallsOffset(),
+                batch -> batch.getEvents().forEach(encoded -> {
+                    Event event = Messages.parseMessage(Event.parser(), encoded);
+                    // As on a gateway, a call stays unknown if every replica has lost its first event.
+                    if (event.getSequence() <= 1 || calls.findCall(event.getCallId()) != null) {
+                        calls.applyEvent(event);
+                    }
+                }));
+        return calls.copyCalls();
+    }
+
+    private EventBatch endCalls(List<LiveCall> calls, long nowMicros) {
+        var block = new EventBlockBuilder();
+        for (LiveCall call : calls) {
+            Transition transition = CallEngine.endAfterDataLoss(
+                    new WireCall(call.wrapState()),
+                    _ -> call.timeMicros(),
+                    new ClosingContext(nowMicros, generation.getFirstTerm(), call.owner()));
+            block.addBlock(transition.eventBlock(), transition.eventCount());
+        }
+        return new EventBatch(state.getFeed().getEndOffset() + 1, block.getEventCount(), block.takeBlock());
+    }
+
+    /** The generation starts at the backup's end, so no later offset of the original is translated to a closing event. */
+    private FeedSnapshot createFeedSnapshot() {
+        FeedSnapshot original = state.getFeed();
+        OffsetHistory history = original.getOffsetHistory();
+        var start = FeedGeneration.newBuilder()
+                .setGeneration(generation.number())
+                .setPreviousShift(history.getShift())
+                .setStoredEndOffset(new OffsetMap(history).toStored(original.getEndOffset()));
+        return original.toBuilder()
+                .clearSequencer()
+                .clearBatchCounts()
+                .setEndOffset(closingEvents.getLastOffset())
+                .setOffsetHistory(history.toBuilder().addGenerations(start).setBasePending(true))
+                .build();
+    }
+
+    /** Passes the events from {@code afterOffset} to the backup's end to {@code consumer}, each once. */
+    private void readEvents(long afterOffset, Consumer<EventBatch> consumer) {
+        long endOffset = state.getFeed().getEndOffset();
+        var readOffset = new AtomicLong(afterOffset);
+        for (BackupDirectory.EventFile file : directory.listEventFiles()) {
+            long expectedOffset = Math.min(file.lastOffset(), endOffset);
+            if (expectedOffset > readOffset.get()) {
+                directory.readRecords(file.getName(), EventChunk.parser(), chunk -> {
+                    EventBatch batch = BackupDirectory.toBatch(chunk)
+                            .sliceAfter(readOffset.get())
+                            .sliceThrough(endOffset);
+                    if (readOffset.compareAndSet(batch.getFirstOffset() - 1, batch.getLastOffset())) {
+                        consumer.accept(batch);
+                    }
+                });
+                if (readOffset.get() != expectedOffset) {
+                    throw BackupDirectory.createDamageError(file.getName());
+                }
+            }
+        }
+    }
+
+    private record ClosingContext(long getNowMicros, long getEpoch, String getOwner) implements CallContext {
+        @Override
+        public String allocateCallId() {
+            throw new IllegalStateException("Ending a call creates no call");
+        }
+    }
+}

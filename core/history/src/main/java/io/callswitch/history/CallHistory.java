@@ -1,0 +1,85 @@
+package io.callswitch.history;
+
+import io.callswitch.delivery.CallQueries;
+import io.callswitch.delivery.Lease;
+import io.callswitch.delivery.QueryQueue;
+import io.callswitch.feed.FeedReplica;
+import io.callswitch.feed.FeedSettings;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.ConcurrencyLimiter;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Scheduler;
+import java.util.function.Consumer;
+
+/**
+ * Searches the retained events by call and by time. A search includes everything that the feed had committed when it was
+ * requested. The methods may be called from any thread, and their callbacks run on the core thread.
+ */
+public final class CallHistory {
+    /** With the default segment size, a run has a million postings, which take 8 MiB. */
+    private static final int SEGMENT_BYTES_PER_POSTING = 64;
+
+    private static final int MAX_RUN_POSTINGS = 1 << 20;
+
+    /** Over all applications, so that searches never fill the event store's queue. */
+    private static final int MAX_RUNNING_PAGE_SEARCHES = 4;
+
+    private final Scheduler core;
+    private final FeedReplica feed;
+    private final IndexUpdater updater;
+    private final QueryQueue<CallPage> pageQueue;
+    private final QueryQueue<Long> timeQueue;
+    private final ConcurrencyLimiter pageLimiter = new ConcurrencyLimiter(MAX_RUNNING_PAGE_SEARCHES);
+
+    public CallHistory(Environment environment, FeedReplica feed, CallQueries queries, FeedSettings settings) {
+        this.feed = feed;
+        core = environment.scheduler();
+        updater = new IndexUpdater(
+                environment,
+                feed,
+                Math.clamp(settings.segmentBytes() / SEGMENT_BYTES_PER_POSTING, 1, MAX_RUN_POSTINGS));
+        pageQueue = queries.createQueue("call search", CallPage::countBytes);
+        timeQueue = queries.createQueue("time search", _ -> 0);
+        feed.addListener(updater);
+    }
+
+    public void findCalls(String application, CallQuery query, Consumer<Result<Lease<CallPage>>> callback) {
+        pageQueue.submitQuery(
+                application, query, onRead -> updater.waitForIndex(() -> runPageSearch(query, onRead)), callback);
+    }
+
+    /**
+     * Finds the public offset after which a consumer gets every event whose time is after {@code timeMicros}. Fails with
+     * {@code CURSOR_EXPIRED} if such an event has expired.
+     */
+    public void findOffsetAtTime(String application, long timeMicros, Consumer<Result<Long>> callback) {
+        timeQueue.submitQuery(
+                application,
+                timeMicros,
+                onRead -> updater.waitForIndex(
+                        () -> new TimeSearch(core, feed, updater, timeMicros, onRead).searchAfter(0)),
+                result -> callback.accept(
+                        switch (result) {
+                            case Result.Success<Lease<Long>>(var lease) -> {
+                                lease.release().run();
+                                yield Result.of(lease.value());
+                            }
+                            // A read has no effect, and an EventSource retries only a refusal.
+                            case Result.Failure<Lease<Long>>(Problem problem) ->
+                                Result.ofError(
+                                        problem.code() == ErrorCode.OUTCOME_UNKNOWN
+                                                ? ErrorCode.UNAVAILABLE
+                                                : problem.code(),
+                                        problem.detail());
+                        }));
+    }
+
+    private void runPageSearch(CallQuery query, Consumer<Result<CallPage>> callback) {
+        pageLimiter.submitTask(
+                "",
+                onFinished ->
+                        new PageSearch(core, feed, updater, query, callback.andThen(_ -> onFinished.run())).start());
+    }
+}

@@ -1,0 +1,162 @@
+package io.callswitch.history;
+
+import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.FeedReplica;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Finds one page of calls. It alternates between taking candidates from the index and reading their events. */
+final class PageSearch extends Search<CallPage> {
+    private static final int MIN_CANDIDATES = 16;
+    private static final int MAX_CANDIDATES = 256;
+
+    /** Bounds the blocks in memory, and the reads that precede a consumer's in the event store's queue. */
+    private static final int MAX_CONCURRENT_READS = 32;
+
+    /** An event this close after another is usually in the same block. */
+    private static final int MAX_SHARED_READ_DISTANCE = 32;
+
+    private static final int TYPICAL_EVENT_BYTES = 400;
+    private static final int MAX_PAGE_BYTES = 4 << 20;
+    private static final long MAX_DURATION_MICROS = 2_000_000;
+
+    private final CallQuery query;
+    private final List<CallSummary> calls = new ArrayList<>();
+    private long pageBytes;
+    private long deadlineMicros;
+
+    private List<CallMatcher> matchers = List.of();
+    private long nextCursor;
+
+    /** Ascending by offset. */
+    private final Deque<UnreadEvent> unreadEvents = new ArrayDeque<>();
+
+    private int pendingReadCount;
+
+    private record UnreadEvent(long offset, CallMatcher matcher) {}
+
+    PageSearch(
+            Scheduler core,
+            FeedReplica feed,
+            IndexUpdater updater,
+            CallQuery query,
+            Consumer<Result<CallPage>> callback) {
+        super(core, feed, updater, callback);
+        this.query = query;
+        nextCursor = query.cursor();
+    }
+
+    void start() {
+        deadlineMicros = core.getMonotonicMicros() + MAX_DURATION_MICROS;
+        findCandidates();
+    }
+
+    private void findCandidates() {
+        long cursor = nextCursor;
+        // One more call than the page holds shows whether there is another page.
+        int maxCount = Math.clamp(query.limit() - calls.size() + 1L, MIN_CANDIDATES, MAX_CANDIDATES);
+        readIndex(index -> Candidates.findCalls(index, query, cursor, maxCount), this::verifyCandidates);
+    }
+
+    private void verifyCandidates(Candidates candidates) {
+        nextCursor = candidates.nextCursor();
+        matchers = new ArrayList<>();
+        List<UnreadEvent> events = new ArrayList<>();
+        for (Candidates.Call call : candidates.calls()) {
+            var matcher = new CallMatcher(query, call.startOffset());
+            matchers.add(matcher);
+            call.eventOffsets().forEach((long offset) -> events.add(new UnreadEvent(offset, matcher)));
+        }
+        events.sort(Comparator.comparingLong(UnreadEvent::offset));
+        unreadEvents.addAll(events);
+        readNextEvents();
+    }
+
+    private void readNextEvents() {
+        while (!unreadEvents.isEmpty() && unreadEvents.getFirst().offset() <= updater.getFloorOffset()) {
+            unreadEvents.removeFirst();
+        }
+        if (unreadEvents.isEmpty()) {
+            collectMatches();
+            return;
+        }
+        NavigableMap<Long, Long> lastOffsetsByFirst = new TreeMap<>();
+        for (UnreadEvent event : unreadEvents) {
+            boolean shares = !lastOffsetsByFirst.isEmpty()
+                    && event.offset() - lastOffsetsByFirst.lastKey() <= MAX_SHARED_READ_DISTANCE;
+            if (!shares && lastOffsetsByFirst.size() == MAX_CONCURRENT_READS) {
+                break;
+            }
+            lastOffsetsByFirst.put(shares ? lastOffsetsByFirst.lastKey() : event.offset(), event.offset());
+        }
+        NavigableMap<Long, EventBatch> batches = new TreeMap<>();
+        pendingReadCount = lastOffsetsByFirst.size();
+        lastOffsetsByFirst.forEach((firstOffset, lastOffset) -> readRange(firstOffset, lastOffset, batches));
+    }
+
+    private void readRange(long firstOffset, long lastOffset, NavigableMap<Long, EventBatch> batchesByFirstOffset) {
+        Runnable onFinished = () -> {
+            if (--pendingReadCount == 0) {
+                applyEvents(batchesByFirstOffset);
+            }
+        };
+        readEvents(
+                firstOffset - 1,
+                (int) (lastOffset - firstOffset) * TYPICAL_EVENT_BYTES + 1,
+                batch -> {
+                    batchesByFirstOffset.put(firstOffset, batch);
+                    if (batch.getLastOffset() < lastOffset) {
+                        readRange(batch.getLastOffset() + 1, lastOffset, batchesByFirstOffset);
+                    } else {
+                        onFinished.run();
+                    }
+                },
+                onFinished);
+    }
+
+    /** Decodes the events on the worker, up to the first one that no batch holds. */
+    private void applyEvents(NavigableMap<Long, EventBatch> batchesByFirstOffset) {
+        List<Runnable> steps = new ArrayList<>();
+        while (!unreadEvents.isEmpty()) {
+            UnreadEvent event = unreadEvents.getFirst();
+            var entry = batchesByFirstOffset.floorEntry(event.offset());
+            if (entry == null || entry.getValue().getLastOffset() < event.offset()) {
+                break;
+            }
+            unreadEvents.removeFirst();
+            steps.add(() -> event.matcher().applyEvent(entry.getValue(), event.offset()));
+        }
+        readIndex(
+                _ -> {
+                    steps.forEach(Runnable::run);
+                    return true;
+                },
+                _ -> readNextEvents());
+    }
+
+    private void collectMatches() {
+        for (CallMatcher matcher : matchers) {
+            if (matcher.matchesQuery()) {
+                if (calls.size() == query.limit() || pageBytes >= MAX_PAGE_BYTES) {
+                    finishSearch(Result.of(new CallPage(calls, matcher.startOffset)));
+                    return;
+                }
+                calls.add(matcher.summary);
+                pageBytes += matcher.summary.countBytes();
+            }
+        }
+        if (nextCursor == 0 || core.getMonotonicMicros() >= deadlineMicros) {
+            finishSearch(Result.of(new CallPage(calls, nextCursor)));
+        } else {
+            findCandidates();
+        }
+    }
+}
