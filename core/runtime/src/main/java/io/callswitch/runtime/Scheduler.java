@@ -1,6 +1,8 @@
 package io.callswitch.runtime;
 
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * One logical thread with its time and randomness. The thread runs in cycles: it handles the inputs that are ready,
@@ -49,6 +51,24 @@ public interface Scheduler {
      */
     default void runAtRoundSync(Runnable task) {
         runAtCycleEnd(task);
+    }
+
+    /** Runs {@code task} once, after the output of the end-of-cycle tasks has left, for work that must not delay it. */
+    default void runAfterFlush(Runnable task) {
+        runAtCycleEnd(task);
+    }
+
+    /** Returns into how many parts to divide work of {@code estimatedMicros}, or 1 if other threads would not pay. */
+    default int countParallelParts(long estimatedMicros) {
+        return 1;
+    }
+
+    /**
+     * Runs {@code part} for each index below {@code partCount}, in any order and on any threads, and returns when all have
+     * finished. A part may read this thread's state, but must not change anything that another part uses.
+     */
+    default void runInParallel(int partCount, IntConsumer part) {
+        IntStream.range(0, partCount).forEach(part);
     }
 
     /** Returns the interval between this thread's rounds while it is busy. */

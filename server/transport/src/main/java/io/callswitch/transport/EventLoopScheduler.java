@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,8 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private final Queue<Runnable> roundEndTasks = new ArrayDeque<>();
     private final Queue<Runnable> roundSyncTasks = new ArrayDeque<>();
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+    private final Queue<Runnable> afterFlushTasks = new ArrayDeque<>();
+    private final ParallelRunner parallelRunner;
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     private volatile @Nullable InlineWorker inlineWorker;
     private volatile long cycleCount;
@@ -59,6 +62,8 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         this.pacer = new RoundPacer(roundClock, roundIntervalMicros, coreClock != null ? roundIntervalMicros / 4 : 0);
         this.barrier = new RoundBarrier(roundClock, pacer);
         this.fatalErrorHandler = fatalErrorHandler;
+        this.parallelRunner =
+                new ParallelRunner(name + "-helper", Runtime.getRuntime().availableProcessors());
         Runnable iteration = this::runIteration;
         this.eventLoop = new CycleLoop(name, () -> runGuarded(iteration));
         // The first task starts the thread.
@@ -198,6 +203,21 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public void runAfterFlush(Runnable task) {
+        afterFlushTasks.add(task);
+    }
+
+    @Override
+    public int countParallelParts(long estimatedMicros) {
+        return parallelRunner.countParts(estimatedMicros);
+    }
+
+    @Override
+    public void runInParallel(int partCount, IntConsumer part) {
+        parallelRunner.runParts(partCount, index -> runGuarded(() -> part.accept(index)));
+    }
+
+    @Override
     public long getRoundIntervalMicros() {
         return pacer.getIntervalMicros();
     }
@@ -249,6 +269,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     public void close() {
         eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         workers.forEach(ThreadWorker::close);
+        parallelRunner.close();
         InlineWorker worker = inlineWorker;
         if (worker != null) {
             worker.close();
@@ -326,9 +347,12 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     private void finishCycle() {
         // A flush can close a socket or make it writable, and the listeners can request more work.
-        while (!cycleEndTasks.isEmpty() || !flushTasks.isEmpty()) {
+        while (!cycleEndTasks.isEmpty() || !flushTasks.isEmpty() || !afterFlushTasks.isEmpty()) {
             runAll(cycleEndTasks);
             runAll(flushTasks);
+            for (int remaining = afterFlushTasks.size(); remaining > 0; remaining--) {
+                runGuarded(afterFlushTasks.remove());
+            }
         }
     }
 

@@ -3,18 +3,22 @@ package io.callswitch.testkit;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** A simulated thread. It is busy for a random time after each cycle, so that inputs also arrive in batches. */
 final class SimulatedScheduler implements Scheduler {
     private static final DelayRange CYCLE_DURATION = new DelayRange(1, 64);
     private static final long MAX_ROUND_INTERVAL_MICROS = 2_000;
+    private static final int MAX_PART_COUNT = 3;
     private static final DelayRange ROUND_INTERVAL = new DelayRange(100, MAX_ROUND_INTERVAL_MICROS);
     private static final DelayRange ROUND_SYNC_DELAY = new DelayRange(1, MAX_ROUND_INTERVAL_MICROS);
 
     private final Simulation simulation;
     private final SimulatedProcess process;
     private final RandomGenerator random;
+    private final RandomGenerator partRandom = new SplittableRandom(0);
     private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> cycleEndTasks = new ArrayDeque<>();
     private final Runnable cycleTask = this::runCycle;
@@ -81,6 +85,29 @@ final class SimulatedScheduler implements Scheduler {
             runAtCycleEnd(task);
         } else {
             schedule(ROUND_SYNC_DELAY.drawMicros(random), () -> runAtCycleEnd(task));
+        }
+    }
+
+    @Override
+    public void runAfterFlush(Runnable task) {
+        if (partRandom.nextBoolean()) {
+            runAtCycleEnd(task);
+        } else {
+            execute(task);
+        }
+    }
+
+    /** Ignores the estimate, so that light traffic runs both undivided and divided. */
+    @Override
+    public int countParallelParts(long estimatedMicros) {
+        return partRandom.nextInt(1, MAX_PART_COUNT + 1);
+    }
+
+    @Override
+    public void runInParallel(int partCount, IntConsumer part) {
+        int firstIndex = partRandom.nextInt(partCount);
+        for (int offset = 0; offset < partCount; offset++) {
+            part.accept((firstIndex + offset) % partCount);
         }
     }
 

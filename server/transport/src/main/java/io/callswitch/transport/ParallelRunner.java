@@ -1,0 +1,69 @@
+package io.callswitch.transport;
+
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+
+/**
+ * Shares the parts of one large task between the calling thread and helper threads. Each thread claims the next part when
+ * it is free, so a helper that wakes late delays nothing. Helpers start on first use. See journal/parallel-stages.md.
+ */
+final class ParallelRunner implements AutoCloseable {
+    private static final long PART_MICROS = 250;
+
+    /** Work of fewer parts is not divided, because waking a helper takes up to a fifth of one part. */
+    private static final int MIN_PART_COUNT = 5;
+
+    private static final int MIN_PARTS_PER_THREAD = 2;
+    private static final int MAX_PARTS_PER_THREAD = 4;
+
+    /** With more threads, the work that only the calling thread can do is the limit. */
+    private static final int MAX_THREAD_COUNT = 8;
+
+    private final int threadCount;
+    private final ForkJoinPool helpers;
+
+    ParallelRunner(String name, int coreCount) {
+        threadCount = Math.min(coreCount, MAX_THREAD_COUNT);
+        helpers = new ForkJoinPool(
+                Math.max(1, threadCount - 1),
+                pool -> {
+                    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+                    thread.setName(name);
+                    return thread;
+                },
+                /* handler= */ null,
+                /* asyncMode= */ false);
+    }
+
+    int countParts(long estimatedMicros) {
+        long partCount = Math.min(estimatedMicros / PART_MICROS, (long) MAX_PARTS_PER_THREAD * threadCount);
+        return partCount < MIN_PART_COUNT ? 1 : (int) partCount;
+    }
+
+    /** Returns when every part has finished. {@code part} must not throw. */
+    void runParts(int partCount, IntConsumer part) {
+        var nextIndex = new AtomicInteger();
+        var finishedParts = new Semaphore(0);
+        Runnable claimParts = () -> {
+            int claimedCount = 0;
+            for (int index = nextIndex.getAndIncrement(); index < partCount; index = nextIndex.getAndIncrement()) {
+                part.accept(index);
+                claimedCount++;
+            }
+            finishedParts.release(claimedCount);
+        };
+        for (int count = Math.min(partCount / MIN_PARTS_PER_THREAD, threadCount); count > 1; count--) {
+            helpers.execute(claimParts);
+        }
+        claimParts.run();
+        finishedParts.acquireUninterruptibly(partCount);
+    }
+
+    @Override
+    public void close() {
+        helpers.close();
+    }
+}
