@@ -42,7 +42,7 @@ channels:
       error: {$ref: '#/components/messages/error'}
   subscription:
     address: /v1/subscriptions/{name}/events
-    description: Events after a stored cursor, for one consumer at a time.
+    description: One partition's events after its stored cursor, for one consumer at a time.
     parameters:
       name: {description: The subscription's name.}
     messages:
@@ -53,6 +53,9 @@ channels:
       closing: {$ref: '#/components/messages/closing'}
       error: {$ref: '#/components/messages/error'}
       superseded: {$ref: '#/components/messages/superseded'}
+      standby: {$ref: '#/components/messages/standby'}
+      ackRequest: {$ref: '#/components/messages/ackRequest'}
+      releaseRequest: {$ref: '#/components/messages/releaseRequest'}
       acked: {$ref: '#/components/messages/acked'}
       acknowledgment: {$ref: '#/components/messages/acknowledgment'}
   commands:
@@ -88,6 +91,9 @@ operations:
       - $ref: '#/channels/subscription/messages/heartbeat'
       - $ref: '#/channels/subscription/messages/closing'
       - $ref: '#/channels/subscription/messages/superseded'
+      - $ref: '#/channels/subscription/messages/standby'
+      - $ref: '#/channels/subscription/messages/ackRequest'
+      - $ref: '#/channels/subscription/messages/releaseRequest'
   receiveAcknowledgment:
     action: receive
     summary: A gateway saves an acknowledgment that arrives on a WebSocket.
@@ -131,6 +137,12 @@ components:
       payload: {$ref: '#/components/schemas/ClosingMessage'}
     superseded:
       payload: {$ref: '#/components/schemas/SupersededMessage'}
+    standby:
+      payload: {$ref: '#/components/schemas/StandbyMessage'}
+    ackRequest:
+      payload: {$ref: '#/components/schemas/AckRequestMessage'}
+    releaseRequest:
+      payload: {$ref: '#/components/schemas/ReleaseRequestMessage'}
     acked:
       payload: {$ref: '#/components/schemas/AckedMessage'}
     error:

@@ -191,7 +191,7 @@ paths:
     put:
       operationId: createSubscription
       summary: Create a subscription
-      description: A repeat changes nothing. Another filter is 409 `subscription_conflict`.
+      description: A repeat changes nothing. Another `filter`, `partitions` or `order` is 409 `subscription_conflict`.
       tags: [subscriptions]
       security: [{token: [events]}]
       requestBody:
@@ -226,7 +226,7 @@ paths:
     get:
       operationId: streamSubscription
       summary: Stream a subscription's events
-      description: Raises `consumer_epoch` and supersedes the previous connection.
+      description: Raises the partition's `consumer_epoch` and supersedes its previous connection.
       tags: [subscriptions]
       security: [{token: [events]}, {ticket: []}]
       parameters:
@@ -237,6 +237,20 @@ paths:
         - $ref: '#/components/parameters/compression'
         - $ref: '#/components/parameters/instance_id'
         - $ref: '#/components/parameters/attempt'
+        - name: partition
+          in: query
+          description: The partition's index, from 0. Required if the subscription has several.
+          schema: {type: integer, minimum: 0, maximum: 63}
+        - name: standby
+          in: query
+          description: Waits until the partition has no consumer, instead of superseding it.
+          schema: {type: boolean, default: false}
+        - name: balance
+          in: query
+          description: >-
+            Shares the partitions evenly with other values of `instance_id`. The consumer must acknowledge every second and obey
+            `release_request`. Without `standby`, the connection can only resume a partition that this instance holds.
+          schema: {type: boolean, default: false}
       responses:
         '101': {$ref: '#/components/responses/WebSocket'}
         '200': {$ref: '#/components/responses/EventStream'}
@@ -260,7 +274,7 @@ paths:
       - $ref: '#/components/parameters/name'
     post:
       operationId: seekSubscription
-      summary: Move a cursor and end its stream
+      summary: Move the cursor of every partition and end their streams
       tags: [subscriptions]
       security: [{token: [events]}, {token: [admin]}]
       parameters:

@@ -14,20 +14,51 @@ SubscriptionDefinition:
   properties:
     filter: {$ref: '#/components/schemas/Filter'}
     start: {$ref: '#/components/schemas/StartPosition'}
-Subscription:
-  description: '`acked_offset` is the cursor. `lag_events` counts every offset after it, matching or not.'
+    partitions: {type: integer, minimum: 1, maximum: 64, default: 1, description: A call's partition is its shard modulo this number.}
+    order: {$ref: '#/components/schemas/Order'}
+Order:
+  description: With `causal`, an event waits until its ancestors in other partitions are acknowledged. With `call`, it never waits.
+  type: string
+  enum: [causal, call]
+  default: causal
+PartitionState:
+  description: >-
+    The state of one partition, or the summary of several. `acked_offset` is the cursor, or the lowest one. `lag_events` counts
+    every offset after it, matching or not. A summary has no `partition`, and none of the properties from `gateway` on.
   type: object
-  required: [name, application, filter, consumer_epoch, acked_offset, acked_above_cursor, lag_events, lag_seconds, expired]
+  required: [consumer_epoch, acked_offset, acked_above_cursor, lag_events, lag_seconds, connected, blocked]
   properties:
-    name: {$ref: '#/components/schemas/Name'}
-    application: {$ref: '#/components/schemas/Name'}
-    filter: {$ref: '#/components/schemas/Filter'}
+    partition: {$ref: '#/components/schemas/Count'}
     consumer_epoch: {$ref: '#/components/schemas/Count'}
     acked_offset: {$ref: '#/components/schemas/Offset'}
     acked_above_cursor: {$ref: '#/components/schemas/Count'}
     lag_events: {$ref: '#/components/schemas/Count'}
     lag_seconds: {type: number, minimum: 0}
-    expired: {type: boolean}
+    connected: {type: boolean, description: Whether every partition has a connected consumer.}
+    blocked: {type: boolean, description: Whether a consumer's socket is full because the consumer reads too slowly.}
+    last_ack_time: {$ref: '#/components/schemas/Time'}
+    gateway: {type: string, description: The node id of the consumer's gateway.}
+    client_address: {type: string}
+    instance_id: {type: string}
+    release_requested: {type: boolean, description: Present if the consumer should release the partition to another instance.}
+    awaited_partition: {type: integer, minimum: 0, description: The partition whose acknowledgment the next event waits for.}
+Subscription:
+  description: The response to an acknowledgment that names a `partition` has the state of that partition only.
+  allOf:
+    - $ref: '#/components/schemas/PartitionState'
+    - type: object
+      required: [name, application, filter, partitions, order, expired]
+      properties:
+        name: {$ref: '#/components/schemas/Name'}
+        application: {$ref: '#/components/schemas/Name'}
+        filter: {$ref: '#/components/schemas/Filter'}
+        partitions: {type: integer, minimum: 1}
+        order: {$ref: '#/components/schemas/Order'}
+        expired: {type: boolean}
+        partition_states:
+          description: Present if there are several partitions.
+          type: array
+          items: {$ref: '#/components/schemas/PartitionState'}
 SubscriptionPage:
   type: object
   required: [subscriptions, has_more]
@@ -55,6 +86,7 @@ AcknowledgmentFields:
   required: [consumer_epoch]
   properties:
     type: {type: string, const: ack}
+    partition: {type: integer, minimum: 0, description: 'Required if the subscription has several, except on the WebSocket of a stream.'}
     consumer_epoch: {$ref: '#/components/schemas/Count'}
 OffsetAcknowledgment:
   description: Acknowledges every event up to `offset`.
@@ -78,7 +110,7 @@ Acknowledgment:
     - $ref: '#/components/schemas/OffsetAcknowledgment'
     - $ref: '#/components/schemas/CallsAcknowledgment'
 ReadyMessage:
-  description: The first message of a stream. `consumer_epoch` is 0 on `/v1/events`.
+  description: The start of a stream, which only `standby` may precede. `consumer_epoch` is 0 on `/v1/events`.
   type: object
   required: [type, consumer_epoch, after_offset]
   properties:
@@ -92,6 +124,25 @@ HeartbeatMessage:
   properties:
     type: {type: string, const: heartbeat}
     scanned_offset: {$ref: '#/components/schemas/Offset'}
+StandbyMessage:
+  description: Another consumer holds the partition. This message repeats in place of heartbeats until `ready`.
+  type: object
+  required: [type]
+  properties:
+    type: {type: string, const: standby}
+AckRequestMessage:
+  description: Another partition waits. Acknowledge the events up to `through_offset` as soon as they are processed.
+  type: object
+  required: [type, through_offset]
+  properties:
+    type: {type: string, const: ack_request}
+    through_offset: {$ref: '#/components/schemas/Offset'}
+ReleaseRequestMessage:
+  description: Only with `balance=true`. Finish the running work, acknowledge it, disconnect, and connect again with `standby=true`.
+  type: object
+  required: [type]
+  properties:
+    type: {type: string, const: release_request}
 ClosingMessage:
   description: The gateway ends the stream. Reconnect, unless `code` is `cursor_expired`. After `unauthorized`, use a new ticket.
   type: object
@@ -129,6 +180,9 @@ ControlMessage:
   oneOf:
     - $ref: '#/components/schemas/ReadyMessage'
     - $ref: '#/components/schemas/HeartbeatMessage'
+    - $ref: '#/components/schemas/StandbyMessage'
+    - $ref: '#/components/schemas/AckRequestMessage'
+    - $ref: '#/components/schemas/ReleaseRequestMessage'
     - $ref: '#/components/schemas/ClosingMessage'
     - $ref: '#/components/schemas/SupersededMessage'
     - $ref: '#/components/schemas/AckedMessage'

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.controller.recovery.RecoveryPlan;
 import io.callswitch.delivery.StreamRequest;
+import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
@@ -233,7 +234,7 @@ class RecoveryTest {
     void resumesConsumersBehindSeedAndRefusesThoseAheadOfIt() {
         Subscription _ = cluster.waitForValue(callback -> cluster.getFeed("gateway-1")
                 .getSubscriptions()
-                .put(SUBSCRIPTION, Filter.getDefaultInstance(), true, 1, callback));
+                .put(SUBSCRIPTION, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
         traffic.runActions(100);
         simulation.runFor(SECOND);
         long seedOffset = cluster.getFeed("gateway-3").getEndOffset();

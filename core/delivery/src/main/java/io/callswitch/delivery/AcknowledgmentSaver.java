@@ -8,6 +8,7 @@ import io.callswitch.delivery.filter.Filters;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
@@ -69,6 +70,15 @@ final class AcknowledgmentSaver {
                             .formatted(key.name(), current.consumerEpoch(), consumerEpoch)));
             return;
         }
+        Partition partition = Partition.of(current);
+        for (String callId : sequences.keySet()) {
+            if (!partition.containsShard(CallIds.parseShard(callId))) {
+                reportFailure(new Problem(
+                        ErrorCode.INVALID_REQUEST,
+                        "Call \"%s\" is not in partition %d.".formatted(callId, partition.index())));
+                return;
+            }
+        }
         // Lineage needs a scan of all events. Ignoring it can only acknowledge events that are never sent.
         var matcher = new EventMatcher(current.filter().toBuilder()
                 .clearCallIds()
@@ -91,7 +101,7 @@ final class AcknowledgmentSaver {
         union.addAll(offsets);
         union.sort(null);
         findCursor(
-                current.filter(),
+                current,
                 new AckedOffsets(Math.max(current.ackedOffset(), throughOffset), union, current.expired()),
                 cursor -> saveOffsets(
                         cursor > current.ackedOffset() ? cursor : throughOffset,
@@ -102,7 +112,7 @@ final class AcknowledgmentSaver {
 
     /** The acknowledgment is already saved, so a failure here only leaves the cursor for the next one to advance. */
     private void advanceCursor(Subscription saved) {
-        findCursor(saved.filter(), AckedOffsets.of(saved), cursor -> {
+        findCursor(saved, AckedOffsets.of(saved), cursor -> {
             if (cursor == saved.ackedOffset()) {
                 reportSuccess(saved);
             } else {
@@ -112,8 +122,10 @@ final class AcknowledgmentSaver {
     }
 
     /** Finds how far the cursor of {@code acked} can move. After a failed read, it does not move. */
-    private void findCursor(Filter filter, AckedOffsets acked, LongConsumer onFound) {
-        if (acked.getHighestOffset() <= acked.cursor() || Filters.isEmpty(filter)) {
+    private void findCursor(Subscription subscription, AckedOffsets acked, LongConsumer onFound) {
+        Filter filter = subscription.filter();
+        Partition partition = Partition.of(subscription);
+        if (acked.getHighestOffset() <= acked.cursor() || (Filters.isEmpty(filter) && partition.hasAllShards())) {
             onFound.accept(acked.cursor());
             return;
         }
@@ -123,7 +135,7 @@ final class AcknowledgmentSaver {
                 filter,
                 acked.cursor(),
                 matcher -> catchUp.addReader(new MatchSearch(
-                        key.application(), matcher, acked, acked.getHighestOffset(), onFound, onFailure)),
+                        key.application(), matcher, partition, acked, acked.getHighestOffset(), onFound, onFailure)),
                 onFailure);
     }
 

@@ -101,7 +101,8 @@ public final class DeliveryLoop {
     }
 
     void unregisterStream(SubscriptionKey key, EventStream stream) {
-        context.feedClient().core().execute(() -> registry.removeStream(key, stream));
+        boolean closedByConsumer = stream.isClosedByConsumer();
+        context.feedClient().core().execute(() -> registry.removeStream(key, stream, closedByConsumer));
     }
 
     void closeStreams(Problem problem) {

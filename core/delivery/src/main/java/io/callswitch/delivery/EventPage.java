@@ -9,11 +9,14 @@ import io.callswitch.protocol.wire.WireMessage;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One or more consecutive events, in a form that filters can scan. */
 abstract sealed class EventPage permits RenderedPage, CompactPage {
     private final EventBatch batch;
     private final Map<IndexedField, PageSummary> summariesByField = new ConcurrentHashMap<>();
+
+    private volatile @Nullable PageCalls calls;
 
     EventPage(EventBatch batch) {
         this.batch = batch;
@@ -46,18 +49,29 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
         return offset >= getFirstOffset() && offset <= getLastOffset();
     }
 
+    /** Threads may race to compute the result. */
+    final PageCalls getCalls() {
+        PageCalls result = calls;
+        if (result == null) {
+            result = new PageCalls(this);
+            calls = result;
+        }
+        return result;
+    }
+
     final WireMessage getEncodedEvent(int index) {
         return batch.wrapEvent(index, EventJson.MAX_FIELD_NUMBER);
     }
 
     /**
-     * Passes the matching events after {@code afterOffset} to {@code receiver}, until it declines one, {@code budget} is
+     * Passes the matching events of {@code partition} after {@code afterOffset} to {@code receiver}, until it declines one, {@code budget} is
      * spent, or {@code limitOffset} or the end of the page is reached. Returns the last offset that was passed.
      */
     final long scanEvents(
             long afterOffset,
             long limitOffset,
             EventMatcher matcher,
+            Partition partition,
             ScanBudget budget,
             Predicate<FeedEvent> receiver) {
         long[] signatures =
@@ -71,19 +85,26 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
         }
         do {
             int startIndex = index;
-            while (index < endIndex && !matcher.isCandidate(signatures[index])) {
+            while (index < endIndex
+                    && !(matcher.isCandidate(signatures[index])
+                            && (matcher.followsLineage() || isInPartition(index, partition)))) {
                 index++;
             }
             budget.chargeScan(1, index - startIndex);
             if (index < endIndex) {
                 FeedEvent event = getEvent(index, budget);
                 matcher.followEvent(event.getKeys());
-                if (matcher.matchesEvent(event.getKeys()) && !receiver.test(event)) {
+                if (matcher.matchesEvent(event.getKeys()) && isInPartition(index, partition) && !receiver.test(event)) {
                     break;
                 }
                 index++;
             }
         } while (index < endIndex && !budget.isSpent());
         return getFirstOffset() + index - 1;
+    }
+
+    private boolean isInPartition(int index, Partition partition) {
+        return partition.hasAllShards()
+                || partition.containsShard(PageCalls.getShard(getCalls().getCallKey(index)));
     }
 }

@@ -2,6 +2,9 @@ package io.callswitch.delivery;
 
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -16,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * One consumer's position in the feed. It holds no events: a stream that is behind reads them again.
  *
  * <pre>
- * OPENING     -> CATCHING_UP  the offset is valid
+ * OPENING     -> STANDBY      another consumer holds its partition
+ * OPENING, STANDBY -> CATCHING_UP  it holds its partition, and the offset is valid
+ * CATCHING_UP -> AT_BARRIER   its next event may depend on another partition
+ * AT_BARRIER  -> CATCHING_UP  its {@link PartitionGate} has a higher limit
  * CATCHING_UP -> LIVE         it has reached the fan-out's offset
  * CATCHING_UP -> BLOCKED      the sink is full, or too many offsets above the cursor are acknowledged
  * BLOCKED     -> CATCHING_UP  that has changed
@@ -31,7 +37,13 @@ public final class EventStream {
     private final StreamRequest request;
     private final StreamSink sink;
     private final BacklogReader backlogReader = new StreamReader();
-    private State state = State.OPENING;
+    private final SubscriptionFollower follower;
+
+    private volatile State state = State.OPENING;
+    private volatile boolean socketBlocked;
+    private volatile @Nullable PartitionGate gate;
+    private Partition partition = Partition.ALL;
+    private boolean closedByConsumer = true;
     private EventMatcher matcher = new EventMatcher(Filter.getDefaultInstance());
     private AckedOffsets acked = AckedOffsets.NONE;
 
@@ -45,10 +57,16 @@ public final class EventStream {
 
     private enum State {
         OPENING,
+        STANDBY,
         CATCHING_UP,
+        AT_BARRIER,
         BLOCKED,
         LIVE,
-        CLOSED
+        CLOSED;
+
+        boolean isDelayed() {
+            return this == CATCHING_UP || this == AT_BARRIER;
+        }
     }
 
     EventStream(DeliveryLoop loop, StreamRequest request, StreamSink sink) {
@@ -56,6 +74,7 @@ public final class EventStream {
         this.metrics = loop.getContext().metrics();
         this.request = request;
         this.sink = sink;
+        follower = new SubscriptionFollower(loop, this, sink);
     }
 
     /** Resumes a stream whose sink has become writable. */
@@ -70,6 +89,9 @@ public final class EventStream {
         if (state != State.CLOSED) {
             setState(State.CLOSED);
             heartbeatTimer.cancel();
+            if (gate != null) {
+                loop.getFanOut().getScanners().removeGate(gate);
+            }
             loop.removeStream(this, request);
         }
     }
@@ -82,8 +104,72 @@ public final class EventStream {
         return matcher;
     }
 
+    Partition getPartition() {
+        return partition;
+    }
+
+    /** Returns null unless the stream is a partition of a causal subscription. */
+    @Nullable
+    PartitionGate getGate() {
+        return gate;
+    }
+
+    /** Thread-safe. */
     boolean isClosed() {
         return state == State.CLOSED;
+    }
+
+    /** Returns false if the gateway ended the stream and expects the consumer to reconnect. */
+    boolean isClosedByConsumer() {
+        return closedByConsumer;
+    }
+
+    boolean isStandby() {
+        return state == State.STANDBY;
+    }
+
+    /** Returns whether the stream is between its {@code ready} message and its end. */
+    boolean isStarted() {
+        return state != State.OPENING && !isStandby() && !isClosed();
+    }
+
+    /** Thread-safe. */
+    ConnectionStatus getStatus() {
+        int awaitedPartition =
+                gate != null && state == State.AT_BARRIER ? gate.getAwaitedPartition() : SubscriptionKey.NO_PARTITION;
+        if (awaitedPartition != SubscriptionKey.NO_PARTITION) {
+            return ConnectionStatus.newBuilder()
+                    .setAwaitedPartition(awaitedPartition)
+                    .build();
+        }
+        return socketBlocked
+                ? ConnectionStatus.newBuilder().setSocketBlocked(true).build()
+                : ConnectionStatus.getDefaultInstance();
+    }
+
+    /** Passes the view of all partitions of the stream's subscription to its loop. Thread-safe. */
+    void submitUpdate(Subscription subscription) {
+        getScheduler().execute(() -> follower.applyUpdate(subscription));
+    }
+
+    void startStandby() {
+        if (state == State.OPENING) {
+            setState(State.STANDBY);
+            sink.sendStandby();
+            startHeartbeats();
+        }
+    }
+
+    /** Must precede {@link #start} and the first {@link #submitUpdate}. */
+    void assignPartition(Subscription connected) {
+        partition = Partition.of(connected);
+        gate = connected.partitioning().hasBarriers() ? new PartitionGate(this, sink, connected) : null;
+    }
+
+    void onLimitChanged() {
+        if (state == State.AT_BARRIER && position < getBarrierLimit()) {
+            startCatchUp();
+        }
     }
 
     void start(EventMatcher matcher, long consumerEpoch, long afterOffset) {
@@ -94,8 +180,7 @@ public final class EventStream {
         this.consumerEpoch = consumerEpoch;
         position = afterOffset;
         sink.sendReady(consumerEpoch, afterOffset);
-        lastSendMicros = getScheduler().getMonotonicMicros();
-        scheduleHeartbeat();
+        startHeartbeats();
         startCatchUp();
     }
 
@@ -106,8 +191,11 @@ public final class EventStream {
         if (problem.code() == ErrorCode.CURSOR_EXPIRED) {
             metrics.expiredCursors.increment();
         }
+        closedByConsumer = problem.code().getOutcome() != ErrorCode.Outcome.REFUSED;
         if (state == State.OPENING) {
             sink.refuseStream(problem);
+        } else if (isStandby()) {
+            sink.closeWithProblem(problem);
         } else {
             // The consumer resumes from here, so the next gateway need not scan what this one filtered out.
             sink.sendHeartbeat(getScannedOffset());
@@ -152,7 +240,7 @@ public final class EventStream {
     }
 
     void closeAsSuperseded(FeedListener.Cause cause) {
-        if (state == State.OPENING) {
+        if (state == State.OPENING || isStandby()) {
             closeWithProblem(new Problem(
                     ErrorCode.CONSUMER_SUPERSEDED, "A higher consumer_epoch has replaced this connection."));
         } else if (!isClosed()) {
@@ -176,17 +264,17 @@ public final class EventStream {
     }
 
     /**
-     * Sends the matching events of a live fan-out. Returns false, having sent nothing, if the sink is full.
+     * Sends the matching events of a live fan-out. Returns false, having sent nothing, if the sink is full or one of them must wait at a barrier.
      *
      * @param sharedPages all pages of the fan-out if an unfiltered stream should send their encodings, and otherwise none
      */
     boolean trySendLiveEvents(List<FeedEvent> events, List<RenderedPage> sharedPages, long nowMicros) {
-        if (!sink.isWritable()) {
+        if (!sink.isWritable() || events.getLast().getOffset() > getBarrierLimit()) {
             return false;
         }
         if (events.getFirst().getOffset() <= Math.max(position, acked.getHighestOffset())) {
             sendEvents(events.stream().filter(this::isUnsent).toList(), nowMicros);
-        } else if (sharedPages.isEmpty() || !matcher.matchesAll()) {
+        } else if (sharedPages.isEmpty() || !sendsAllEvents()) {
             sendEvents(events, nowMicros);
         } else {
             sendPages(events, sharedPages, nowMicros);
@@ -205,12 +293,20 @@ public final class EventStream {
     private void setState(State next) {
         switch (state) {
             case OPENING, CATCHING_UP -> addStartingStreams(-1);
-            case BLOCKED -> metrics.blockedStreams.decrement();
+            case STANDBY, AT_BARRIER -> {}
+            case BLOCKED -> {
+                metrics.blockedStreams.decrement();
+                socketBlocked = false;
+            }
             case LIVE -> {
                 position = getScannedOffset();
                 loop.getFanOut().removeStream(this);
             }
             case CLOSED -> throw new IllegalStateException("A closed stream cannot become " + next);
+        }
+        if (gate != null) {
+            loop.getFanOut().addDelayedStreams(Boolean.compare(next.isDelayed(), state.isDelayed()));
+            gate.scheduleAckRequest();
         }
         state = next;
         if (next == State.LIVE) {
@@ -226,8 +322,16 @@ public final class EventStream {
         loop.getContext().limits().addStartingStreams(request.source().application(), delta);
     }
 
-    private long getScannedOffset() {
+    long getScannedOffset() {
         return state == State.LIVE ? Math.max(position, loop.getFanOut().getOffset()) : position;
+    }
+
+    private boolean sendsAllEvents() {
+        return matcher.matchesAll() && partition.hasAllShards();
+    }
+
+    private long getBarrierLimit() {
+        return gate == null ? Long.MAX_VALUE : gate.getLimitOffset();
     }
 
     private boolean isUnsent(FeedEvent event) {
@@ -258,10 +362,19 @@ public final class EventStream {
     }
 
     private void recordSend(int eventCount, long nowMicros) {
+        if (gate != null) {
+            gate.scheduleAckRequest();
+        }
         hasSentEvent = true;
         lastSendMicros = nowMicros;
         metrics.deliveredEvents.add(eventCount);
         metrics.writes.increment();
+    }
+
+    private void startHeartbeats() {
+        heartbeatTimer.cancel();
+        lastSendMicros = getScheduler().getMonotonicMicros();
+        scheduleHeartbeat();
     }
 
     /** Deadlines are rounded up to a tenth of the interval, so that idle streams share wake-ups. */
@@ -276,7 +389,9 @@ public final class EventStream {
         long nowMicros = getScheduler().getMonotonicMicros();
         if (nowMicros - lastSendMicros >= request.heartbeatMicros()) {
             lastSendMicros = nowMicros;
-            if (sink.isWritable()) {
+            if (sink.isWritable() && isStandby()) {
+                sink.sendStandby();
+            } else if (sink.isWritable()) {
                 sink.sendHeartbeat(getScannedOffset());
             }
             advanceCursorIfPaused();
@@ -286,7 +401,7 @@ public final class EventStream {
 
     /** A gateway may have failed between saving an acknowledgment and moving the cursor, and the consumer has no more to send. */
     private void advanceCursorIfPaused() {
-        if (isAtAckLimit() && !matcher.matchesAll() && request.source() instanceof StreamRequest.Durable durable) {
+        if (isAtAckLimit() && !sendsAllEvents() && request.source() instanceof StreamRequest.Durable durable) {
             loop.acknowledge(durable.key(), new Acknowledgment.ThroughOffset(consumerEpoch, acked.cursor()), _ -> {});
         }
     }
@@ -307,7 +422,7 @@ public final class EventStream {
 
         @Override
         public @Nullable PageEncoder findPageEncoder() {
-            return matcher.matchesAll() ? sink.getEncoder() : null;
+            return sendsAllEvents() ? sink.getEncoder() : null;
         }
 
         @Override
@@ -323,6 +438,9 @@ public final class EventStream {
             } else if (!sink.isWritable()) {
                 metrics.blocks.increment();
                 setState(State.BLOCKED);
+                socketBlocked = true;
+            } else if (position >= getBarrierLimit()) {
+                setState(State.AT_BARRIER);
             }
             return state == State.CATCHING_UP;
         }
@@ -337,13 +455,14 @@ public final class EventStream {
                 position = page.getLastOffset();
                 return;
             }
-            position = page.scanEvents(position, getLimitOffset(), matcher, budget, event -> {
-                if (isUnsent(event)) {
-                    matches.add(event);
-                    budget.chargeSend(event.getJson().length);
-                }
-                return true;
-            });
+            position = page.scanEvents(
+                    position, Math.min(getLimitOffset(), getBarrierLimit()), matcher, partition, budget, event -> {
+                        if (isUnsent(event)) {
+                            matches.add(event);
+                            budget.chargeSend(event.getJson().length);
+                        }
+                        return true;
+                    });
         }
 
         @Override
@@ -355,7 +474,7 @@ public final class EventStream {
         }
 
         private boolean needsWholePage(EventPage page) {
-            return matcher.matchesAll() && page.getFirstOffset() > Math.max(position, acked.getHighestOffset());
+            return sendsAllEvents() && page.getFirstOffset() > Math.max(position, acked.getHighestOffset());
         }
 
         @Override

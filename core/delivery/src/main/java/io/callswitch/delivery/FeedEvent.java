@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.FilterKeys;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.WireMessage;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ public final class FeedEvent {
 
     /** Threads may race to set it, which is safe because a record's fields are final. */
     private @Nullable FilterKeys keys;
+
+    /** Threads may race to set it to the same value. */
+    private int shard = CallIds.INVALID;
 
     FeedEvent(long offset, WireMessage encoded, EventJson renderer) {
         this.offset = offset;
@@ -33,6 +37,15 @@ public final class FeedEvent {
     /** Returns the public JSON. The caller must not modify it. */
     public byte[] getJson() {
         return json;
+    }
+
+    int getShard() {
+        int result = shard;
+        if (result == CallIds.INVALID) {
+            result = CallIds.parseShard(encoded.getString(Event.CALL_ID_FIELD_NUMBER));
+            shard = result;
+        }
+        return result;
     }
 
     FilterKeys getKeys() {

@@ -28,7 +28,7 @@ public final class Gateway {
             Environment environment, Feed feed, List<? extends Scheduler> schedulers, DeliverySettings settings) {
         this.core = environment.scheduler();
         this.feed = feed;
-        registry = new StreamRegistry(feed, this::closeStreams, this::drainStreams);
+        registry = new StreamRegistry(core, feed, this::closeStreams, this::drainStreams);
         metrics = new DeliveryMetrics(environment.metrics());
         var limits = new GatewayLimits();
         loops = schedulers.stream()

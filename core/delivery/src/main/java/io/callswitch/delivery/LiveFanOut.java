@@ -17,9 +17,13 @@ import org.jspecify.annotations.Nullable;
  * fewer and larger writes.
  */
 final class LiveFanOut {
+    /** Keeps the pages that arrive while a causal stream waits for an acknowledgment, at ten times the peak rate. */
+    private static final int WAITING_RECENT_BYTES_FACTOR = 16;
+
     private final LoopContext context;
     private final DeliverySettings settings;
     private final StreamGroups groups = new StreamGroups();
+    private final BarrierScanners scanners = new BarrierScanners();
     private final PageCache recentPages;
     private final Queue<RenderedPage> pendingPages = new ArrayDeque<>();
     private final CycleEndTask fanOutTask;
@@ -30,6 +34,7 @@ final class LiveFanOut {
 
     private final Set<PageEncoder> fanOutEncoders = new LinkedHashSet<>();
     private volatile List<PageEncoder> latestEncoders = List.of();
+    private int delayedStreamCount;
     private long pendingBytes;
     private long sentBytes;
     private long totalWriteCount;
@@ -43,13 +48,23 @@ final class LiveFanOut {
         this.context = context;
         this.settings = context.settings();
         this.offset = offset;
-        recentPages = new PageCache(settings::recentBytes);
+        recentPages = new PageCache(
+                () -> (long) settings.recentBytes() * (delayedStreamCount > 0 ? WAITING_RECENT_BYTES_FACTOR : 1));
         fanOutTask = new CycleEndTask(context.scheduler(), this::runFanOut);
     }
 
     /** Returns the last offset of the latest fan-out. Thread-safe. */
     long getOffset() {
         return offset;
+    }
+
+    BarrierScanners getScanners() {
+        return scanners;
+    }
+
+    /** Counts the causal streams that wait at a barrier or catch up. */
+    void addDelayedStreams(int delta) {
+        delayedStreamCount += delta;
     }
 
     long getTotalWriteCount() {
@@ -150,6 +165,7 @@ final class LiveFanOut {
         pendingBytes -= fanOutBytes;
         sentBytes += fanOutBytes;
         if (!pages.isEmpty()) {
+            scanners.scanLivePages(pages);
             if (!groups.isEmpty()) {
                 sendPages(pages, fanOutBytes / pages.size() >= settings.getLargePageBytes() ? pages : List.of());
             }
@@ -161,6 +177,7 @@ final class LiveFanOut {
             }
             offset = pages.getLast().getLastOffset();
         }
+        scanners.resumeReading();
         scheduleNextFanOut();
     }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class MatchSearch implements BacklogReader {
     private final String application;
     private final EventMatcher matcher;
+    private final Partition partition;
     private final AckedOffsets acked;
     private final LongConsumer onSuccess;
     private final Consumer<Problem> onFailure;
@@ -23,12 +24,14 @@ final class MatchSearch implements BacklogReader {
     MatchSearch(
             String application,
             EventMatcher matcher,
+            Partition partition,
             AckedOffsets acked,
             long limitOffset,
             LongConsumer onSuccess,
             Consumer<Problem> onFailure) {
         this.application = application;
         this.matcher = matcher;
+        this.partition = partition;
         this.acked = acked;
         this.position = acked.cursor();
         this.limitOffset = limitOffset;
@@ -62,7 +65,7 @@ final class MatchSearch implements BacklogReader {
 
     @Override
     public void readPage(EventPage page, ScanBudget budget) {
-        position = page.scanEvents(position, limitOffset, matcher, budget, event -> {
+        position = page.scanEvents(position, limitOffset, matcher, partition, budget, event -> {
             if (acked.containsOffset(event.getOffset())) {
                 return true;
             }

@@ -31,7 +31,7 @@ final class StreamGroups {
     private static final class Group {
         final EventMatcher matcher;
         final boolean decidedByIndex;
-        final List<EventStream> streams = new ArrayList<>(1);
+        final Map<Partition, List<EventStream>> streams = new LinkedHashMap<>(2);
         Runnable removeFromIndex = () -> {};
         List<FeedEvent> matches = new ArrayList<>();
         long lastVisitedOffset;
@@ -47,7 +47,10 @@ final class StreamGroups {
     }
 
     List<EventStream> copyStreams() {
-        return groups.values().stream().flatMap(group -> group.streams.stream()).toList();
+        return groups.values().stream()
+                .flatMap(group -> group.streams.values().stream())
+                .flatMap(List::stream)
+                .toList();
     }
 
     void addStream(EventStream stream) {
@@ -55,12 +58,15 @@ final class StreamGroups {
         if (group.streams.isEmpty() && !group.matcher.matchesAll()) {
             indexGroup(group);
         }
-        group.streams.add(stream);
+        group.streams
+                .computeIfAbsent(stream.getPartition(), _ -> new ArrayList<>(1))
+                .add(stream);
     }
 
     void removeStream(EventStream stream) {
         Group group = Objects.requireNonNull(groups.get(getKey(stream)));
-        group.streams.remove(stream);
+        group.streams.computeIfPresent(
+                stream.getPartition(), (_, streams) -> streams.remove(stream) && streams.isEmpty() ? null : streams);
         if (group.streams.isEmpty()) {
             groups.remove(getKey(stream));
             groupsWithClosedCalls.remove(group);
@@ -81,7 +87,12 @@ final class StreamGroups {
         }
         List<Match> matches = new ArrayList<>(matchedGroups.size());
         for (Group group : matchedGroups) {
-            matches.add(new Match(group.matches, group.streams));
+            group.streams.forEach((partition, streams) -> {
+                List<FeedEvent> events = partition.selectEvents(group.matches);
+                if (!events.isEmpty()) {
+                    matches.add(new Match(events, streams));
+                }
+            });
             group.matches = new ArrayList<>();
         }
         matchedGroups.clear();

@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
@@ -12,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps between a stream's request and its {@code ready} message. An {@code after_offset} that may be invalid is
@@ -46,6 +48,11 @@ final class StreamOpener {
         switch (request.source()) {
             case StreamRequest.Ephemeral ephemeral ->
                 this.<Bounds>callFeed(this::readBounds, bounds -> startEphemeral(ephemeral, bounds));
+            case StreamRequest.Durable durable
+            when durable.consumer().standby() ->
+                this.<SubscriptionView>callFeed(
+                        (feed, callback) -> waitForPartition(feed, durable, callback),
+                        view -> checkCursor(durable, view));
             case StreamRequest.Durable durable ->
                 this.<SubscriptionView>callFeed(
                         (feed, callback) -> connectOrRead(feed, durable, callback), view -> checkCursor(durable, view));
@@ -66,9 +73,18 @@ final class StreamOpener {
             return;
         }
         Subscription subscription = view.subscription();
+        Problem refusal = findRefusal(durable, subscription);
+        if (refusal != null) {
+            refuseStream(refusal);
+            return;
+        }
         stream.setAckedOffsets(AckedOffsets.of(subscription));
+        if (view.connected()) {
+            stream.assignPartition(subscription);
+        }
         long cursor = subscription.ackedOffset();
-        long afterOffset = view.bounds().requestedOffset().orElse(cursor);
+        // Other consumers have processed the events that were acknowledged while a standby waited.
+        long afterOffset = Math.max(view.bounds().requestedOffset().orElse(cursor), stream.isStandby() ? cursor : 0);
         if (!checkBounds(afterOffset, view.bounds())) {
             return;
         }
@@ -94,8 +110,31 @@ final class StreamOpener {
                 afterOffset,
                 matcher -> loop.getCatchUp()
                         .addReader(new MatchSearch(
-                                durable.application(), matcher, processed, cursor, onScanned, this::refuseStream)),
+                                durable.application(),
+                                matcher,
+                                Partition.of(subscription),
+                                processed,
+                                cursor,
+                                onScanned,
+                                this::refuseStream)),
                 this::refuseStream);
+    }
+
+    private static @Nullable Problem findRefusal(StreamRequest.Durable durable, Subscription subscription) {
+        Problem invalidKey = subscription.partitioning().validateKey(durable.key());
+        ConsumerIdentity consumer = durable.consumer();
+        if (invalidKey != null) {
+            return invalidKey;
+        }
+        if (consumer.balanced()
+                && !consumer.standby()
+                && !consumer.instanceId().equals(subscription.holder().instanceId())) {
+            return new Problem(
+                    ErrorCode.CONSUMER_SUPERSEDED,
+                    "instance_id '%s' does not hold this partition. Connect with standby=true."
+                            .formatted(consumer.instanceId()));
+        }
+        return SubscriptionFollower.findExpiry(subscription);
     }
 
     private void acceptOffset(StreamRequest.Durable durable, SubscriptionView view, long afterOffset) {
@@ -104,7 +143,7 @@ final class StreamOpener {
             startStream(view.subscription().filter(), epoch, afterOffset);
         } else if (!stream.isClosed()) {
             this.<SubscriptionView>callFeed(
-                    (feed, callback) -> connectAtEpoch(feed, durable, epoch, callback),
+                    (feed, callback) -> connectOrWait(feed, durable, epoch, callback),
                     connected -> checkCursor(durable, connected));
         }
     }
@@ -172,6 +211,33 @@ final class StreamOpener {
         }
     }
 
+    private void waitForPartition(
+            Feed feed, StreamRequest.Durable durable, Consumer<Result<SubscriptionView>> callback) {
+        Consumer<Result<Subscription>> onFree = result ->
+                callback.accept(result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), false)));
+        feed.getSubscriptions().get(durable.key(), result -> {
+            if (result instanceof Result.Failure<Subscription> || stream.isClosed()) {
+                onFree.accept(result);
+            } else if (registry.getStandbys().waitForPartition(stream, durable, onFree)) {
+                stream.getScheduler().execute(stream::startStandby);
+            }
+        });
+    }
+
+    /** A standby that loses the race for a free partition waits again. */
+    private void connectOrWait(
+            Feed feed, StreamRequest.Durable durable, long expectedEpoch, Consumer<Result<SubscriptionView>> callback) {
+        connectAtEpoch(feed, durable, expectedEpoch, result -> {
+            if (durable.consumer().standby()
+                    && result instanceof Result.Failure<SubscriptionView>
+                    && hasOtherEpoch(feed, durable.key(), expectedEpoch)) {
+                waitForPartition(feed, durable, callback);
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+
     private void connectOrRead(Feed feed, StreamRequest.Durable durable, Consumer<Result<SubscriptionView>> callback) {
         Subscription local = feed.getSubscriptions().findLocal(durable.key());
         if (local != null && isOffsetValidLocally(feed, local)) {
@@ -199,14 +265,12 @@ final class StreamOpener {
             callback.accept(createEpochRefusal());
             return;
         }
-        feed.getSubscriptions()
-                .connect(durable.key(), durable.instanceId(), durable.attempt(), () -> !sink.isConnected(), result -> {
-                    callback.accept(
-                            result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), true)));
-                    if (result instanceof Result.Success<Subscription>(Subscription subscription)) {
-                        registry.addStream(subscription, stream);
-                    }
-                });
+        feed.getSubscriptions().connect(durable.key(), durable.consumer(), () -> !sink.isConnected(), result -> {
+            callback.accept(result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), true)));
+            if (result instanceof Result.Success<Subscription>(Subscription subscription)) {
+                registry.addStream(subscription, stream);
+            }
+        });
     }
 
     private static boolean hasOtherEpoch(Feed feed, SubscriptionKey key, long expectedEpoch) {

@@ -2,13 +2,20 @@ package io.callswitch.delivery;
 
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.FeedListener.Cause;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The core thread's record of which streams may run. It passes changes of subscriptions on to their streams. */
@@ -18,18 +25,43 @@ final class StreamRegistry implements FeedListener {
     private static final Problem FEED_LOST = new Problem(
             ErrorCode.UNAVAILABLE, "This gateway is not following the feed. Retry, or connect to another one.");
 
+    private static final long REPORT_INTERVAL_MICROS = 500_000;
+
     private final Feed feed;
     private final Consumer<Problem> closeStreams;
     private final Consumer<Problem> drainStreams;
-    private final Map<SubscriptionKey, Registration> registrations = new HashMap<>();
+    private final Standbys standbys;
+    private final ConnectionReporter reporter;
+
+    /** The local streams of each subscription, at most one for each partition. */
+    private final Map<SubscriptionKey, List<Registration>> registrations = new HashMap<>();
+
+    private final Set<SubscriptionKey> partitionedKeys = new LinkedHashSet<>();
     private boolean draining;
 
-    private record Registration(long consumerEpoch, EventStream stream) {}
+    private record Registration(long consumerEpoch, int partition, EventStream stream) {
+        boolean isNamedBy(SubscriptionKey key) {
+            return key.partition() == partition || key.partition() == SubscriptionKey.NO_PARTITION;
+        }
+    }
 
-    StreamRegistry(Feed feed, Consumer<Problem> closeStreams, Consumer<Problem> drainStreams) {
+    StreamRegistry(Scheduler core, Feed feed, Consumer<Problem> closeStreams, Consumer<Problem> drainStreams) {
         this.feed = feed;
         this.closeStreams = closeStreams;
         this.drainStreams = drainStreams;
+        standbys = new Standbys(core, feed.getSubscriptions());
+        reporter = new ConnectionReporter(core, feed.getSubscriptions());
+        core.scheduleRepeating(REPORT_INTERVAL_MICROS, () -> {
+            if (feed.isAvailable()) {
+                reporter.reportChanges();
+                // The expiry of one partition ends the streams of the others, and has no notification.
+                partitionedKeys.forEach(this::onPartitionChanged);
+            }
+        });
+    }
+
+    Standbys getStandbys() {
+        return standbys;
     }
 
     /** Returns why the gateway accepts no stream now, if that is so. */
@@ -52,16 +84,26 @@ final class StreamRegistry implements FeedListener {
     void addStream(Subscription connected, EventStream stream) {
         Subscription current = feed.getSubscriptions().findLocal(connected.key());
         if (current != null && current.consumerEpoch() == connected.consumerEpoch()) {
-            registrations.put(connected.key(), new Registration(connected.consumerEpoch(), stream));
+            SubscriptionKey key = connected.key().withoutPartition();
+            registrations
+                    .computeIfAbsent(key, _ -> new ArrayList<>(1))
+                    .add(new Registration(
+                            connected.consumerEpoch(), Partition.of(connected).index(), stream));
+            reporter.addStream(connected.consumerEpoch(), stream);
+            if (connected.partitioning().count() > 1) {
+                partitionedKeys.add(key);
+                onPartitionChanged(connected.key());
+            }
         } else {
             supersedeStream(stream, current == null ? Cause.DELETE : Cause.CONNECT);
         }
     }
 
-    void removeStream(SubscriptionKey key, EventStream stream) {
-        Registration registration = registrations.get(key);
-        if (registration != null && registration.stream().equals(stream)) {
-            registrations.remove(key);
+    void removeStream(SubscriptionKey key, EventStream stream, boolean closedByConsumer) {
+        standbys.removeStream(stream);
+        for (Registration registration :
+                removeRegistrations(key, candidate -> candidate.stream().equals(stream))) {
+            reporter.removeStream(registration.consumerEpoch(), closedByConsumer);
         }
     }
 
@@ -74,24 +116,44 @@ final class StreamRegistry implements FeedListener {
 
     @Override
     public void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {
-        Registration registration = registrations.get(key);
-        if (registration != null && registration.consumerEpoch() < consumerEpoch) {
-            registrations.remove(key);
+        for (Registration registration : removeRegistrations(
+                key, candidate -> candidate.isNamedBy(key) && candidate.consumerEpoch() < consumerEpoch)) {
+            reporter.removeStream(registration.consumerEpoch(), /* closedByConsumer= */ false);
             supersedeStream(registration.stream(), cause);
         }
     }
 
     @Override
-    public void onAcknowledged(SubscriptionKey key) {
-        Registration registration = registrations.get(key);
-        if (registration == null) {
+    public void onPartitionChanged(SubscriptionKey key) {
+        List<Registration> streams = registrations.get(key.withoutPartition());
+        Subscription subscription =
+                streams == null ? null : feed.getSubscriptions().findLocal(key.withoutPartition());
+        if (streams == null || subscription == null) {
             return;
         }
-        Subscription subscription = feed.getSubscriptions().findLocal(key);
-        if (subscription != null && subscription.consumerEpoch() == registration.consumerEpoch()) {
-            EventStream stream = registration.stream();
-            stream.getScheduler().execute(() -> stream.setAckedOffsets(AckedOffsets.of(subscription)));
+        List<Subscription> partitions = subscription.listPartitions();
+        for (Registration registration : streams) {
+            // A replica that has installed a snapshot may still have registrations of an earlier subscription of this
+            // name.
+            if ((registration.isNamedBy(key) || subscription.partitioning().hasBarriers())
+                    && registration.partition() < partitions.size()
+                    && partitions.get(registration.partition()).consumerEpoch() == registration.consumerEpoch()) {
+                registration.stream().submitUpdate(subscription);
+            }
         }
+    }
+
+    private List<Registration> removeRegistrations(SubscriptionKey partitionKey, Predicate<Registration> condition) {
+        SubscriptionKey key = partitionKey.withoutPartition();
+        List<Registration> streams = registrations.getOrDefault(key, List.of());
+        List<Registration> removed = streams.stream().filter(condition).toList();
+        if (removed.size() == streams.size()) {
+            registrations.remove(key);
+            partitionedKeys.remove(key);
+        } else {
+            streams.removeAll(removed);
+        }
+        return removed;
     }
 
     private static void supersedeStream(EventStream stream, Cause cause) {

@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
 import java.util.OptionalLong;
@@ -38,13 +39,12 @@ public record StreamRequest(Source source, OptionalLong afterOffset, long heartb
         }
     }
 
-    /**
-     * The stream of a subscription.
-     *
-     * @param instanceId identifies one consumer process, or is empty
-     * @param attempt orders the connections of that process
-     */
-    public record Durable(SubscriptionKey key, String instanceId, long attempt) implements Source {
+    /** The stream of a subscription's partition. */
+    public record Durable(SubscriptionKey key, ConsumerIdentity consumer) implements Source {
+        public Durable(SubscriptionKey key, String instanceId, long attempt) {
+            this(key, new ConsumerIdentity(instanceId, attempt));
+        }
+
         @Override
         public String application() {
             return key.application();

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * The transport of one stream, called on the scheduler of its {@link DeliveryLoop}. The first message is {@link
- * #sendReady} or {@link #refuseStream}. No method may call back into the loop or the stream before it returns.
+ * #sendReady}, {@link #sendStandby} or {@link #refuseStream}. No method may call back into the loop or the stream before it returns.
  */
 public interface StreamSink {
     /** Returns whether the consumer is still connected. The core thread calls this too. */
@@ -17,6 +17,15 @@ public interface StreamSink {
 
     /** Ends a stream that never started. */
     void refuseStream(Problem problem);
+
+    /** Reports that the connection waits for its partition. It repeats in place of heartbeats until {@link #sendReady}. */
+    default void sendStandby() {}
+
+    /** Asks the consumer to acknowledge the events up to {@code throughOffset} as soon as it has processed them. */
+    default void sendAckRequest(long throughOffset) {}
+
+    /** Asks a balanced consumer to finish its running work, acknowledge it and disconnect. */
+    default void sendReleaseRequest() {}
 
     /** Starts the stream. {@code consumerEpoch} is 0 without a subscription. */
     void sendReady(long consumerEpoch, long afterOffset);

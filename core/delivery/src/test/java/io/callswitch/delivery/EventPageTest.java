@@ -33,7 +33,12 @@ class EventPageTest {
             List<Long> offsets = new ArrayList<>();
             for (long position = 0; position < EVENT_COUNT; ) {
                 position = page.scanEvents(
-                        position, Long.MAX_VALUE, matcher, budget, event -> offsets.add(event.getOffset()));
+                        position,
+                        Long.MAX_VALUE,
+                        matcher,
+                        Partition.ALL,
+                        budget,
+                        event -> offsets.add(event.getOffset()));
             }
             assertThat(offsets).isEqualTo(number <= EVENT_COUNT ? List.of(number) : List.of());
             skipCount += budget.isSpent() ? 0 : 1;

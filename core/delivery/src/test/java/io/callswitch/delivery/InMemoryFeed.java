@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.LiveCall;
+import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.Feed;
@@ -9,15 +10,18 @@ import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.FeedListener.Cause;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
+import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.SubscriptionPage;
 import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
-import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.feed.subscription.Operations;
 import io.callswitch.feed.subscription.SubscriptionTable;
+import io.callswitch.feed.subscription.SubscriptionViews;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Event;
@@ -39,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** A feed replica that a test controls. Its subscriptions use the production table. */
 final class InMemoryFeed implements Feed, Subscriptions {
     private static final long DELAY_MICROS = 500;
+    private static final String NODE_ID = "gateway-1";
 
     final List<Event> events = new ArrayList<>();
     final List<LiveCall> liveCalls = new ArrayList<>();
@@ -60,8 +65,8 @@ final class InMemoryFeed implements Feed, Subscriptions {
             }
 
             @Override
-            public void onAcknowledged(SubscriptionKey key) {
-                listeners.forEach(listener -> listener.onAcknowledged(key));
+            public void onPartitionChanged(SubscriptionKey key) {
+                listeners.forEach(listener -> listener.onPartitionChanged(key));
             }
         });
     }
@@ -84,9 +89,9 @@ final class InMemoryFeed implements Feed, Subscriptions {
     }
 
     Result<Subscription> applyOperation(SubscriptionKey key, Operation.Builder operation) {
-        operation.setApplication(key.application()).setName(key.name());
+        Operations.setKey(operation, key);
         return table.applyOperation(operation.build(), floorOffset, getEndOffset())
-                .map(this::describeSubscription);
+                .map(state -> new SubscriptionViews(floorOffset, getEndOffset(), _ -> 0).describeKey(key, state));
     }
 
     @Override
@@ -177,11 +182,14 @@ final class InMemoryFeed implements Feed, Subscriptions {
     public void put(
             SubscriptionKey key,
             Filter filter,
+            Partitioning partitioning,
             boolean startEarliest,
             int quota,
             Consumer<Result<Subscription>> callback) {
         var put = Operation.Put.newBuilder()
                 .setFilter(filter)
+                .setPartitionCount(partitioning.count())
+                .setCallOrder(!partitioning.causal())
                 .setStartEarliest(startEarliest)
                 .setApplicationQuota(quota)
                 .setClusterQuota(quota);
@@ -216,19 +224,35 @@ final class InMemoryFeed implements Feed, Subscriptions {
     @Override
     public void connect(
             SubscriptionKey key,
-            String instanceId,
-            long attempt,
+            ConsumerIdentity consumer,
             BooleanSupplier isClosed,
             Consumer<Result<Subscription>> callback) {
         if (isClosed.getAsBoolean()) {
             callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "The socket has closed"));
             return;
         }
-        var connect = Operation.Connect.newBuilder()
-                .setExpectedEpoch(table.getConsumerEpoch(key))
-                .setInstanceId(instanceId)
-                .setAttempt(attempt);
+        var connect = Operations.createConnect(consumer, NODE_ID, table.getConsumerEpoch(key));
         submitOperation(key, Operation.newBuilder().setConnect(connect), callback);
+    }
+
+    @Override
+    public Map<Long, SubscriptionKey> getLocalConnections() {
+        return table.getConnections().getConnections(NODE_ID);
+    }
+
+    @Override
+    public void reportConnection(
+            SubscriptionKey key,
+            long consumerEpoch,
+            @Nullable ConnectionStatus status,
+            Consumer<Result<Subscription>> callback) {
+        submitOperation(
+                key, Operation.newBuilder().setReport(Operations.createReport(consumerEpoch, status)), callback);
+    }
+
+    @Override
+    public void claimPartition(SubscriptionKey key, String instanceId, Runnable onFinished) {
+        submitOperation(key, Operation.newBuilder().setClaimingInstanceId(instanceId), _ -> onFinished.run());
     }
 
     @Override
@@ -242,6 +266,7 @@ final class InMemoryFeed implements Feed, Subscriptions {
                 .setConsumerEpoch(consumerEpoch)
                 .setThroughOffset(throughOffset)
                 .addAllOffsets(offsets)
+                .setWallMicros(core.getWallMicros())
                 .setMaxAckedOffsets(maxAckedOffsets);
         submitOperation(key, Operation.newBuilder().setAcknowledge(acknowledge), callback);
     }
@@ -273,17 +298,5 @@ final class InMemoryFeed implements Feed, Subscriptions {
             }
             callback.accept(available ? operation.get() : Result.ofError(ErrorCode.UNAVAILABLE, "No leader"));
         });
-    }
-
-    private Subscription describeSubscription(SubscriptionState state) {
-        return new Subscription(
-                new SubscriptionKey(state.getApplication(), state.getName()),
-                state.getFilter(),
-                state.getConsumerEpoch(),
-                state.getAckedOffset(),
-                new LongArrayList(state.getAckedOffsetsAboveCursorList()),
-                getEndOffset() - state.getAckedOffset(),
-                0,
-                state.getAckedOffset() < floorOffset);
     }
 }

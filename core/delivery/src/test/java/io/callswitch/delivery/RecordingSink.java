@@ -18,6 +18,9 @@ final class RecordingSink implements StreamSink {
     final List<Long> offsets = new ArrayList<>();
     final List<List<FeedEvent>> writes = new ArrayList<>();
     final List<Heartbeat> heartbeats = new ArrayList<>();
+    final List<Long> ackRequests = new ArrayList<>();
+    int standbyCount;
+    boolean releaseRequested;
     boolean ready;
     long consumerEpoch;
     long afterOffset;
@@ -129,6 +132,25 @@ final class RecordingSink implements StreamSink {
     }
 
     @Override
+    public void sendStandby() {
+        assertThat(ready || hasEnded()).as("standby followed the start").isFalse();
+        standbyCount++;
+    }
+
+    @Override
+    public void sendAckRequest(long throughOffset) {
+        assertOpen();
+        position = Math.max(position, throughOffset);
+        ackRequests.add(throughOffset);
+    }
+
+    @Override
+    public void sendReleaseRequest() {
+        assertOpen();
+        releaseRequested = true;
+    }
+
+    @Override
     public void closeAsSuperseded(FeedListener.Cause cause) {
         assertOpen();
         supersededCause = cause;
@@ -136,7 +158,9 @@ final class RecordingSink implements StreamSink {
 
     @Override
     public void closeWithProblem(Problem problem) {
-        assertOpen();
+        assertThat((ready || standbyCount > 0) && !hasEnded())
+                .as("the connection is open")
+                .isTrue();
         closingProblem = problem;
     }
 

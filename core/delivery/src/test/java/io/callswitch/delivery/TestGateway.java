@@ -2,6 +2,8 @@ package io.callswitch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.feed.ConsumerIdentity;
+import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
@@ -111,14 +113,26 @@ final class TestGateway {
     }
 
     void createSubscription(Filter filter) {
-        runOnCore(() ->
-                feed.put(KEY, filter, true, 1, result -> assertThat(result).isInstanceOf(Result.Success.class)));
+        createSubscription(filter, Partitioning.NONE);
+    }
+
+    void createSubscription(Filter filter, Partitioning partitioning) {
+        runOnCore(() -> feed.put(
+                KEY, filter, partitioning, true, 1, result -> assertThat(result).isInstanceOf(Result.Success.class)));
+    }
+
+    RecordingSink connectPartition(int partition, ConsumerIdentity consumer) {
+        return openStream(new StreamRequest.Durable(KEY.withPartition(partition), consumer), OptionalLong.empty());
     }
 
     Result<Subscription> acknowledge(Acknowledgment acknowledgment) {
+        return acknowledge(KEY, acknowledgment);
+    }
+
+    Result<Subscription> acknowledge(SubscriptionKey key, Acknowledgment acknowledgment) {
         DeliveryLoop loop = gateway.getLoops().getLast();
         return waitForResult(
-                callback -> loop.getScheduler().execute(() -> loop.acknowledge(KEY, acknowledgment, callback)));
+                callback -> loop.getScheduler().execute(() -> loop.acknowledge(key, acknowledgment, callback)));
     }
 
     <T> Result<T> waitForResult(Consumer<Consumer<Result<T>>> operation) {

@@ -130,7 +130,7 @@ final class FeedHealth {
                 .filter(subscription -> subscription.getAckedOffset() < state.getFloorOffset()
                         || store.estimateCapacityRatio(state.getEndOffset() - subscription.getAckedOffset())
                                 >= RETENTION_WARNING_RATIO)
-                .map(state::describeSubscription);
+                .map(state.getViews()::describeSubscription);
     }
 
     private void registerPerSubscription(

@@ -15,13 +15,13 @@ public interface FeedListener {
     default void onAvailabilityChanged(boolean available) {}
 
     /**
-     * Reports that every stream of {@code key} with an epoch below {@code consumerEpoch} has lost the subscription. It
+     * Reports that every stream of the subscription or partition {@code key} with an epoch below {@code consumerEpoch} has lost the subscription. It
      * precedes the callback of the operation that caused it.
      */
     default void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {}
 
-    /** Reports an applied acknowledgment, whichever replica received it. */
-    default void onAcknowledged(SubscriptionKey key) {}
+    /** Reports an applied acknowledgment or claim, whichever replica received it. */
+    default void onPartitionChanged(SubscriptionKey key) {}
 
     /** The operation that ended a consumer epoch. */
     enum Cause {

@@ -1,5 +1,6 @@
 package io.callswitch.feed;
 
+import io.callswitch.feed.FeedListener.Cause;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,8 +23,8 @@ final class FeedListeners implements FeedListener {
     }
 
     @Override
-    public void onAcknowledged(SubscriptionKey key) {
-        listeners.forEach(listener -> listener.onAcknowledged(key));
+    public void onPartitionChanged(SubscriptionKey key) {
+        listeners.forEach(listener -> listener.onPartitionChanged(key));
     }
 
     @Override

@@ -67,8 +67,8 @@ public final class FeedReplica implements Feed {
                 environment, settings.operationTimeoutMicros(), this::getAppliedBatchCount, this::sendToLeader);
         machine = new FeedStateMachine(
                 environment, replication, settings, cluster, store, space, forwarder, availability, listeners);
-        subscriptions =
-                new ForwardedSubscriptions(settings, cluster, machine::getState, forwarder, store, availability);
+        subscriptions = new ForwardedSubscriptions(
+                environment, settings, cluster, machine::getState, forwarder, store, availability);
         health = new FeedHealth(machine, store, space, availability);
         health.registerMetrics(environment.metrics());
 
@@ -92,6 +92,9 @@ public final class FeedReplica implements Feed {
             // A new leader must compute its own size cap first.
             updateStatus();
             runIfLeader(FeedLeader::enforceRetention);
+            subscriptions.disconnectFailedGateways(nodeId -> machine.getLeader() != null
+                    && !nodeId.equals(environment.nodeId())
+                    && !replication.isReachable(nodeId));
         });
     }
 

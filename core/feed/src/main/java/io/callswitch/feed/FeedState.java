@@ -11,15 +11,14 @@ import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.sequencer.Sequencer;
 import io.callswitch.feed.subscription.SubscriptionTable;
+import io.callswitch.feed.subscription.SubscriptionViews;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
-import it.unimi.dsi.fastutil.longs.AbstractLongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.RandomAccess;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -188,45 +187,16 @@ final class FeedState {
 
     /** Copies only references. Any thread may consume the result. */
     Stream<Subscription> captureSubscriptions() {
-        var bounds = new Bounds(floorOffset, endOffset, new Timeline(timeline.getSamples()), getNowMicros());
-        return new ArrayList<>(subscriptionTable.getSubscriptions()).stream().map(bounds::describeSubscription);
+        SubscriptionViews views = createViews(new Timeline(timeline.getSamples()));
+        return new ArrayList<>(subscriptionTable.getSubscriptions()).stream().map(views::describeSubscription);
     }
 
-    Subscription describeSubscription(SubscriptionState state) {
-        return new Bounds(floorOffset, endOffset, timeline, getNowMicros()).describeSubscription(state);
+    SubscriptionViews getViews() {
+        return createViews(timeline);
     }
 
-    private record Bounds(long floorOffset, long endOffset, Timeline timeline, long nowMicros) {
-        Subscription describeSubscription(SubscriptionState state) {
-            long cursor = state.getAckedOffset();
-            return new Subscription(
-                    new SubscriptionKey(state.getApplication(), state.getName()),
-                    state.getFilter(),
-                    state.getConsumerEpoch(),
-                    cursor,
-                    new OffsetsAboveCursor(state),
-                    endOffset - cursor,
-                    cursor == endOffset ? 0 : timeline.getAgeMicros(cursor + 1, nowMicros),
-                    cursor < floorOffset);
-        }
-    }
-
-    /** A view, so that describing a subscription takes constant time. */
-    private static final class OffsetsAboveCursor extends AbstractLongList implements RandomAccess {
-        private final SubscriptionState state;
-
-        OffsetsAboveCursor(SubscriptionState state) {
-            this.state = state;
-        }
-
-        @Override
-        public long getLong(int index) {
-            return state.getAckedOffsetsAboveCursor(index);
-        }
-
-        @Override
-        public int size() {
-            return state.getAckedOffsetsAboveCursorCount();
-        }
+    private SubscriptionViews createViews(Timeline times) {
+        long nowMicros = getNowMicros();
+        return new SubscriptionViews(floorOffset, endOffset, offset -> times.getAgeMicros(offset, nowMicros));
     }
 }

@@ -1,22 +1,27 @@
 package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.segment.OffsetSearch;
 import io.callswitch.feed.store.EventStore;
+import io.callswitch.feed.subscription.ConnectionIndex;
 import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.feed.subscription.Operations;
 import io.callswitch.feed.subscription.SubscriptionTable;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Environment;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -33,20 +38,24 @@ final class ForwardedSubscriptions implements Subscriptions {
     private static final int MAX_FILTER_BYTES = 64 << 10;
     private static final int MAX_TABLE_BYTES = 256 << 20;
 
+    private final Environment environment;
     private final FeedSettings settings;
     private final ClusterView cluster;
     private final Supplier<FeedState> state;
     private final OperationForwarder forwarder;
     private final EventStore store;
     private final Availability availability;
+    private final Map<String, Long> unreachableSinceMicros = new HashMap<>();
 
     ForwardedSubscriptions(
+            Environment environment,
             FeedSettings settings,
             ClusterView cluster,
             Supplier<FeedState> state,
             OperationForwarder forwarder,
             EventStore store,
             Availability availability) {
+        this.environment = environment;
         this.settings = settings;
         this.cluster = cluster;
         this.state = state;
@@ -59,6 +68,7 @@ final class ForwardedSubscriptions implements Subscriptions {
     public void put(
             SubscriptionKey key,
             Filter filter,
+            Partitioning partitioning,
             boolean startEarliest,
             int quota,
             Consumer<Result<Subscription>> callback) {
@@ -74,6 +84,8 @@ final class ForwardedSubscriptions implements Subscriptions {
         } else {
             var put = Operation.Put.newBuilder()
                     .setFilter(filter)
+                    .setPartitionCount(partitioning.count())
+                    .setCallOrder(!partitioning.causal())
                     .setStartEarliest(startEarliest)
                     .setApplicationQuota(quota)
                     .setMaxTableBytes(MAX_TABLE_BYTES)
@@ -90,7 +102,7 @@ final class ForwardedSubscriptions implements Subscriptions {
     @Override
     public @Nullable Subscription findLocal(SubscriptionKey key) {
         SubscriptionState subscription = state.get().getSubscriptionTable().findSubscription(key);
-        return subscription == null ? null : state.get().describeSubscription(subscription);
+        return subscription == null ? null : state.get().getViews().describeKey(key, subscription);
     }
 
     @Override
@@ -101,7 +113,7 @@ final class ForwardedSubscriptions implements Subscriptions {
         long byteCount = 0;
         while (keys.hasNext() && subscriptions.size() < maxCount && byteCount < SubscriptionPage.MAX_BYTES) {
             SubscriptionState subscription = Objects.requireNonNull(table.findSubscription(keys.next()));
-            subscriptions.add(state.get().describeSubscription(subscription));
+            subscriptions.add(state.get().getViews().describeSubscription(subscription));
             byteCount += SubscriptionTable.countBytes(subscription);
         }
         return new SubscriptionPage(subscriptions, keys.hasNext(), byteCount);
@@ -125,21 +137,61 @@ final class ForwardedSubscriptions implements Subscriptions {
     @Override
     public void connect(
             SubscriptionKey key,
-            String instanceId,
-            long attempt,
+            ConsumerIdentity consumer,
             BooleanSupplier isClosed,
             Consumer<Result<Subscription>> callback) {
-        if (instanceId.length() > MAX_NAME_LENGTH) {
+        if (consumer.instanceId().length() > MAX_NAME_LENGTH) {
             callback.accept(Result.ofError(
                     ErrorCode.INVALID_REQUEST,
-                    "instance_id has " + instanceId.length() + " characters; the limit is " + MAX_NAME_LENGTH));
+                    "instance_id has " + consumer.instanceId().length() + " characters; the limit is "
+                            + MAX_NAME_LENGTH));
             return;
         }
-        var connect = Operation.Connect.newBuilder()
-                .setExpectedEpoch(state.get().getSubscriptionTable().getConsumerEpoch(key))
-                .setInstanceId(instanceId)
-                .setAttempt(attempt);
-        submitUnlessCancelled(createOperation(key).setConnect(connect), isClosed, callback);
+        var connect = Operations.createConnect(
+                consumer,
+                environment.nodeId(),
+                state.get().getSubscriptionTable().getConsumerEpoch(key));
+        submitUnlessCancelled(createOperation(key).setConnect(connect).build(), isClosed, callback);
+    }
+
+    @Override
+    public Map<Long, SubscriptionKey> getLocalConnections() {
+        return state.get().getSubscriptionTable().getConnections().getConnections(environment.nodeId());
+    }
+
+    @Override
+    public void reportConnection(
+            SubscriptionKey key,
+            long consumerEpoch,
+            @Nullable ConnectionStatus status,
+            Consumer<Result<Subscription>> callback) {
+        submit(createOperation(key).setReport(Operations.createReport(consumerEpoch, status)), callback);
+    }
+
+    @Override
+    public void claimPartition(SubscriptionKey key, String instanceId, Runnable onFinished) {
+        if (state.get().getSubscriptionTable().canClaim(key, instanceId)) {
+            submit(createOperation(key).setClaimingInstanceId(instanceId), _ -> onFinished.run());
+        } else {
+            onFinished.run();
+        }
+    }
+
+    /** Ends the connections of each gateway for which {@code hasFailed} was true at every call during the session timeout. */
+    void disconnectFailedGateways(Predicate<String> hasFailed) {
+        ConnectionIndex connections = state.get().getSubscriptionTable().getConnections();
+        List<String> failedIds =
+                connections.getGatewayIds().stream().filter(hasFailed).toList();
+        unreachableSinceMicros.keySet().retainAll(failedIds);
+        long nowMicros = environment.scheduler().getMonotonicMicros();
+        for (String gatewayId : failedIds) {
+            if (nowMicros - unreachableSinceMicros.computeIfAbsent(gatewayId, _ -> nowMicros)
+                    >= SESSION_TIMEOUT_MICROS) {
+                connections
+                        .getConnections(gatewayId)
+                        .forEach((epoch, key) -> reportConnection(key, epoch, null, _ -> {}));
+            }
+        }
     }
 
     @Override
@@ -152,6 +204,7 @@ final class ForwardedSubscriptions implements Subscriptions {
         var acknowledgment = Operation.Acknowledge.newBuilder()
                 .setConsumerEpoch(consumerEpoch)
                 .setThroughOffset(throughOffset)
+                .setWallMicros(environment.scheduler().getWallMicros())
                 .setMaxTableBytes(MAX_TABLE_BYTES)
                 .setMaxAckedOffsets(settings.maxAckedOffsets());
         long[] sortedOffsets = offsets.toLongArray();
@@ -189,20 +242,25 @@ final class ForwardedSubscriptions implements Subscriptions {
     }
 
     private void submit(Operation.Builder operation, Consumer<Result<Subscription>> callback) {
-        submitUnlessCancelled(operation, () -> false, callback);
+        submitUnlessCancelled(operation.build(), () -> false, callback);
     }
 
     private void submitUnlessCancelled(
-            Operation.Builder operation, BooleanSupplier isCancelled, Consumer<Result<Subscription>> callback) {
+            Operation operation, BooleanSupplier isCancelled, Consumer<Result<Subscription>> callback) {
         if (availability.admitRequest(callback)) {
+            SubscriptionKey key = Operations.getKey(operation);
             forwarder.submit(
-                    operation.build(),
+                    operation,
+                    operation.hasAcknowledge()
+                            ? state.get().getSubscriptionTable().hasBarriers(key)
+                            : !operation.hasReport(),
                     isCancelled,
-                    result -> callback.accept(result.map(state.get()::describeSubscription)));
+                    result -> callback.accept(
+                            result.map(applied -> state.get().getViews().describeKey(key, applied))));
         }
     }
 
     private static Operation.Builder createOperation(SubscriptionKey key) {
-        return Operation.newBuilder().setApplication(key.application()).setName(key.name());
+        return Operations.setKey(Operation.newBuilder(), key);
     }
 }

@@ -1,6 +1,7 @@
 package io.callswitch.feed;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.Result;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -17,14 +18,18 @@ import org.jspecify.annotations.Nullable;
  * {@code OUTCOME_UNKNOWN}.
  */
 public interface Subscriptions {
+    /** How long a consumer keeps its partition after its gateway has failed or, if it is balanced, after its last acknowledgment. */
+    long SESSION_TIMEOUT_MICROS = 5_000_000;
+
     /**
-     * Creates a subscription, or returns the existing one if its filter is equal. Fails with {@code
-     * SUBSCRIPTION_CONFLICT} if the filter differs, and with {@code OVERLOADED} if the application already has {@code
+     * Creates a subscription, or returns the existing one if its filter and partitioning are equal. Fails with {@code
+     * SUBSCRIPTION_CONFLICT} if they differ, and with {@code OVERLOADED} if the application already has {@code
      * quota} subscriptions, or they have reached its part of the memory budget.
      */
     void put(
             SubscriptionKey key,
             Filter filter,
+            Partitioning partitioning,
             boolean startEarliest,
             int quota,
             Consumer<Result<Subscription>> callback);
@@ -48,24 +53,35 @@ public interface Subscriptions {
     void delete(SubscriptionKey key, Consumer<Result<Subscription>> callback);
 
     /**
-     * Sets the cursor and raises the epoch. Fails with {@code CURSOR_EXPIRED} below the floor and with {@code
+     * Sets the cursor and raises the epoch of every partition. Fails with {@code CURSOR_EXPIRED} below the floor and with {@code
      * INVALID_REQUEST} above the end.
      */
     void seek(SubscriptionKey key, long offset, Consumer<Result<Subscription>> callback);
 
     /**
-     * Takes the subscription under a new epoch. Fails with {@code UNAVAILABLE}, which the client may retry, if another
+     * Takes a partition under a new epoch. Fails with {@code UNAVAILABLE}, which the client may retry, if another
      * connection took it after the epoch that this replica knows now, or the same instance made a later attempt.
      *
-     * @param instanceId the SDK's instance id, or an empty string
      * @param isClosed evaluated on the core thread just before the operation is sent; true drops it
      */
     void connect(
             SubscriptionKey key,
-            String instanceId,
-            long attempt,
+            ConsumerIdentity consumer,
             BooleanSupplier isClosed,
             Consumer<Result<Subscription>> callback);
+
+    /** Returns the partitions that the replicated state shows as connected to this node, by consumer epoch. The result is a live view. */
+    Map<Long, SubscriptionKey> getLocalConnections();
+
+    /** Records the status of the connection with {@code consumerEpoch}, or its end if {@code status} is null. Has no effect once it has ended. */
+    void reportConnection(
+            SubscriptionKey key,
+            long consumerEpoch,
+            @Nullable ConnectionStatus status,
+            Consumer<Result<Subscription>> callback);
+
+    /** Makes {@code instanceId} the successor of a partition's consumer, if that evens out the instances' partition counts. */
+    void claimPartition(SubscriptionKey key, String instanceId, Runnable onFinished);
 
     /**
      * Acknowledges every offset up to {@code throughOffset} and each of {@code offsets}. The cursor never moves back,

@@ -19,7 +19,7 @@ record SubscriptionClient(FeedCluster cluster, String nodeId, SubscriptionKey ke
     }
 
     Consumer<Consumer<Result<Subscription>>> put(Filter filter, boolean startEarliest) {
-        return callback -> getSubscriptions().put(key, filter, startEarliest, QUOTA, callback);
+        return callback -> getSubscriptions().put(key, filter, Partitioning.NONE, startEarliest, QUOTA, callback);
     }
 
     Consumer<Consumer<Result<Subscription>>> get() {
@@ -35,7 +35,8 @@ record SubscriptionClient(FeedCluster cluster, String nodeId, SubscriptionKey ke
     }
 
     Consumer<Consumer<Result<Subscription>>> connect(String instanceId, long attempt) {
-        return callback -> getSubscriptions().connect(key, instanceId, attempt, () -> false, callback);
+        return callback ->
+                getSubscriptions().connect(key, new ConsumerIdentity(instanceId, attempt), () -> false, callback);
     }
 
     Consumer<Consumer<Result<Subscription>>> acknowledge(long epoch, long throughOffset, long... offsets) {

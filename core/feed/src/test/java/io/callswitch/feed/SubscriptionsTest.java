@@ -92,7 +92,13 @@ class SubscriptionsTest {
         for (int index = 100; index < 400; index++) {
             feeds.getFeed("gateway-4")
                     .getSubscriptions()
-                    .put(new SubscriptionKey("archive", "s" + index), filter, false, 1000, results::add);
+                    .put(
+                            new SubscriptionKey("archive", "s" + index),
+                            filter,
+                            Partitioning.NONE,
+                            false,
+                            1000,
+                            results::add);
         }
         assertThat(results).isNotEmpty().extracting("problem.code").containsOnly(ErrorCode.OVERLOADED);
         results.clear();
@@ -197,8 +203,8 @@ class SubscriptionsTest {
         cluster.awaitValue(voter.put());
         long epoch = cluster.awaitValue(voter.connect("instance-1", 2)).consumerEpoch();
         assertThat(cluster.awaitError(voter.connect("instance-1", 1))).isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(cluster.<Subscription>awaitError(
-                        callback -> voter.getSubscriptions().connect(voter.key(), "", 0, () -> true, callback)))
+        assertThat(cluster.<Subscription>awaitError(callback -> voter.getSubscriptions()
+                        .connect(voter.key(), new ConsumerIdentity("", 0), () -> true, callback)))
                 .isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(cluster.awaitValue(learner.get()).consumerEpoch()).isEqualTo(epoch);
     }

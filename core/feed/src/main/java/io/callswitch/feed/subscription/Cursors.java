@@ -5,7 +5,7 @@ import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 
-/** The changes of one subscription's cursor. A refused change throws a {@link ProblemException}. */
+/** The changes of one partition's cursor. A refused change throws a {@link ProblemException}. */
 final class Cursors {
     private Cursors() {}
 
@@ -51,7 +51,16 @@ final class Cursors {
                             + " events above the cursor would be acknowledged; first acknowledge the event after offset "
                             + cursor);
         }
-        return changed.setAckedOffset(cursor);
+        return changed.setAckedOffset(cursor).setLastAckMicros(acknowledgment.getWallMicros());
+    }
+
+    static SubscriptionState.Builder move(SubscriptionState current, long distance) {
+        return current.toBuilder()
+                .setAckedOffset(current.getAckedOffset() + distance)
+                .clearAckedOffsetsAboveCursor()
+                .addAllAckedOffsetsAboveCursor(current.getAckedOffsetsAboveCursorList().stream()
+                        .map(offset -> offset + distance)
+                        .toList());
     }
 
     private static void requireEpoch(SubscriptionState current, long consumerEpoch) {

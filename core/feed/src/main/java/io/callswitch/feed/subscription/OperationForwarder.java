@@ -65,8 +65,16 @@ public final class OperationForwarder {
                         () -> timeoutCount);
     }
 
-    /** Queues an operation, which is dropped if {@code isCancelled} is true when its batch is formed. */
-    public void submit(Operation operation, BooleanSupplier isCancelled, Consumer<Result<SubscriptionState>> callback) {
+    /**
+     * Queues an operation, which is dropped if {@code isCancelled} is true when its batch is formed.
+     *
+     * @param urgent whether a client or another partition may wait for it. Otherwise it waits briefly for other operations.
+     */
+    public void submit(
+            Operation operation,
+            boolean urgent,
+            BooleanSupplier isCancelled,
+            Consumer<Result<SubscriptionState>> callback) {
         String application = operation.getApplication();
         if (queue.countElements(application) >= MAX_QUEUED_OPERATIONS
                 || !budget.hasCapacity(application, MAX_QUEUED_BYTES)) {
@@ -79,7 +87,7 @@ public final class OperationForwarder {
         queue.addLast(application, new Request(operation, isCancelled, callback));
         budget.addBytes(application, operation.getSerializedSize());
         // A subscription in consecutive batches probably waits for each acknowledgment before it continues.
-        if (!operation.hasAcknowledge() || lastBatchNames.contains(operation.getName())) {
+        if (urgent || lastBatchNames.contains(operation.getName())) {
             requestBatch();
         } else if (!batchScheduled) {
             scheduleBatch();

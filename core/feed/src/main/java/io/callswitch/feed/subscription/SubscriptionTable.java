@@ -2,6 +2,7 @@ package io.callswitch.feed.subscription;
 
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.FeedListener.Cause;
+import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Filter;
@@ -19,15 +20,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated subscriptions. */
 public final class SubscriptionTable {
-    private static final int MAX_SUPERSEDED_INSTANCE_COUNT = 4;
+    private static final int PARTITION_BYTES = 1024;
 
     /** The objects that hold one value of a filter. */
     private static final int VALUE_OVERHEAD_BYTES = 48;
@@ -36,6 +37,7 @@ public final class SubscriptionTable {
     private final Map<String, Integer> countsByApplication = new HashMap<>();
     private final NavigableMap<String, SubscriptionKey> keysByPosition = new TreeMap<>();
     private final SharedBudget budget = new SharedBudget();
+    private final ConnectionIndex connections = new ConnectionIndex();
     private final FeedListener listener;
 
     /** One counter for all subscriptions, so that a name that is deleted and created again never reuses an epoch. */
@@ -74,30 +76,52 @@ public final class SubscriptionTable {
                 + filter.getQueuesCount()
                 + filter.getCallIdsCount()
                 + filter.getInteractionIdsCount();
+        long partitionBytes = 0;
+        for (SubscriptionState partition : subscription.getPartitionsList()) {
+            partitionBytes += PARTITION_BYTES + (long) Long.BYTES * partition.getAckedOffsetsAboveCursorCount();
+        }
         return filter.getSerializedSize()
                 + valueCount * VALUE_OVERHEAD_BYTES
+                + partitionBytes
                 + (long) Long.BYTES * subscription.getAckedOffsetsAboveCursorCount();
     }
 
+    /** Returns null if the subscription, or the partition that {@code key} names, does not exist. */
     public @Nullable SubscriptionState findSubscription(SubscriptionKey key) {
-        return subscriptions.get(key);
+        SubscriptionState subscription = subscriptions.get(key.withoutPartition());
+        return subscription != null && key.partition() < Math.max(1, subscription.getPartitionsCount())
+                ? subscription
+                : null;
+    }
+
+    public ConnectionIndex getConnections() {
+        return connections;
+    }
+
+    public boolean hasBarriers(SubscriptionKey key) {
+        SubscriptionState subscription = findSubscription(key);
+        return subscription != null && Partitions.getPartitioning(subscription).hasBarriers();
+    }
+
+    /** Returns whether a claim of the partition {@code key} by {@code instanceId} would succeed. */
+    public boolean canClaim(SubscriptionKey key, String instanceId) {
+        SubscriptionState subscription = findSubscription(key);
+        return subscription != null
+                && key.partition() != SubscriptionKey.NO_PARTITION
+                && Assignments.canClaim(subscription, Partitions.getPartition(subscription, key), instanceId);
     }
 
     /** Moves every cursor by {@code distance}, and skips the consumer epochs through {@code lastSkippedEpoch}. */
     public void moveCursors(long distance, long lastSkippedEpoch) {
         lastConsumerEpoch = Math.max(lastConsumerEpoch, lastSkippedEpoch);
-        subscriptions.replaceAll((_, subscription) -> subscription.toBuilder()
-                .setAckedOffset(subscription.getAckedOffset() + distance)
-                .clearAckedOffsetsAboveCursor()
-                .addAllAckedOffsetsAboveCursor(subscription.getAckedOffsetsAboveCursorList().stream()
-                        .map(offset -> offset + distance)
-                        .toList())
-                .build());
+        subscriptions.replaceAll((key, subscription) ->
+                Partitions.changePartitions(subscription, key, partition -> Cursors.move(partition, distance)));
     }
 
     /** Applies a committed operation to a feed that retains the offsets in ({@code floorOffset}, {@code endOffset}]. */
     public Result<SubscriptionState> applyOperation(Operation operation, long floorOffset, long endOffset) {
-        var key = new SubscriptionKey(operation.getApplication(), operation.getName());
+        SubscriptionKey partitionKey = Operations.getKey(operation);
+        SubscriptionKey key = partitionKey.withoutPartition();
         SubscriptionState current = subscriptions.get(key);
         try {
             if (current == null) {
@@ -109,21 +133,35 @@ public final class SubscriptionTable {
                         : Result.ofError(
                                 ErrorCode.SUBSCRIPTION_NOT_FOUND, "Subscription '" + key.name() + "' does not exist");
             }
+            if (operation.hasPartition() || operation.hasConnect() || operation.hasAcknowledge()) {
+                Partitions.requirePartition(current, partitionKey);
+            }
             return Result.of(
                     switch (operation.getActionCase()) {
                         case ACTION_NOT_SET -> current;
-                        case PUT ->
-                            requireSameFilter(current, operation.getPut().getFilter());
+                        case PUT -> requireSameDefinition(current, operation.getPut());
                         case DELETE -> delete(key, current);
                         case SEEK_OFFSET ->
                             raiseEpoch(
                                     key,
-                                    replaceInstance(
-                                            Cursors.seek(current, operation.getSeekOffset(), floorOffset, endOffset),
-                                            ""),
-                                    Cause.SEEK);
-                        case CONNECT -> raiseEpoch(key, connect(current, operation.getConnect()), Cause.CONNECT);
-                        case ACKNOWLEDGE -> acknowledge(key, current, operation.getAcknowledge(), endOffset);
+                                    current,
+                                    Cause.SEEK,
+                                    partition -> Assignments.replaceInstance(
+                                            Cursors.seek(partition, operation.getSeekOffset(), floorOffset, endOffset),
+                                            ""));
+                        case CONNECT ->
+                            raiseEpoch(
+                                    partitionKey,
+                                    current,
+                                    Cause.CONNECT,
+                                    partition -> Assignments.connect(partition, operation.getConnect()));
+                        case ACKNOWLEDGE -> acknowledge(partitionKey, current, operation.getAcknowledge(), endOffset);
+                        case REPORT ->
+                            changeConnections(
+                                    partitionKey,
+                                    current,
+                                    partition -> Assignments.applyReport(partition, operation.getReport()));
+                        case CLAIMING_INSTANCE_ID -> claim(partitionKey, current, operation.getClaimingInstanceId());
                     });
         } catch (ProblemException exception) {
             return new Result.Failure<>(exception.getProblem());
@@ -143,11 +181,16 @@ public final class SubscriptionTable {
                     "The cluster has reached its limit of " + put.getClusterQuota() + " subscriptions");
         }
         requireCapacity(key.application(), put.getMaxTableBytes());
-        var created = SubscriptionState.newBuilder()
-                .setApplication(key.application())
+        var partition = SubscriptionState.newBuilder()
                 .setName(key.name())
-                .setFilter(put.getFilter())
                 .setAckedOffset(cursor)
+                .build();
+        var created = partition.toBuilder()
+                .setApplication(key.application())
+                .setFilter(put.getFilter())
+                .setCallOrder(put.getCallOrder())
+                .addAllPartitions(
+                        Collections.nCopies(put.getPartitionCount() > 1 ? put.getPartitionCount() : 0, partition))
                 .build();
         addSubscription(created);
         return created;
@@ -157,6 +200,7 @@ public final class SubscriptionTable {
         var key = new SubscriptionKey(subscription.getApplication(), subscription.getName());
         subscriptions.put(key, subscription);
         keysByPosition.put(key.formatPosition(), key);
+        connections.addSubscription(key, subscription);
         budget.addBytes(key.application(), countBytes(subscription));
         countsByApplication.merge(subscription.getApplication(), 1, Integer::sum);
     }
@@ -164,15 +208,41 @@ public final class SubscriptionTable {
     private SubscriptionState delete(SubscriptionKey key, SubscriptionState current) {
         subscriptions.remove(key);
         keysByPosition.remove(key.formatPosition());
+        connections.removeSubscription(current);
         budget.addBytes(key.application(), -countBytes(current));
         countsByApplication.computeIfPresent(key.application(), (_, count) -> count == 1 ? null : count - 1);
         listener.onSuperseded(key, ++lastConsumerEpoch, Cause.DELETE);
         return current;
     }
 
-    private SubscriptionState raiseEpoch(SubscriptionKey key, SubscriptionState.Builder changed, Cause cause) {
-        SubscriptionState subscription = replace(key, changed.setConsumerEpoch(++lastConsumerEpoch));
-        listener.onSuperseded(key, lastConsumerEpoch, cause);
+    private SubscriptionState raiseEpoch(
+            SubscriptionKey key,
+            SubscriptionState current,
+            Cause cause,
+            Function<SubscriptionState, SubscriptionState.Builder> change) {
+        SubscriptionState subscription = changeConnections(
+                key, current, change.andThen(changed -> changed.setConsumerEpoch(lastConsumerEpoch + 1)));
+        listener.onSuperseded(key, ++lastConsumerEpoch, cause);
+        return subscription;
+    }
+
+    private SubscriptionState changeConnections(
+            SubscriptionKey key,
+            SubscriptionState current,
+            Function<SubscriptionState, SubscriptionState.Builder> change) {
+        SubscriptionState subscription = replace(key, current, change);
+        connections.removeSubscription(current);
+        connections.addSubscription(key, subscription);
+        return subscription;
+    }
+
+    private SubscriptionState claim(SubscriptionKey key, SubscriptionState current, String instanceId) {
+        if (!canClaim(key, instanceId)) {
+            return current;
+        }
+        SubscriptionState subscription =
+                replace(key, current, partition -> partition.toBuilder().setSuccessorId(instanceId));
+        listener.onPartitionChanged(key);
         return subscription;
     }
 
@@ -188,62 +258,39 @@ public final class SubscriptionTable {
 
     private SubscriptionState acknowledge(
             SubscriptionKey key, SubscriptionState current, Operation.Acknowledge acknowledgment, long endOffset) {
-        SubscriptionState.Builder changed = Cursors.acknowledge(current, acknowledgment, endOffset);
-        if (changed.getAckedOffsetsAboveCursorCount() > current.getAckedOffsetsAboveCursorCount()) {
+        SubscriptionState partition = Partitions.getPartition(current, key);
+        SubscriptionState.Builder changed = Cursors.acknowledge(partition, acknowledgment, endOffset);
+        if (changed.getAckedOffsetsAboveCursorCount() > partition.getAckedOffsetsAboveCursorCount()) {
             requireCapacity(key.application(), acknowledgment.getMaxTableBytes());
         }
-        SubscriptionState subscription = replace(key, changed);
-        listener.onAcknowledged(key);
+        SubscriptionState subscription = replace(key, current, _ -> changed);
+        listener.onPartitionChanged(key);
         return subscription;
     }
 
-    private SubscriptionState replace(SubscriptionKey key, SubscriptionState.Builder changed) {
-        SubscriptionState subscription = changed.build();
-        SubscriptionState previous = Objects.requireNonNull(subscriptions.put(key, subscription));
-        budget.addBytes(key.application(), countBytes(subscription) - countBytes(previous));
+    private SubscriptionState replace(
+            SubscriptionKey key,
+            SubscriptionState current,
+            Function<SubscriptionState, SubscriptionState.Builder> change) {
+        SubscriptionState subscription = Partitions.changePartitions(current, key, change);
+        subscriptions.put(key.withoutPartition(), subscription);
+        budget.addBytes(key.application(), countBytes(subscription) - countBytes(current));
         return subscription;
     }
 
-    /** Attempt numbers order the connections of one instance exactly. Otherwise the gateway's epoch must be current. */
-    private static SubscriptionState.Builder connect(SubscriptionState current, Operation.Connect connect) {
-        if (current.getSupersededInstanceIdsList().contains(connect.getInstanceId())) {
-            throw new ProblemException(
-                    ErrorCode.CONSUMER_SUPERSEDED,
-                    "Another consumer or a seek took subscription '" + current.getName() + "' from instance_id '"
-                            + connect.getInstanceId() + "'");
-        }
-        boolean sameInstance =
-                !connect.getInstanceId().isEmpty() && connect.getInstanceId().equals(current.getInstanceId());
-        boolean stale = (sameInstance && connect.getAttempt() != current.getAttempt())
-                ? connect.getAttempt() < current.getAttempt()
-                : connect.getExpectedEpoch() < current.getConsumerEpoch();
-        if (stale) {
-            throw new ProblemException(
-                    ErrorCode.UNAVAILABLE,
-                    "Subscription '" + current.getName() + "' moved to consumer_epoch " + current.getConsumerEpoch()
-                            + " while this connection was opening");
-        }
-        return replaceInstance(current.toBuilder(), connect.getInstanceId()).setAttempt(connect.getAttempt());
-    }
-
-    /** Remembers the previous instance: if it is disconnected now, it gets no {@code superseded} message. */
-    private static SubscriptionState.Builder replaceInstance(SubscriptionState.Builder state, String instanceId) {
-        String previousId = state.getInstanceId();
-        if (!previousId.isEmpty() && !previousId.equals(instanceId)) {
-            List<String> supersededIds = Stream.concat(
-                            Stream.of(previousId), state.getSupersededInstanceIdsList().stream())
-                    .limit(MAX_SUPERSEDED_INSTANCE_COUNT)
-                    .toList();
-            state.clearSupersededInstanceIds().addAllSupersededInstanceIds(supersededIds);
-        }
-        return state.setInstanceId(instanceId);
-    }
-
-    private static SubscriptionState requireSameFilter(SubscriptionState current, Filter filter) {
-        if (!toValueSets(current.getFilter()).equals(toValueSets(filter))) {
+    private static SubscriptionState requireSameDefinition(SubscriptionState current, Operation.Put put) {
+        if (!toValueSets(current.getFilter()).equals(toValueSets(put.getFilter()))) {
             throw new ProblemException(
                     ErrorCode.SUBSCRIPTION_CONFLICT,
                     "Subscription '" + current.getName() + "' exists with another filter");
+        }
+        Partitioning partitioning = Partitions.getPartitioning(current);
+        if (partitioning.count() != Math.max(1, put.getPartitionCount())
+                || current.getCallOrder() != put.getCallOrder()) {
+            throw new ProblemException(
+                    ErrorCode.SUBSCRIPTION_CONFLICT,
+                    "Subscription '%s' exists with \"partitions\": %d and \"order\": \"%s\""
+                            .formatted(current.getName(), partitioning.count(), partitioning.formatOrder()));
         }
         return current;
     }
@@ -259,10 +306,13 @@ public final class SubscriptionTable {
                 .toList();
     }
 
-    /** Returns the epoch of a subscription, or 0 if it does not exist. */
+    /** Returns the epoch of a subscription or partition, or 0 if it does not exist. */
     public long getConsumerEpoch(SubscriptionKey key) {
-        return subscriptions
-                .getOrDefault(key, SubscriptionState.getDefaultInstance())
-                .getConsumerEpoch();
+        SubscriptionState subscription = findSubscription(key);
+        return subscription == null
+                ? 0
+                : Partitions.listPartitions(subscription)
+                        .get(Math.max(0, key.partition()))
+                        .getConsumerEpoch();
     }
 }

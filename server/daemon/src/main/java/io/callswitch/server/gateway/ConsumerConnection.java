@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 
 /** Connects one {@link EventStream} to its socket. */
 final class ConsumerConnection implements StreamSink, StreamListener {
@@ -95,17 +96,40 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     }
 
     @Override
+    public void sendStandby() {
+        acceptConnection();
+        sendControl("standby", "", _ -> {});
+    }
+
+    @Override
     public void sendReady(long consumerEpoch, long afterOffset) {
-        connection = format.webSocket()
-                ? exchange.acceptWebSocket(this)
-                : exchange.startEventStream(format.compressed() ? HttpHeaderValues.ZSTD : null, this);
-        connection.deferReads(
-                handler -> loop.getReadThrottle().submitRead(request.source().application(), handler));
+        acceptConnection();
         // The id lets an EventSource that disconnects before its first event resume with no gap.
         sendControl("ready", formatRetryField(createRetryMillis()) + formatIdField(afterOffset), generator -> {
             generator.writeNumberProperty("consumer_epoch", consumerEpoch);
             generator.writeNumberProperty("after_offset", afterOffset);
         });
+    }
+
+    @Override
+    public void sendAckRequest(long throughOffset) {
+        sendControl("ack_request", "", generator -> generator.writeNumberProperty("through_offset", throughOffset));
+    }
+
+    @Override
+    public void sendReleaseRequest() {
+        sendControl("release_request", "", _ -> {});
+    }
+
+    private void acceptConnection() {
+        if (connection != null) {
+            return;
+        }
+        connection = format.webSocket()
+                ? exchange.acceptWebSocket(this)
+                : exchange.startEventStream(format.compressed() ? HttpHeaderValues.ZSTD : null, this);
+        connection.deferReads(
+                handler -> loop.getReadThrottle().submitRead(request.source().application(), handler));
         Duration lifetime = exchange.getPrincipal().ticketLifetime();
         if (lifetime != null) {
             long elapsedMicros = loop.getScheduler().getMonotonicMicros() - openedAtMicros;
@@ -172,9 +196,10 @@ final class ConsumerConnection implements StreamSink, StreamListener {
             if (!(request.source() instanceof StreamRequest.Durable durable)) {
                 throw Inputs.createInvalidRequest("/v1/events has no cursor to acknowledge. Use a subscription.");
             }
+            JsonNode body = RequestJson.parseObject(message);
             loop.acknowledge(
-                    durable.key(),
-                    SubscriptionJson.parseAcknowledgment(RequestJson.parseObject(message)),
+                    SubscriptionJson.parsePartitionKey(durable.key(), body),
+                    SubscriptionJson.parseAcknowledgment(body),
                     acknowledgmentCallback);
             updateReading();
         } catch (ProblemException exception) {

@@ -3,6 +3,9 @@ package io.callswitch.server.gateway;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.delivery.StreamRequest;
 import io.callswitch.delivery.filter.Filters;
+import io.callswitch.feed.ConsumerIdentity;
+import io.callswitch.feed.Partitioning;
+import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.http.Exchange;
@@ -22,6 +25,9 @@ public final class GatewayRoutes {
             List.of("after_offset", "heartbeat_ms", "format", "compression", "instance_id", "attempt", "application");
     private static final List<String> EPHEMERAL_PARAMETERS =
             Stream.concat(STREAM_PARAMETERS.stream(), Stream.of("start")).toList();
+    private static final List<String> SUBSCRIPTION_PARAMETERS = Stream.concat(
+                    STREAM_PARAMETERS.stream(), Stream.of("partition", "standby", "balance"))
+            .toList();
     private static final long MIN_HEARTBEAT_MILLIS = 100;
     private static final long MAX_HEARTBEAT_MILLIS = 60_000;
     private static final int MAX_INSTANCE_ID_LENGTH = 128;
@@ -55,7 +61,7 @@ public final class GatewayRoutes {
     }
 
     private void streamSubscription(Exchange exchange) {
-        if (!Filters.isEmpty(FilterJson.parseQuery(exchange.getQueryParameters(), STREAM_PARAMETERS))) {
+        if (!Filters.isEmpty(FilterJson.parseQuery(exchange.getQueryParameters(), SUBSCRIPTION_PARAMETERS))) {
             throw Inputs.createInvalidRequest(
                     "A subscription has the filter that it was created with. Remove the filter parameters, or use /v1/events.");
         }
@@ -66,7 +72,21 @@ public final class GatewayRoutes {
         }
         long attempt =
                 Inputs.parseQueryInteger(exchange, "attempt", 0, Long.MAX_VALUE).orElse(0);
-        openStream(exchange, new StreamRequest.Durable(SubscriptionRoutes.parseKey(exchange), instanceId, attempt));
+        boolean balanced = parseChoice(exchange, "balance", "false", "true");
+        if (balanced && instanceId.isEmpty()) {
+            throw Inputs.createInvalidRequest("\"balance\" requires an \"instance_id\".");
+        }
+        int partition = (int) Inputs.parseQueryInteger(exchange, "partition", 0, Partitioning.MAX_COUNT - 1)
+                .orElse(SubscriptionKey.NO_PARTITION);
+        var consumer = new ConsumerIdentity(
+                instanceId,
+                attempt,
+                exchange.getClientAddress(),
+                parseChoice(exchange, "standby", "false", "true"),
+                balanced);
+        openStream(
+                exchange,
+                new StreamRequest.Durable(SubscriptionRoutes.parseKey(exchange).withPartition(partition), consumer));
     }
 
     private void openStream(Exchange exchange, StreamRequest.Source source) {

@@ -1,9 +1,14 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.delivery.Acknowledgment;
+import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.SubscriptionPage;
+import io.callswitch.feed.proto.ConnectionState;
 import io.callswitch.server.http.Json;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +19,33 @@ import tools.jackson.databind.JsonNode;
 
 /** The JSON of subscriptions and acknowledgments. */
 final class SubscriptionJson {
-    private static final List<String> ACKNOWLEDGMENT_FIELDS = List.of("type", "consumer_epoch", "offset", "calls");
+    private static final List<String> ACKNOWLEDGMENT_FIELDS =
+            List.of("type", "partition", "consumer_epoch", "offset", "calls");
 
     private SubscriptionJson() {}
+
+    static Partitioning parsePartitioning(JsonNode body) {
+        JsonNode count = body.path("partitions");
+        if (body.hasNonNull("partitions")
+                && !(count.isInt() && count.intValue() >= 1 && count.intValue() <= Partitioning.MAX_COUNT)) {
+            throw Inputs.createInvalidRequest(
+                    "\"partitions\" must be an integer from 1 to " + Partitioning.MAX_COUNT + ".");
+        }
+        String order = body.hasNonNull("order") ? body.path("order").asString("") : "causal";
+        if (!order.equals("causal") && !order.equals("call")) {
+            throw Inputs.createInvalidRequest("\"order\" must be \"causal\" or \"call\".");
+        }
+        return new Partitioning(count.isInt() ? count.intValue() : 1, order.equals("causal"));
+    }
+
+    /** Returns the key of the partition that an acknowledgment names, or {@code defaultKey} if it names none. */
+    static SubscriptionKey parsePartitionKey(SubscriptionKey defaultKey, JsonNode body) {
+        if (!body.hasNonNull("partition")) {
+            return defaultKey;
+        }
+        long partition = Inputs.readNonNegativeInteger("partition", body.path("partition"));
+        return defaultKey.withPartition((int) Math.min(partition, Partitioning.MAX_COUNT));
+    }
 
     static Acknowledgment parseAcknowledgment(JsonNode body) {
         Inputs.requireObject("An acknowledgment", body, ACKNOWLEDGMENT_FIELDS);
@@ -62,13 +91,69 @@ final class SubscriptionJson {
         generator.writeStringProperty("name", subscription.key().name());
         generator.writeStringProperty("application", subscription.key().application());
         FilterJson.writeFilter(generator, subscription.filter());
+        generator.writeNumberProperty("partitions", subscription.partitioning().count());
+        generator.writeStringProperty("order", subscription.partitioning().formatOrder());
+        generator.writeBooleanProperty("expired", subscription.expired());
+        writeProgress(generator, subscription);
+        if (!subscription.partitions().isEmpty()) {
+            generator.writeArrayPropertyStart("partition_states");
+            for (Subscription partition : subscription.partitions()) {
+                generator.writeStartObject();
+                writeProgress(generator, partition);
+                generator.writeEndObject();
+            }
+            generator.writeEndArray();
+        }
+        generator.writeEndObject();
+    }
+
+    /** Writes the state of one partition, or the summary of several. */
+    private static void writeProgress(JsonGenerator generator, Subscription subscription) {
+        int ackedAboveCursor = 0;
+        long lastAckMicros = 0;
+        boolean connected = true;
+        boolean blocked = false;
+        for (Subscription partition : subscription.listPartitions()) {
+            ConnectionState connection = partition.holder().connection();
+            ackedAboveCursor += partition.ackedOffsetsAboveCursor().size();
+            lastAckMicros = Math.max(lastAckMicros, partition.holder().lastAckMicros());
+            connected &= connection != null;
+            blocked |= connection != null && connection.getStatus().getSocketBlocked();
+        }
+        if (subscription.key().partition() != SubscriptionKey.NO_PARTITION) {
+            generator.writeNumberProperty("partition", subscription.key().partition());
+        }
         generator.writeNumberProperty("consumer_epoch", subscription.consumerEpoch());
         generator.writeNumberProperty("acked_offset", subscription.ackedOffset());
-        generator.writeNumberProperty(
-                "acked_above_cursor", subscription.ackedOffsetsAboveCursor().size());
+        generator.writeNumberProperty("acked_above_cursor", ackedAboveCursor);
         generator.writeNumberProperty("lag_events", subscription.lagEvents());
         generator.writeNumberProperty("lag_seconds", TimeUnit.MICROSECONDS.toMillis(subscription.lagMicros()) / 1000.0);
-        generator.writeBooleanProperty("expired", subscription.expired());
-        generator.writeEndObject();
+        generator.writeBooleanProperty("connected", connected);
+        generator.writeBooleanProperty("blocked", blocked);
+        if (lastAckMicros != 0) {
+            generator.writeStringProperty(
+                    "last_ack_time",
+                    Instant.EPOCH.plus(lastAckMicros, ChronoUnit.MICROS).toString());
+        }
+        writeHolder(generator, subscription.holder());
+    }
+
+    private static void writeHolder(JsonGenerator generator, Subscription.Holder holder) {
+        ConnectionState connection = holder.connection();
+        if (connection == null) {
+            return;
+        }
+        generator.writeStringProperty("gateway", connection.getGatewayId());
+        generator.writeStringProperty("client_address", connection.getClientAddress());
+        if (!holder.instanceId().isEmpty()) {
+            generator.writeStringProperty("instance_id", holder.instanceId());
+        }
+        if (!holder.successorId().isEmpty()) {
+            generator.writeBooleanProperty("release_requested", true);
+        }
+        if (connection.getStatus().hasAwaitedPartition()) {
+            generator.writeNumberProperty(
+                    "awaited_partition", connection.getStatus().getAwaitedPartition());
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.callswitch.server.gateway;
 
 import io.callswitch.delivery.Acknowledgment;
 import io.callswitch.delivery.Gateway;
+import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
@@ -76,7 +77,8 @@ record SubscriptionRoutes(Gateway gateway, JsonArrayResponse.Factory responses) 
     private void putSubscription(Exchange exchange) {
         SubscriptionKey key = parseKey(exchange);
         JsonNode body = exchange.readJsonObject();
-        Inputs.requireObject("A subscription", body, List.of("filter", "start"));
+        Inputs.requireObject("A subscription", body, List.of("filter", "start", "partitions", "order"));
+        Partitioning partitioning = SubscriptionJson.parsePartitioning(body);
         Filter filter =
                 body.hasNonNull("filter") ? FilterJson.parseObject(body.path("filter")) : Filter.getDefaultInstance();
         boolean earliest = body.hasNonNull("start") && isEarliest(body);
@@ -84,6 +86,7 @@ record SubscriptionRoutes(Gateway gateway, JsonArrayResponse.Factory responses) 
         gateway.callSubscriptions(subscriptions -> subscriptions.put(
                 key,
                 filter,
+                partitioning,
                 earliest,
                 hasQuota ? subscriptions.getApplicationQuota() : Integer.MAX_VALUE,
                 createResponder(exchange)));
@@ -96,11 +99,13 @@ record SubscriptionRoutes(Gateway gateway, JsonArrayResponse.Factory responses) 
 
     private void deleteSubscription(Exchange exchange) {
         SubscriptionKey key = parseManagedKey(exchange);
+        exchange.startAudit();
         gateway.callSubscriptions(subscriptions -> subscriptions.delete(key, createResponder(exchange)));
     }
 
     private void seekSubscription(Exchange exchange) {
         SubscriptionKey key = parseManagedKey(exchange);
+        exchange.startAudit();
         JsonNode body = exchange.readJsonObject();
         Inputs.requireObject("A seek", body, List.of("offset", "start"));
         if (body.hasNonNull("offset") == body.hasNonNull("start")) {
@@ -115,9 +120,13 @@ record SubscriptionRoutes(Gateway gateway, JsonArrayResponse.Factory responses) 
     }
 
     private void acknowledgeEvents(Exchange exchange) {
-        Acknowledgment acknowledgment = SubscriptionJson.parseAcknowledgment(exchange.readJsonObject());
+        JsonNode body = exchange.readJsonObject();
+        Acknowledgment acknowledgment = SubscriptionJson.parseAcknowledgment(body);
         gateway.getLoop(exchange.getScheduler())
-                .acknowledge(parseKey(exchange), acknowledgment, createResponder(exchange));
+                .acknowledge(
+                        SubscriptionJson.parsePartitionKey(parseKey(exchange), body),
+                        acknowledgment,
+                        createResponder(exchange));
     }
 
     private static boolean isEarliest(JsonNode body) {

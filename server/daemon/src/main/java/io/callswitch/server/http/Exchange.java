@@ -69,6 +69,10 @@ public final class Exchange {
         return request.body().length == 0 ? new byte[] {'{', '}'} : request.body();
     }
 
+    public String getClientAddress() {
+        return connection.getClientAddress();
+    }
+
     /** Returns whether the client is still connected. */
     public boolean isOpen() {
         return connection.isOpen();

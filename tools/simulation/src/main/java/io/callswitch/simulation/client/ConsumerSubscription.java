@@ -4,6 +4,7 @@ import io.callswitch.checker.ConsumerRecorder;
 import io.callswitch.delivery.Acknowledgment;
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.Gateway;
+import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
@@ -40,7 +41,8 @@ final class ConsumerSubscription {
 
     void createAtEarliest(Filter filter, Consumer<Subscription> callback) {
         callSubscriptions(
-                (subscriptions, onResult) -> subscriptions.put(key, filter, true, Integer.MAX_VALUE, onResult),
+                (subscriptions, onResult) ->
+                        subscriptions.put(key, filter, Partitioning.NONE, true, Integer.MAX_VALUE, onResult),
                 callback);
     }
 

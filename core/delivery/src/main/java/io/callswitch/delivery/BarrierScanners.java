@@ -1,0 +1,32 @@
+package io.callswitch.delivery;
+
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One loop's {@link BarrierScanner}s. A seek closes all streams of its subscription, so no scanner sees a cursor move back. */
+final class BarrierScanners {
+    private final Map<SubscriptionKey, BarrierScanner> scanners = new LinkedHashMap<>();
+
+    /** Passes the current cursors of {@code subscription} to the scanner of {@code gate}, which the first call creates. */
+    void updateCursors(DeliveryLoop loop, PartitionGate gate, Subscription subscription) {
+        BarrierScanner scanner =
+                scanners.computeIfAbsent(gate.getSubscriptionKey(), _ -> new BarrierScanner(loop, subscription));
+        scanner.addGate(gate);
+        scanner.updateCursors(subscription);
+    }
+
+    void removeGate(PartitionGate gate) {
+        scanners.computeIfPresent(gate.getSubscriptionKey(), (_, scanner) -> scanner.removeGate(gate) ? null : scanner);
+    }
+
+    void scanLivePages(List<RenderedPage> pages) {
+        scanners.values().forEach(scanner -> scanner.scanLivePages(pages));
+    }
+
+    void resumeReading() {
+        scanners.values().forEach(BarrierScanner::resumeReading);
+    }
+}

@@ -1,0 +1,125 @@
+package io.callswitch.delivery;
+
+import io.callswitch.feed.ConsumerIdentity;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.Subscriptions;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import io.callswitch.runtime.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one gateway that wait for a partition, on the core thread. They are not replicated: each one polls the local replica,
+ * and the feed's log decides between those that find a partition free.
+ */
+final class Standbys {
+    private static final long POLL_INTERVAL_MICROS = 100_000;
+
+    /** How long a released partition is reserved for its successor. */
+    private static final long RESERVATION_MICROS = 400_000;
+
+    private final Scheduler core;
+    private final Subscriptions subscriptions;
+    private final Map<EventStream, Standby> standbys = new LinkedHashMap<>();
+    private boolean pollScheduled;
+
+    Standbys(Scheduler core, Subscriptions subscriptions) {
+        this.core = core;
+        this.subscriptions = subscriptions;
+    }
+
+    /** Passes the partition to {@code callback} once {@code request} may take it. Returns false if that has already happened. */
+    boolean waitForPartition(
+            EventStream stream, StreamRequest.Durable request, Consumer<Result<Subscription>> callback) {
+        var standby = new Standby(request.key(), request.consumer(), callback);
+        if (standby.tryFinish()) {
+            return false;
+        }
+        standbys.put(stream, standby);
+        schedulePoll();
+        return true;
+    }
+
+    void removeStream(EventStream stream) {
+        standbys.remove(stream);
+    }
+
+    private void schedulePoll() {
+        if (!pollScheduled && !standbys.isEmpty()) {
+            pollScheduled = true;
+            core.schedule(POLL_INTERVAL_MICROS, () -> {
+                pollScheduled = false;
+                standbys.values().removeIf(Standby::tryFinish);
+                schedulePoll();
+            });
+        }
+    }
+
+    /** The values of a partition that change while its consumer is alive, and when it disconnects. */
+    private record Activity(long consumerEpoch, boolean connected, long lastAckMicros) {}
+
+    private final class Standby {
+        private final SubscriptionKey key;
+        private final ConsumerIdentity consumer;
+        private final Consumer<Result<Subscription>> callback;
+        private @Nullable Activity activity;
+        private long activityMicros;
+        private boolean claiming;
+
+        Standby(SubscriptionKey key, ConsumerIdentity consumer, Consumer<Result<Subscription>> callback) {
+            this.key = key;
+            this.consumer = consumer;
+            this.callback = callback;
+        }
+
+        boolean tryFinish() {
+            Subscription partition = subscriptions.findLocal(key);
+            if (partition == null) {
+                callback.accept(Result.ofError(
+                        ErrorCode.SUBSCRIPTION_NOT_FOUND, "Subscription '" + key.name() + "' was deleted."));
+                return true;
+            }
+            if (isFree(partition)) {
+                callback.accept(Result.of(partition));
+                return true;
+            }
+            if (consumer.balanced() && !claiming) {
+                claiming = true;
+                subscriptions.claimPartition(key, consumer.instanceId(), () -> claiming = false);
+            }
+            return false;
+        }
+
+        private boolean isFree(Subscription partition) {
+            Subscription.Holder holder = partition.holder();
+            long idleMicros = measureIdleMicros(partition);
+            if (holder.connection() == null) {
+                return holder.successorId().isEmpty()
+                        || holder.successorId().equals(consumer.instanceId())
+                        || idleMicros >= RESERVATION_MICROS;
+            }
+            boolean reconnects = !consumer.instanceId().isEmpty()
+                    && consumer.instanceId().equals(holder.instanceId())
+                    && consumer.attempt() >= holder.attempt();
+            return (reconnects && holder.successorId().isEmpty())
+                    || (holder.connection().getBalanced() && idleMicros >= Subscriptions.SESSION_TIMEOUT_MICROS);
+        }
+
+        /** Uses only the local monotonic clock, so that wrong wall clocks take no partition from its consumer. */
+        private long measureIdleMicros(Subscription partition) {
+            var current = new Activity(
+                    partition.consumerEpoch(),
+                    partition.holder().connection() != null,
+                    partition.holder().lastAckMicros());
+            if (!current.equals(activity)) {
+                activity = current;
+                activityMicros = core.getMonotonicMicros();
+            }
+            return core.getMonotonicMicros() - activityMicros;
+        }
+    }
+}

@@ -1,0 +1,177 @@
+package io.callswitch.delivery;
+
+import static io.callswitch.delivery.TestGateway.ALL;
+import static io.callswitch.delivery.TestGateway.KEY;
+import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.ConsumerIdentity;
+import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.Partitioning;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.RelatedCall;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The call {@code cK-N} is in partition K. */
+class PartitionedStreamTest {
+    private static final Partitioning CAUSAL = new Partitioning(3, /* causal= */ true);
+    private static final Partitioning CALL_ORDER = new Partitioning(3, /* causal= */ false);
+    private static final Filter HOLDS = Filter.newBuilder().addTypes("leg.held").build();
+
+    private final TestGateway node = new TestGateway();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void holdsAJoinUntilOnlyItsSourceIsAcknowledged(boolean live) {
+        node.createSubscription(ALL, CAUSAL);
+        List<RecordingSink> streams = live ? connectAll() : List.of();
+        node.publishEvents("c0-1", 2);
+        node.publishEvents("c1-1", 1);
+        node.publishEvents("c0-2", 1);
+        publishJoin("c1-1", "c0-1", "c1-2");
+        node.publishEvents("c1-2", 1);
+        streams = live ? streams : connectAll();
+
+        acknowledge(streams, 0, 1);
+        node.simulation.runFor(2 * SECOND_MICROS);
+        assertThat(streams.get(0).offsets).containsExactly(1L, 2L, 4L);
+        assertThat(streams.get(0).ackRequests).endsWith(2L);
+        assertThat(streams.get(1).offsets).containsExactly(3L);
+        assertThat(streams.get(1).position).as("the offset of its heartbeats").isEqualTo(4);
+        assertThat(node.feed
+                        .findLocal(KEY.withPartition(1))
+                        .holder()
+                        .connection()
+                        .getStatus()
+                        .hasAwaitedPartition())
+                .isTrue();
+
+        acknowledge(streams, 0, 2);
+        assertThat(streams.get(1).offsets).containsExactly(3L, 5L, 6L);
+        assertThat(streams.get(2).offsets).isEmpty();
+    }
+
+    @Test
+    void keepsOrderThroughOmittedJoinsAndSplitsOfAPartitionWithNoConsumer() {
+        node.createSubscription(HOLDS, CAUSAL);
+        List<RecordingSink> streams = connectAll();
+        streams.get(1).disconnect();
+        node.publishEvents("c0-1", 1);
+        publishJoin("c1-1", "c0-1", "c1-2");
+        publishEvent(TestEvents.createSplit(createCall("c1-2"), 2, createCall("c1-3"), createCall("c1-4")));
+        publishJoin("c2-1", "c1-4", "c2-2");
+        node.publishEvents("c2-9", 1);
+        node.publishEvents("c2-2", 1);
+        assertThat(streams.get(2).offsets).containsExactly(5L);
+
+        acknowledge(streams, 2, 5);
+        RecordingSink reconnected = connect(2);
+        assertThat(reconnected.offsets).isEmpty();
+        acknowledge(streams, 0, 1);
+        assertThat(reconnected.offsets).containsExactly(6L);
+    }
+
+    @Test
+    void releasesAJoinWhenItsSourceIsAcknowledgedByCall() {
+        node.createSubscription(ALL, CAUSAL);
+        List<RecordingSink> streams = connectAll();
+        node.publishEvents("c0-2", 1);
+        node.publishEvents("c0-1", 1);
+        publishJoin("c1-1", "c0-1", "c1-2");
+        long epoch = streams.getFirst().consumerEpoch;
+
+        assertThat(node.acknowledge(KEY.withPartition(0), new Acknowledgment.OfCalls(epoch, Map.of("c1-2", 1L))))
+                .extracting("problem.code")
+                .isEqualTo(ErrorCode.INVALID_REQUEST);
+        node.acknowledge(KEY.withPartition(0), new Acknowledgment.OfCalls(epoch, Map.of("c0-1", 1L)));
+        assertThat(streams.get(1).offsets).containsExactly(3L);
+    }
+
+    @Test
+    void neverWaitsInCallOrder() {
+        node.createSubscription(ALL, CALL_ORDER);
+        node.publishEvents("c0-1", 1);
+        publishJoin("c1-1", "c0-1", "c1-2");
+
+        assertThat(connect(1).offsets).containsExactly(2L);
+    }
+
+    @Test
+    void pausesAtTheLimitOfUnacknowledgedCallsAndRequestsAcknowledgments() {
+        node.createSubscription(ALL, CAUSAL);
+        List<RecordingSink> streams = connectAll();
+        IntStream.rangeClosed(1, 300).forEach(number -> node.publishEvents("c0-" + number, 1));
+        RecordingSink stream = streams.getFirst();
+        assertThat(stream.offsets).hasSizeLessThan(300).endsWith(stream.ackRequests.getLast());
+
+        acknowledge(streams, 0, stream.ackRequests.getLast());
+        assertThat(stream.offsets).isEqualTo(TestGateway.listOffsets(1, 300));
+    }
+
+    @Test
+    void endsEveryPartitionOnASeekAndOnTheExpiryOfOne() {
+        node.createSubscription(ALL, CALL_ORDER);
+        node.publishEvents("c0-1", 4);
+        List<RecordingSink> beforeSeek = connectAll();
+        node.runOnCore(() -> node.feed.seek(KEY, 1, _ -> {}));
+        assertThat(beforeSeek).extracting("supersededCause").containsOnly(FeedListener.Cause.SEEK);
+
+        List<RecordingSink> streams = connectAll();
+        assertThat(streams).extracting("afterOffset").containsOnly(1L);
+        acknowledge(streams, 0, 4);
+        node.feed.floorOffset = 2;
+        node.simulation.runFor(SECOND_MICROS);
+        assertThat(streams).extracting("closingProblem.code").containsOnly(ErrorCode.CURSOR_EXPIRED);
+        assertThat(connect(0).refusal.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {SubscriptionKey.NO_PARTITION, 3})
+    void refusesAMissingOrUnknownPartition(int partition) {
+        node.createSubscription(ALL, CAUSAL);
+        RecordingSink running = connect(0);
+
+        assertThat(connect(partition).refusal.code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(node.acknowledge(
+                        KEY.withPartition(partition), new Acknowledgment.ThroughOffset(running.consumerEpoch, 0)))
+                .extracting("problem.code")
+                .isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(running.hasEnded()).isFalse();
+    }
+
+    private RecordingSink connect(int partition) {
+        return node.connectPartition(partition, new ConsumerIdentity("", 0));
+    }
+
+    private List<RecordingSink> connectAll() {
+        return List.of(connect(0), connect(1), connect(2));
+    }
+
+    private void acknowledge(List<RecordingSink> streams, int partition, long offset) {
+        assertThat(node.acknowledge(
+                        KEY.withPartition(partition),
+                        new Acknowledgment.ThroughOffset(streams.get(partition).consumerEpoch, offset)))
+                .isInstanceOf(Result.Success.class);
+    }
+
+    private void publishJoin(String addressedId, String otherId, String targetId) {
+        publishEvent(TestEvents.createJoin(createCall(addressedId), createCall(otherId), createCall(targetId)));
+    }
+
+    private void publishEvent(Event event) {
+        node.runOnCore(() -> node.feed.appendEvents(List.of(event)));
+    }
+
+    private static RelatedCall createCall(String callId) {
+        return TestEvents.createCall(callId, "sales");
+    }
+}

@@ -1,0 +1,109 @@
+package io.callswitch.delivery;
+
+import static io.callswitch.delivery.TestGateway.ALL;
+import static io.callswitch.delivery.TestGateway.KEY;
+import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.ConsumerIdentity;
+import io.callswitch.feed.Partitioning;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.Subscriptions;
+import io.callswitch.protocol.ErrorCode;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StandbyTest {
+    private final TestGateway node = new TestGateway();
+    private long attemptCount;
+
+    @Test
+    void waitsForTheConsumerToDisconnectAndThenStartsOneStandbyAtTheCursor() {
+        node.createSubscription(ALL);
+        RecordingSink active = node.connectConsumer();
+        var standby = new ConsumerIdentity("", 0, "", /* standby= */ true, /* balanced= */ false);
+        List<RecordingSink> standbys = List.of(
+                node.connectPartition(0, standby), node.connectPartition(SubscriptionKey.NO_PARTITION, standby));
+        node.publishEvents("sales", 3);
+        node.acknowledge(new Acknowledgment.ThroughOffset(active.consumerEpoch, 2));
+        node.simulation.runFor(20 * SECOND_MICROS);
+        assertThat(standbys).allMatch(sink -> !sink.ready && sink.standbyCount > 10);
+
+        active.disconnect();
+        node.simulation.runFor(SECOND_MICROS / 2);
+        assertThat(standbys).extracting("offsets").containsExactlyInAnyOrder(List.of(3L), List.of());
+        assertThat(standbys).noneMatch(RecordingSink::hasEnded);
+
+        node.runOnCore(() -> node.feed.delete(KEY, _ -> {}));
+        assertThat(standbys).allMatch(RecordingSink::hasEnded);
+    }
+
+    @Test
+    void movesOnlyThePartitionsThatEvenOutTheInstances() {
+        node.createSubscription(ALL, new Partitioning(7, /* causal= */ false));
+        List<RecordingSink> first = startInstance("first", 7);
+        List<RecordingSink> second = startInstance("second", 7);
+        assertThat(first).filteredOn("releaseRequested", true).hasSize(3);
+        assertThat(second).noneMatch(sink -> sink.ready);
+
+        for (int partition = 0; partition < 7; partition++) {
+            if (first.get(partition).releaseRequested) {
+                first.get(partition).disconnect();
+                assertThat(connectBalanced("first", partition, /* standby= */ true).ready)
+                        .isFalse();
+            }
+        }
+        node.simulation.runFor(SECOND_MICROS);
+        assertThat(second).filteredOn("ready", true).hasSize(3).noneMatch(sink -> sink.releaseRequested);
+    }
+
+    @Test
+    void takesThePartitionOfABalancedConsumerOnlyOnceItStopsAcknowledging() {
+        node.createSubscription(ALL);
+        RecordingSink frozen = connectBalanced("frozen", 0, /* standby= */ true);
+        RecordingSink standby = connectBalanced("standby", 0, /* standby= */ true);
+        for (int count = 0; count < 10; count++) {
+            node.acknowledge(new Acknowledgment.ThroughOffset(frozen.consumerEpoch, 0));
+            node.simulation.runFor(SECOND_MICROS);
+        }
+        assertThat(standby.ready).isFalse();
+
+        node.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS);
+        assertThat(standby.ready).isTrue();
+        assertThat(connectBalanced("frozen", 0, /* standby= */ false).refusal.code())
+                .isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
+    }
+
+    @Test
+    void reportsABlockedSocketAndTheEndOfAStreamThatTheGatewayClosed() {
+        node.createSubscription(ALL);
+        RecordingSink slow =
+                node.startStream(new StreamRequest(new StreamRequest.Durable(KEY, "", 0), OptionalLong.empty()), 1);
+        node.publishEvents("sales", 1);
+        node.publishEvents("sales", 1);
+        node.runUntil(
+                () -> node.feed.findLocal(KEY).holder().connection().getStatus().getSocketBlocked());
+        slow.drainBuffer(Long.MAX_VALUE);
+        node.runUntil(() ->
+                !node.feed.findLocal(KEY).holder().connection().getStatus().getSocketBlocked());
+
+        node.runOnCore(() -> node.gateway.setDraining(true));
+        node.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS - SECOND_MICROS);
+        assertThat(node.feed.findLocal(KEY).holder().connection()).isNotNull();
+        node.simulation.runFor(3 * SECOND_MICROS);
+        assertThat(node.feed.findLocal(KEY).holder().connection()).isNull();
+    }
+
+    private List<RecordingSink> startInstance(String instanceId, int partitionCount) {
+        return IntStream.range(0, partitionCount)
+                .mapToObj(partition -> connectBalanced(instanceId, partition, /* standby= */ true))
+                .toList();
+    }
+
+    private RecordingSink connectBalanced(String instanceId, int partition, boolean standby) {
+        return node.connectPartition(
+                partition, new ConsumerIdentity(instanceId, ++attemptCount, "", standby, /* balanced= */ true));
+    }
+}
