@@ -2,3 +2,6 @@
 extends: shift-change
 faults:
   - {type: kill, target: all_nodes, after_seconds: 10, seconds: 1}
+limits:
+  - {figure: command_recovery_ms, max: 10000}
+  - {figure: consumer_recovery_ms, max: 20000}

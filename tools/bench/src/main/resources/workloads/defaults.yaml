@@ -8,7 +8,9 @@ command_transport: websocket
 owner_routing: true
 distributions: {queue_exponent: 1.0, entry_node_exponent: 1.0, duration_sigma: 0.8, activity_sigma: 1.0}
 payload: {mean_bytes: 150, sigma: 1.0, max_bytes: 8192, content: text}
-retries: {timeout_ms: 120000, failover_timeout_ms: 400, duplicate_fraction: 0.01}
+retries: {timeout_ms: 120000, failover_timeout_ms: 400, duplicate_fraction: 0.01, call_attempts: 0}
 activities: {}
 faults: []
 repeat_faults: false
+server_cores: 0
+limits: []

@@ -17,3 +17,4 @@ consumers:
 faults:
   - {type: drain, target: switch-1, after_seconds: 3}
   - {type: kill, target: switch-2, after_seconds: 4, seconds: 2}
+limits: []

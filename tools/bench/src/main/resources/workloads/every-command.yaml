@@ -114,3 +114,4 @@ faults:
   - {type: terminate, target: switch-3, after_seconds: 3, seconds: 1}
   - {type: wipe, target: feed_leader, after_seconds: 3, seconds: 1}
   - {type: kill, target: all_nodes, after_seconds: 3, seconds: 1}
+limits: []

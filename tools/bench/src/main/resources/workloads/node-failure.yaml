@@ -7,3 +7,6 @@ faults:
   - {type: kill, target: feed_leader, after_seconds: 10, seconds: 4}
   - {type: pause, target: feed_leader, after_seconds: 10, seconds: 4}
   - {type: isolate, target: feed_leader, after_seconds: 10, seconds: 4}
+limits:
+  - {figure: stall_ms, max: 1500}
+  - {figure: offline_ms, max: 2000}

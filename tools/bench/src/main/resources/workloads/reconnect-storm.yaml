@@ -7,3 +7,7 @@ consumers:
   by_type: {gateway: gateway-1}
 faults:
   - {type: kill, target: gateway-1, after_seconds: 10, seconds: 10}
+limits:
+  - {figure: reconnect_ms, max: 5000}
+  - {figure: stall_ms, max: 5000}
+  - {figure: command_p99_ms, max: 200}

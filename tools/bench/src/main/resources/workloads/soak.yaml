@@ -22,3 +22,4 @@ faults:
   - {type: terminate, target: gateway-3, after_seconds: 20, seconds: 1}
   - {type: wipe, target: gateway-3, after_seconds: 20, seconds: 1}
   - {type: pause_consumers, target: slow, after_seconds: 20, seconds: 20}
+limits: []

@@ -109,3 +109,9 @@ activities:
     steps:
       - {command: play, with: {leg_id: $customer, media: "prompts/notice.wav"}, save: {playback: playback_id}}
       - {signal: playback_finished, with: {leg_id: $customer, playback_id: $playback}, delay_ms: 1000}
+
+limits:
+  - {figure: p99_ms, max: 200}
+  - {figure: transfer_p99_ms, max: 200}
+  - {figure: election_count, max: 0}
+  - {figure: handoff_count, max: 0}

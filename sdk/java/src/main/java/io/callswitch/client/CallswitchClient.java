@@ -52,6 +52,7 @@ public final class CallswitchClient implements AutoCloseable {
             EndpointGroup nodes,
             EndpointGroup gateways,
             RetryPolicy policy,
+            RetryPolicy newCallPolicy,
             CommandTransport commandTransport,
             boolean ownerRouting) {}
 
@@ -173,15 +174,15 @@ public final class CallswitchClient implements AutoCloseable {
 
     private CompletableFuture<JsonNode> sendAction(@Nullable String callId, String kind, Map<String, Object> body) {
         EndpointGroup nodes = callId == null ? settings.nodes() : owners.routeRequest(callId);
+        RetryPolicy policy = callId == null ? settings.newCallPolicy() : settings.policy();
         if (settings.commandTransport() == CommandTransport.WEBSOCKET) {
             byte[] envelope = Json.MAPPER.writeValueAsBytes(
                     callId == null ? Map.of(kind, body) : Map.of("call_id", callId, kind, body));
             if (envelope.length <= MAX_PIPELINED_BYTES) {
-                return requests.sendPipelined(
-                        nodes, settings.policy(), envelope, () -> formatActionPath(callId, kind), kind);
+                return requests.sendPipelined(nodes, policy, envelope, () -> formatActionPath(callId, kind), kind);
             }
         }
-        return requests.sendHttp(nodes, settings.policy(), HttpMethod.POST, formatActionPath(callId, kind), body);
+        return requests.sendHttp(nodes, policy, HttpMethod.POST, formatActionPath(callId, kind), body);
     }
 
     private static String formatActionPath(@Nullable String callId, String kind) {

@@ -36,6 +36,7 @@ public final class ClientBuilder {
     private CommandTransport commandTransport = CommandTransport.HTTP;
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration failoverTimeout = Duration.ofMillis(400);
+    private boolean retryRefusedCalls = true;
     private int ioThreadCount = 2;
     private @Nullable EventLoopGroup eventLoops;
     private Class<? extends Channel> channelClass = NioSocketChannel.class;
@@ -86,6 +87,12 @@ public final class ClientBuilder {
     /** Sets how long a node may stay unresponsive before the client tries another. The default is 400 ms. */
     public ClientBuilder failoverTimeout(Duration timeout) {
         failoverTimeout = requirePositive("failoverTimeout", timeout);
+        return this;
+    }
+
+    /** Sets whether a new call that an overloaded cluster refuses is retried, or fails at once. The default is true. */
+    public ClientBuilder retryRefusedCalls(boolean enabled) {
+        retryRefusedCalls = enabled;
         return this;
     }
 
@@ -156,6 +163,7 @@ public final class ClientBuilder {
                 nodeSelector == null ? EndpointGroup.createUniform(nodes) : new EndpointGroup(nodes, nodeSelector),
                 EndpointGroup.createUniform(gateways),
                 new RetryPolicy(requestTimeout, failoverTimeout, true),
+                new RetryPolicy(requestTimeout, failoverTimeout, true, retryRefusedCalls),
                 commandTransport,
                 Objects.requireNonNullElse(ownerRouting, nodeSelector == null));
         var connector = new Connector(channelClass, context, token);

@@ -8,20 +8,16 @@ import io.callswitch.bench.workload.Workloads;
 import io.callswitch.checker.Checker;
 import io.callswitch.checker.CheckerSettings;
 import io.callswitch.launcher.ClusterFile;
-import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.launcher.LocalCluster;
 import io.callswitch.launcher.NodePlan;
-import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of the checked load generator. */
@@ -56,19 +52,25 @@ public final class Bench {
     }
 
     private BenchResult runOnRunningCluster(ClusterFile clusterFile) {
+        if (workload.serverCores() > 0) {
+            throw new LaunchException(
+                    "The key server_cores needs a cluster that bench starts. Extend the workload with server_cores: 0.");
+        }
         for (Fault fault : faults) {
             if (fault.type().needsLocalCluster()) {
                 throw new LaunchException("The fault " + fault.type().getName()
                         + " needs a cluster that bench starts. Pass --no-faults, and inject it yourself.");
             }
         }
-        checkFaultTargets(clusterFile.nodes().stream().map(ClusterFile.Node::id).toList());
+        NodeSelectors.fromNodes(clusterFile.nodes(), ClusterFile.Node::id, ClusterFile.Node::roles)
+                .checkFaults(options.workload(), faults);
         return runOnCluster(clusterFile, null);
     }
 
     private BenchResult runOnNewCluster(BenchOptions.NewCluster target) {
-        checkFaultTargets(target.plan().nodes().stream().map(NodePlan::id).toList());
-        try (var run = new LocalRun(target, findIsolatableNodeIds(target.plan()), listener)) {
+        var selectors = NodeSelectors.fromNodes(target.plan().nodes(), NodePlan::id, NodePlan::roles);
+        selectors.checkFaults(options.workload(), faults);
+        try (var run = new LocalRun(target, selectors.findTargets(faults), listener)) {
             BenchResult result = runOnCluster(run.getCluster().getClusterFile(), run.getCluster());
             run.setPassed(result.passed());
             return result;
@@ -98,30 +100,5 @@ public final class Bench {
         } catch (IOException exception) {
             throw new LaunchException("Cannot write " + historyFile + ": " + exception.getMessage(), exception);
         }
-    }
-
-    private void checkFaultTargets(List<String> nodeIds) {
-        List<String> selectors = List.of(Fault.FEED_LEADER, Fault.EACH_NODE, Fault.ALL_NODES);
-        for (Fault fault : faults) {
-            if (fault.type() != Fault.Type.PAUSE_CONSUMERS
-                    && !selectors.contains(fault.target())
-                    && !nodeIds.contains(fault.target())) {
-                throw new LaunchException(options.workload() + ": faults.target: " + fault.target() + " is not one of "
-                        + nodeIds + " or " + selectors + ".");
-            }
-        }
-    }
-
-    private Set<String> findIsolatableNodeIds(ClusterPlan plan) {
-        List<String> targets = faults.stream()
-                .filter(fault -> fault.type() == Fault.Type.ISOLATE)
-                .map(Fault::target)
-                .toList();
-        return plan.nodes().stream()
-                .filter(node -> targets.contains(node.id())
-                        || targets.contains(Fault.EACH_NODE)
-                        || (targets.contains(Fault.FEED_LEADER) && node.roles().contains(NodeRole.SEQUENCER)))
-                .map(NodePlan::id)
-                .collect(Collectors.toSet());
     }
 }

@@ -3,16 +3,20 @@ package io.callswitch.bench;
 import io.callswitch.bench.cluster.ServerMetrics;
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.consumers.ConsumerFleet;
+import io.callswitch.bench.consumers.DeliveryStatistics;
 import io.callswitch.bench.consumers.FeedCounts;
+import io.callswitch.bench.measurement.LatencyTimeline;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.report.BenchResult;
 import io.callswitch.bench.report.Measurements;
+import io.callswitch.bench.traffic.ActionStatistics;
 import io.callswitch.bench.traffic.Traffic;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.Fault;
 import io.callswitch.bench.workload.Workload;
 import io.callswitch.checker.Checker;
 import io.callswitch.checker.Verdict;
+import io.callswitch.launcher.CoreReservation;
 import io.callswitch.launcher.LaunchException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -23,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The stages of one run: fill, warm-up, measurement with faults, and the final check. */
 final class BenchRun implements AutoCloseable {
@@ -36,6 +41,7 @@ final class BenchRun implements AutoCloseable {
     private static final int COLD_START_SECONDS = 60;
 
     private final BenchOptions options;
+    private final TargetCluster cluster;
     private final Checker checker;
     private final BenchListener listener;
     private final RunClock clock;
@@ -50,6 +56,7 @@ final class BenchRun implements AutoCloseable {
 
     BenchRun(BenchOptions options, Workload workload, TargetCluster cluster, Checker checker, BenchListener listener) {
         this.options = options;
+        this.cluster = cluster;
         this.checker = checker;
         this.listener = listener;
         clock = new RunClock(Objects.requireNonNullElseGet(options.startTime(), Instant::now));
@@ -62,7 +69,7 @@ final class BenchRun implements AutoCloseable {
         consumers = new ConsumerFleet(cluster, plan, clock, checker, options.threadCount());
         traffic = new Traffic(cluster, plan, clock, checker, options.threadCount(), options.seed());
         metrics = new ServerMetrics(cluster);
-        injector = new FaultInjector(cluster, consumers, checker, metrics, clock, listener);
+        injector = new FaultInjector(cluster, plan.scale(), traffic, consumers, checker, metrics, clock, listener);
         timeline = new Timeline(clock, consumers, listener);
     }
 
@@ -72,18 +79,24 @@ final class BenchRun implements AutoCloseable {
         clock.sleepUntil(0);
         int firstSecond = RunClock.toSecondIndex(clock.getMicros());
         warmUp();
-        Measurements.Interval interval = measureInterval(faults);
+        Measurements.Interval interval;
+        try (CoreReservation _ = reserveCores()) {
+            interval = measureInterval(faults);
+        }
         long endMicros = clock.getMicros();
         Verdict verdict = finishHistory();
         errors.addAll(consumers.listFailures());
+        ActionStatistics actions = traffic.collectStatistics();
+        DeliveryStatistics deliveries = consumers.collectStatistics();
+        LatencyTimeline latencies = deliveries.getLiveTimeline();
         var measurements = new Measurements(
                 interval,
-                traffic.collectStatistics(),
-                consumers.collectStatistics(),
+                actions,
+                deliveries,
                 consumers.getFeedCounts(),
-                consumers.collectLatencies(firstSecond, firstSecond + COLD_START_SECONDS - 1),
-                injector.collectResults(endMicros),
-                timeline.collectSeconds());
+                latencies.collectLatencies(firstSecond, firstSecond + COLD_START_SECONDS - 1),
+                injector.collectResults(endMicros, latencies, actions.getCommandTimeline()),
+                timeline.collectSeconds(latencies));
         return measurements.createResult(options.workload(), plan, options.seed(), verdict, errors);
     }
 
@@ -105,6 +118,11 @@ final class BenchRun implements AutoCloseable {
         long startMicros = clock.getMicros();
         traffic.startArrivals(startMicros);
         clock.sleepUntil(startMicros + RunClock.toMicros(plan.workload().warmUpSeconds()));
+    }
+
+    private @Nullable CoreReservation reserveCores() {
+        int coreCount = plan.workload().serverCores();
+        return coreCount == 0 ? null : cluster.getLocalCluster().reserveCores(coreCount);
     }
 
     private Measurements.Interval measureInterval(List<Fault> faults) {

@@ -1,15 +1,23 @@
 package io.callswitch.bench;
 
+import io.callswitch.bench.Injection.Outcome;
+import io.callswitch.bench.cluster.NodeUsage;
 import io.callswitch.bench.cluster.ServerMetrics;
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.consumers.ConsumerFleet;
+import io.callswitch.bench.measurement.LatencyTimeline;
 import io.callswitch.bench.measurement.RunClock;
-import io.callswitch.bench.report.BenchResult;
+import io.callswitch.bench.report.FaultResult;
+import io.callswitch.bench.traffic.Traffic;
 import io.callswitch.bench.workload.Fault;
 import io.callswitch.checker.Checker;
 import io.callswitch.client.Administration;
 import io.callswitch.client.consumer.EventConsumer;
+import io.callswitch.launcher.ClusterFile;
+import io.callswitch.launcher.CpuLimit;
+import io.callswitch.launcher.LaunchException;
 import io.callswitch.launcher.LocalCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +36,9 @@ final class FaultInjector {
     private static final double CATCH_UP_TIMEOUT_SECONDS = 300;
 
     private final TargetCluster cluster;
+    private final NodeSelectors selectors;
+    private final double scale;
+    private final Traffic traffic;
     private final ConsumerFleet consumers;
     private final Checker checker;
     private final ServerMetrics metrics;
@@ -35,29 +47,25 @@ final class FaultInjector {
     private final Administration administration;
     private final List<Injection> injections = new ArrayList<>();
 
-    private record Injection(
-            Fault.Type type,
-            String target,
-            long callCount,
-            long startMicros,
-            Timing timing,
-            LongSummaryStatistics reconnects) {}
-
-    private record Timing(long durationMicros, long recoveryMicros) {}
-
     FaultInjector(
             TargetCluster cluster,
+            double scale,
+            Traffic traffic,
             ConsumerFleet consumers,
             Checker checker,
             ServerMetrics metrics,
             RunClock clock,
             BenchListener listener) {
         this.cluster = cluster;
+        this.scale = scale;
+        this.traffic = traffic;
         this.consumers = consumers;
         this.checker = checker;
         this.metrics = metrics;
         this.clock = clock;
         this.listener = listener;
+        selectors = NodeSelectors.fromNodes(
+                cluster.getClusterFile().nodes(), ClusterFile.Node::id, ClusterFile.Node::roles);
         administration = cluster.getClient().getAdministration();
     }
 
@@ -82,44 +90,30 @@ final class FaultInjector {
         }
     }
 
-    /** A fault's stall is the longest latency of the actions from just before it until the next fault. */
-    List<BenchResult.FaultResult> collectResults(long endMicros) {
-        List<BenchResult.FaultResult> results = new ArrayList<>();
-        for (int index = 0; index < injections.size(); index++) {
-            Injection injection = injections.get(index);
-            int firstSecond = getFirstAffectedSecond(injection);
-            int lastSecond = Math.max(
-                    firstSecond + 1,
-                    index + 1 < injections.size()
-                            ? getFirstAffectedSecond(injections.get(index + 1)) - 1
-                            : RunClock.toSecondIndex(endMicros));
-            LongSummaryStatistics reconnects = injection.reconnects();
-            results.add(new BenchResult.FaultResult(
-                    injection.type().getName(),
-                    injection.target(),
-                    injection.callCount(),
-                    injection.startMicros() / 1e6,
-                    injection.timing().durationMicros() / 1e3,
-                    injection.timing().recoveryMicros() / 1e3,
-                    consumers.getLatency(firstSecond, lastSecond).max(),
-                    consumers.getOtherCallsStalls(firstSecond, lastSecond).get(injection.target()),
-                    reconnects.getCount(),
-                    reconnects.getCount() == 0 ? 0 : (reconnects.getMax() - injection.startMicros()) / 1e3));
-        }
-        return results;
-    }
-
-    private static int getFirstAffectedSecond(Injection injection) {
-        return Math.max(0, RunClock.toSecondIndex(injection.startMicros() - RunClock.MICROS_PER_SECOND / 2));
+    List<FaultResult> collectResults(long endMicros, LatencyTimeline deliveries, LatencyTimeline commands) {
+        return IntStream.range(0, injections.size())
+                .mapToObj(index -> injections
+                        .get(index)
+                        .createResult(
+                                index + 1 < injections.size() ? injections.get(index + 1) : null,
+                                endMicros,
+                                consumers,
+                                deliveries,
+                                commands))
+                .toList();
     }
 
     private void injectFault(Fault fault, String selector) {
         // A killed process loses the counts since its last scrape.
         metrics.scrapeNodes();
+        Map<String, NodeUsage> earlierUsage = metrics.getTotalsByNodeId();
         JsonNode status = administration.getCluster().join();
-        String target =
-                selector.equals(Fault.FEED_LEADER) ? status.path("feed_leader").asString() : selector;
-        List<String> nodeIds = target.equals(Fault.ALL_NODES) ? cluster.getNodeIds() : List.of(target);
+        List<List<String>> sides = (fault.sides().isEmpty() ? List.of(List.of(selector)) : fault.sides())
+                .stream().map(side -> resolveSelectors(side, status)).toList();
+        List<String> nodeIds = sides.getFirst();
+        String target = selector.equals(Fault.ALL_NODES)
+                ? selector
+                : sides.stream().map(side -> String.join(",", side)).collect(Collectors.joining(" | "));
         long callCount = status.path("nodes")
                 .valueStream()
                 .filter(node -> nodeIds.contains(node.path("id").asString()))
@@ -127,8 +121,42 @@ final class FaultInjector {
                 .sum();
         listener.onStatus("Fault: " + fault.type().getName() + " " + target
                 + (callCount == 0 ? "" : ", with " + callCount + " live calls"));
+        if (fault.type().isSustained()) {
+            // Latencies are kept by the second, and a limit applies from a whole number of seconds into the fault.
+            clock.sleepUntil(RunClock.toMicros(RunClock.toSecondIndex(clock.getMicros()) + 1));
+        }
         long startMicros = clock.getMicros();
-        Timing timing = switch (fault.type()) {
+        Outcome outcome = applyFault(fault, sides, status);
+        listener.onStatus("Recovered: " + target + ", in " + outcome.recoveryMicros() / 1_000 + " ms");
+        LongSummaryStatistics reconnects = consumers.summarizeReconnects(startMicros);
+        metrics.scrapeNodes();
+        injections.add(new Injection(
+                fault.type(),
+                target,
+                callCount,
+                startMicros,
+                outcome,
+                reconnects,
+                metrics.sumChangesSince(earlierUsage),
+                metrics.getGatewayGrowthMib(earlierUsage)));
+    }
+
+    private List<String> resolveSelectors(List<String> names, JsonNode status) {
+        String feedLeaderId = status.path("feed_leader").asString();
+        List<String> nodeIds = names.stream()
+                .flatMap(name -> selectors.resolveSelector(name, feedLeaderId).stream())
+                .toList();
+        if (nodeIds.isEmpty()) {
+            throw new LaunchException("No node matches " + names + ".");
+        }
+        return nodeIds;
+    }
+
+    /** A fault other than a cut has its targets as the only one of {@code sides}. */
+    private Outcome applyFault(Fault fault, List<List<String>> sides, JsonNode status) {
+        List<String> nodeIds = sides.getFirst();
+        String target = nodeIds.getFirst();
+        return switch (fault.type()) {
             case DRAIN -> drainNode(fault, target);
             case TERMINATE -> disruptNodes(fault, nodeIds, LocalCluster::terminateNode, LocalCluster::restartNode);
             case KILL -> disruptNodes(fault, nodeIds, LocalCluster::killNode, LocalCluster::restartNode);
@@ -137,19 +165,69 @@ final class FaultInjector {
             case FAIL_WRITES -> disruptNodes(fault, nodeIds, LocalCluster::failWrites, LocalCluster::restartNode);
             case REMOVE -> removeNode(fault, target, status);
             case PAUSE -> disruptNodes(fault, nodeIds, LocalCluster::pauseNode, LocalCluster::resumeNode);
-            case ISOLATE -> disruptNodes(fault, nodeIds, LocalCluster::isolateNode, LocalCluster::healNode);
+            case ISOLATE -> isolateNode(fault, target);
+            case CUT ->
+                disruptNodes(
+                        fault,
+                        List.of(target),
+                        (local, _) -> local.cutLinks(sides),
+                        (local, _) -> local.cutLinks(List.of()));
+            case SLOW_LINK -> slowLinks(fault, nodeIds);
+            case SLOW_DISK ->
+                disruptNodes(
+                        fault,
+                        nodeIds,
+                        (local, nodeId) -> local.setSyncDelay(nodeId, fault.toDelay()),
+                        (local, nodeId) -> local.setSyncDelay(nodeId, Duration.ZERO));
+            case LIMIT_CPU -> limitCpu(fault, nodeIds);
+            case SURGE ->
+                new Outcome(
+                        RunClock.toMicros(Math.ceil(fault.seconds())),
+                        0,
+                        null,
+                        new Surge(traffic, consumers, clock).runSurge(fault));
             case PAUSE_CONSUMERS -> pauseConsumers(fault, consumers.listGroup(target));
         };
-        listener.onStatus("Recovered: " + target + ", in " + timing.recoveryMicros() / 1_000 + " ms");
-        injections.add(new Injection(
-                fault.type(), target, callCount, startMicros, timing, consumers.summarizeReconnects(startMicros)));
     }
 
-    private Timing drainNode(Fault fault, String nodeId) {
+    private Outcome isolateNode(Fault fault, String nodeId) {
+        LocalCluster local = cluster.getLocalCluster();
+        try (var probe = new OfflineProbe(cluster.getClusterFile(), nodeId, traffic, clock)) {
+            local.isolateNode(nodeId);
+            Double offlineMs = probe.measureOfflineMillis(fault.seconds());
+            local.healNode(nodeId);
+            return new Outcome(
+                    RunClock.toMicros(fault.seconds()),
+                    measureMicros(() -> local.waitUntilReady(nodeId)),
+                    offlineMs,
+                    null);
+        }
+    }
+
+    private Outcome slowLinks(Fault fault, List<String> nodeIds) {
+        double mbitPerSecond = fault.mbitPerSecond() == 0 ? Double.POSITIVE_INFINITY : fault.mbitPerSecond() * scale;
+        return disruptNodes(
+                fault,
+                nodeIds,
+                (local, nodeId) -> local.setLinkSpeed(nodeId, mbitPerSecond, fault.toDelay()),
+                (local, nodeId) -> local.setLinkSpeed(nodeId, Double.POSITIVE_INFINITY, Duration.ZERO));
+    }
+
+    private Outcome limitCpu(Fault fault, List<String> nodeIds) {
+        LocalCluster local = cluster.getLocalCluster();
+        long durationMicros = measureMicros(() -> {
+            try (CpuLimit _ = local.limitCpu(nodeIds, fault.cpuFraction())) {
+                clock.sleepFor(fault.seconds());
+            }
+        });
+        return new Outcome(durationMicros, measureMicros(() -> nodeIds.forEach(local::waitUntilReady)));
+    }
+
+    private Outcome drainNode(Fault fault, String nodeId) {
         long drainMicros = measureMicros(() -> administration.drainNode(nodeId).join());
         listener.onStatus("Drained " + nodeId + " in " + drainMicros / 1_000 + " ms");
         clock.sleepFor(fault.seconds());
-        return new Timing(drainMicros, measureMicros(() -> {
+        return new Outcome(drainMicros, measureMicros(() -> {
             if (cluster.isLocal()) {
                 cluster.getLocalCluster().restartNode(nodeId);
                 cluster.getLocalCluster().waitUntilReady(nodeId);
@@ -158,7 +236,7 @@ final class FaultInjector {
         }));
     }
 
-    private Timing removeNode(Fault fault, String nodeId, JsonNode status) {
+    private Outcome removeNode(Fault fault, String nodeId, JsonNode status) {
         JsonNode member = status.path("nodes")
                 .valueStream()
                 .filter(node -> node.path("id").asString().equals(nodeId))
@@ -179,7 +257,7 @@ final class FaultInjector {
                 });
     }
 
-    private Timing disruptNodes(
+    private Outcome disruptNodes(
             Fault fault,
             List<String> nodeIds,
             BiConsumer<LocalCluster, String> inject,
@@ -189,17 +267,17 @@ final class FaultInjector {
             nodeIds.parallelStream().forEach(nodeId -> inject.accept(local, nodeId));
             clock.sleepFor(fault.seconds());
         });
-        return new Timing(durationMicros, measureMicros(() -> {
+        return new Outcome(durationMicros, measureMicros(() -> {
             nodeIds.forEach(nodeId -> repair.accept(local, nodeId));
             nodeIds.forEach(local::waitUntilReady);
         }));
     }
 
-    private Timing pauseConsumers(Fault fault, List<EventConsumer> group) {
+    private Outcome pauseConsumers(Fault fault, List<EventConsumer> group) {
         group.forEach(EventConsumer::pause);
         long durationMicros = measureMicros(() -> clock.sleepFor(fault.seconds()));
         group.forEach(EventConsumer::resume);
-        return new Timing(durationMicros, measureMicros(() -> waitUntilCaughtUp(group)));
+        return new Outcome(durationMicros, measureMicros(() -> waitUntilCaughtUp(group)));
     }
 
     private void waitUntilCaughtUp(List<EventConsumer> group) {

@@ -1,11 +1,11 @@
 package io.callswitch.bench;
 
+import io.callswitch.launcher.FaultTargets;
 import io.callswitch.launcher.LocalCluster;
 import io.callswitch.transport.disk.FileOperations;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.Set;
 
 /** The new local cluster of one benchmark run. Its temporary directory is deleted only if the run has passed. */
 public final class LocalRun implements AutoCloseable {
@@ -15,8 +15,8 @@ public final class LocalRun implements AutoCloseable {
     private final LocalCluster cluster;
     private boolean passed;
 
-    /** Starts the cluster. {@link LocalCluster.Options} describes {@code isolatableNodeIds}. */
-    public LocalRun(BenchOptions.NewCluster target, Set<String> isolatableNodeIds, BenchListener listener) {
+    /** Starts the cluster. */
+    public LocalRun(BenchOptions.NewCluster target, FaultTargets faultTargets, BenchListener listener) {
         this.listener = listener;
         temporary = target.directory() == null;
         directory = Objects.requireNonNullElseGet(target.directory(), LocalRun::createTemporaryDirectory);
@@ -24,7 +24,7 @@ public final class LocalRun implements AutoCloseable {
         cluster = LocalCluster.start(
                 target.plan(),
                 directory,
-                new LocalCluster.Options(/* runPhones= */ false, isolatableNodeIds, target.jvmOptions()));
+                new LocalCluster.Options(/* runPhones= */ false, faultTargets, target.jvmOptions()));
     }
 
     public static Path createTemporaryDirectory() {

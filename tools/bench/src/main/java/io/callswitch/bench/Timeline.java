@@ -2,6 +2,7 @@ package io.callswitch.bench;
 
 import io.callswitch.bench.consumers.ConsumerFleet;
 import io.callswitch.bench.consumers.FeedCounts;
+import io.callswitch.bench.measurement.LatencyTimeline;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.report.BenchResult.Second;
 import java.util.List;
@@ -39,14 +40,14 @@ final class Timeline {
     }
 
     /** Returns the samples, each with the latency of the actions that were scheduled, not delivered, in its second. */
-    List<Second> collectSeconds() {
+    List<Second> collectSeconds(LatencyTimeline latencies) {
         return samples.stream()
                 .map(sample -> new Second(
                         sample.second(),
                         sample.measured(),
                         sample.liveCalls(),
                         sample.events(),
-                        consumers.getLatency(sample.second(), sample.second()),
+                        latencies.getLatency(sample.second(), sample.second()),
                         consumers.getOtherCallsStalls(sample.second(), sample.second())))
                 .toList();
     }

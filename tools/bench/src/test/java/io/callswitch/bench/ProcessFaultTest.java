@@ -3,6 +3,7 @@ package io.callswitch.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.bench.report.BenchResult;
+import io.callswitch.bench.report.FaultResult;
 import io.callswitch.bench.report.TextReport;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.testkit.PortRange;
@@ -29,7 +30,7 @@ class ProcessFaultTest {
 
     @Test
     void keepsPromisesThroughCrashesPausesAndPartitions() throws IOException {
-        runFaults(3, 2, 3, """
+        List<FaultResult> faults = runFaults(3, 2, 3, """
                 - {type: kill, target: switch-1, seconds: 1}
                 - {type: pause, target: switch-2, seconds: 2}
                 - {type: isolate, target: switch-3, after_seconds: 1, seconds: 2}
@@ -39,8 +40,18 @@ class ProcessFaultTest {
                 - {type: kill, target: gateway-1, seconds: 1}
                 - {type: pause, target: gateway-2, seconds: 2}
                 - {type: isolate, target: gateway-2, after_seconds: 1, seconds: 4}
+                - {type: slow_disk, target: switch_nodes, delay_ms: 150, after_seconds: 1, seconds: 1}
+                - {type: slow_link, target: switch_nodes, delay_ms: 150, after_seconds: 1, seconds: 1}
+                - {type: cut, sides: [[switch-1], [switch-2], [switch-3]], after_seconds: 1, seconds: 1}
+                - {type: limit_cpu, target: feed_leader, cpu_fraction: 0.1, seconds: 1}
                 - {type: kill, target: all_nodes, after_seconds: 1}
                 """);
+
+        assertThat(faults)
+                .filteredOn(fault -> fault.type().startsWith("slow_"))
+                .hasSize(2)
+                .allMatch(fault -> fault.stallMs() >= 150);
+        assertThat(faults.getLast().electionCount()).isPositive();
     }
 
     @Test
@@ -73,7 +84,8 @@ class ProcessFaultTest {
     }
 
     /** With no dedicated sequencers, the first three gateways vote in the feed. */
-    private void runFaults(int switchCount, int gatewayCount, int sequencerCount, String faults) throws IOException {
+    private List<FaultResult> runFaults(int switchCount, int gatewayCount, int sequencerCount, String faults)
+            throws IOException {
         Path workload = Files.writeString(directory.resolve("workload.yaml"), LOAD + faults);
         try (PortRange ports = PortRange.reservePorts()) {
             ClusterPlan plan = ClusterPlan.createForHosts(
@@ -90,11 +102,12 @@ class ProcessFaultTest {
             assertThat(result.passed()).as(TextReport.formatResult(result)).isTrue();
             assertThat(result.faults()).hasSize((int) faults.lines().count());
             assertThat(result.faults())
-                    .allMatch(fault -> fault.target().startsWith("switch-") == (fault.otherCallsStallMs() != null));
-            BenchResult.FaultResult firstFault = result.faults().getFirst();
+                    .allMatch(fault -> fault.target().matches("switch-\\d") == (fault.otherCallsStallMs() != null));
+            FaultResult firstFault = result.faults().getFirst();
             assertThat(firstFault.otherCallsStallMs()).isPositive().isLessThanOrEqualTo(firstFault.stallMs());
             assertThat(result.crossNodeTransfersPerSecond()).isPositive();
             assertThat(result.checked().unverified()).isZero();
+            return result.faults();
         }
     }
 

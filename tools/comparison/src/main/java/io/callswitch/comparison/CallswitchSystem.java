@@ -95,7 +95,7 @@ record CallswitchSystem(List<String> launcherCommand, int basePort) implements S
     /** An event passes two leaders, its call's owner and the sequencer, so each fails in turn. */
     private static List<Fault> createFaults(Fault.Type type) {
         return List.of(
-                new Fault(type, "switch-1", LeaderFault.DELAY_SECONDS, OUTAGE_SECONDS),
-                new Fault(type, Fault.FEED_LEADER, OUTAGE_SECONDS, OUTAGE_SECONDS));
+                Fault.create(type, "switch-1", LeaderFault.DELAY_SECONDS, OUTAGE_SECONDS),
+                Fault.create(type, Fault.FEED_LEADER, OUTAGE_SECONDS, OUTAGE_SECONDS));
     }
 }

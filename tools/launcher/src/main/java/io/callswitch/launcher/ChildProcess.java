@@ -105,7 +105,7 @@ public final class ChildProcess {
         return new LaunchException(name + " " + problem + status + ". " + logFile + " ends with:\n" + tail.strip());
     }
 
-    private static Process startProcess(ProcessBuilder builder) {
+    static Process startProcess(ProcessBuilder builder) {
         try {
             return builder.start();
         } catch (IOException exception) {

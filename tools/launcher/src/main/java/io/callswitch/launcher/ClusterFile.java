@@ -64,7 +64,7 @@ public record ClusterFile(
             return new Node(id, roles, url, peerAddress, pid, dataDir, command);
         }
 
-        Node withPeerAddress(String peerAddress) {
+        Node withAddresses(String url, String peerAddress) {
             return new Node(id, roles, url, peerAddress, pid, dataDir, command);
         }
 

@@ -4,120 +4,123 @@ import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.Sockets;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * TCP relays that partition a local cluster without privileges or hooks in the nodes. A cut link stops forwarding and
- * closes nothing, so, as in a real partition, each side finds out only by a timeout.
+ * TCP relays that partition and slow a local cluster without privileges or hooks in the nodes. A cut link stops
+ * forwarding and closes nothing, so, as in a real partition, each side finds out only by a timeout.
  */
 final class LinkRelays implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LinkRelays.class);
 
-    private final EventLoopScheduler scheduler =
-            EventLoopScheduler.start("link-relays", error -> LOGGER.error("A link relay failed", error));
-    private final Set<String> isolatedIds = new HashSet<>();
-    private final Set<RelayedConnection> connections = new HashSet<>();
+    // No node can have this id.
+    private static final String CLIENTS = "";
+
+    private final Map<HostPort, EventLoopScheduler> schedulersByTarget = new ConcurrentHashMap<>();
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private final Set<String> isolatedIds = ConcurrentHashMap.newKeySet();
+    private final Map<String, SlowLink> uplinks = new ConcurrentHashMap<>();
+    private final Map<String, SlowLink> downlinks = new ConcurrentHashMap<>();
+    private volatile Map<String, Integer> sidesByNodeId = Map.of();
 
     /** Returns the address at which {@code dialerId} reaches {@code listenerId}, which listens on {@code target}. */
     HostPort openRelay(String dialerId, String listenerId, HostPort target) {
-        var bootstrap = Sockets.createServerBootstrap(scheduler, socket -> {
-                    var connection = new RelayedConnection(dialerId, listenerId, socket, target);
-                    connections.add(connection);
-                    socket.pipeline().addLast(connection.new Forwarder());
-                })
+        var route = new Route(dialerId, listenerId, target);
+        routes.add(route);
+        var bootstrap = Sockets.createServerBootstrap(
+                        route.scheduler, socket -> route.connections.add(new RelayedConnection(route, socket)))
+                .option(ChannelOption.SO_RCVBUF, RelayedConnection.RECEIVE_BUFFER_BYTES)
                 .childOption(ChannelOption.AUTO_READ, false);
         Channel listener = Sockets.bindListener(bootstrap, new HostPort(target.host(), 0));
         return new HostPort(target.host(), ((InetSocketAddress) listener.localAddress()).getPort());
     }
 
+    /** Returns the address at which clients reach the HTTP port {@code target}. No cut affects it. */
+    HostPort openHttpRelay(String nodeId, HostPort target) {
+        return openRelay(CLIENTS, nodeId, target);
+    }
+
     void setIsolated(String nodeId, boolean isolated) {
-        scheduler.runAndWait(() -> {
-            if (isolated ? isolatedIds.add(nodeId) : isolatedIds.remove(nodeId)) {
-                List.copyOf(connections).forEach(RelayedConnection::updateSockets);
-            }
-        });
+        if (isolated ? isolatedIds.add(nodeId) : isolatedIds.remove(nodeId)) {
+            routes.forEach(Route::updateConnections);
+        }
+    }
+
+    /** Cuts exactly the links between nodes that have different sides. */
+    void setSides(Map<String, Integer> sidesByNodeId) {
+        this.sidesByNodeId = sidesByNodeId;
+        routes.forEach(Route::updateConnections);
+    }
+
+    /** Limits each direction to {@code mbitPerSecond}, and adds {@code delay} to what the node sends. */
+    void setLinkSpeed(String nodeId, double mbitPerSecond, Duration delay) {
+        uplinks.put(nodeId, new SlowLink(mbitPerSecond, delay));
+        downlinks.put(nodeId, new SlowLink(mbitPerSecond, Duration.ZERO));
     }
 
     @Override
     public void close() {
-        scheduler.close();
+        schedulersByTarget.values().forEach(EventLoopScheduler::close);
     }
 
-    private final class RelayedConnection {
+    /** The connections from one dialer to one port. */
+    final class Route {
         private final String dialerId;
         private final String listenerId;
-        private final Channel inbound;
         private final HostPort target;
-        private @Nullable Channel outbound;
+        private final EventLoopScheduler scheduler;
+        private final Set<RelayedConnection> connections = new HashSet<>();
 
-        RelayedConnection(String dialerId, String listenerId, Channel inbound, HostPort target) {
+        Route(String dialerId, String listenerId, HostPort target) {
             this.dialerId = dialerId;
             this.listenerId = listenerId;
-            this.inbound = inbound;
             this.target = target;
+            scheduler = schedulersByTarget.computeIfAbsent(
+                    target,
+                    _ -> EventLoopScheduler.start("link-relay", error -> LOGGER.error("A link relay failed", error)));
         }
 
-        void updateSockets() {
-            boolean cut = isolatedIds.contains(dialerId) || isolatedIds.contains(listenerId);
-            if (outbound == null) {
-                if (!inbound.isOpen()) {
-                    connections.remove(this);
-                } else if (!cut) {
-                    outbound = Sockets.createClientBootstrap(
-                                    scheduler, socket -> socket.pipeline().addLast(new Forwarder()))
-                            .connect(target.resolve())
-                            .channel();
-                }
-            } else if (!cut && !(inbound.isOpen() && outbound.isOpen())) {
-                connections.remove(this);
-                inbound.close();
-                outbound.close();
-            } else {
-                inbound.config().setAutoRead(!cut && outbound.isActive() && outbound.isWritable());
-                outbound.config().setAutoRead(!cut && inbound.isWritable());
-            }
+        boolean isCut() {
+            Map<String, Integer> sides = sidesByNodeId;
+            Integer dialerSide = sides.get(dialerId);
+            return isolatedIds.contains(dialerId)
+                    || (isolatedIds.contains(listenerId) && !dialerId.equals(CLIENTS))
+                    || (dialerSide != null && !dialerSide.equals(sides.getOrDefault(listenerId, dialerSide)));
         }
 
-        private final class Forwarder extends ChannelInboundHandlerAdapter {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object bytes) {
-                Channel destination = context.channel().equals(inbound) ? outbound : inbound;
-                if (destination == null) {
-                    ReferenceCountUtil.release(bytes);
-                } else {
-                    destination.writeAndFlush(bytes);
-                }
-            }
+        List<SlowLink> listSlowLinks(boolean fromDialer) {
+            return Stream.of(
+                            uplinks.get(fromDialer ? dialerId : listenerId),
+                            downlinks.get(fromDialer ? listenerId : dialerId))
+                    .filter(Objects::nonNull)
+                    .toList();
+        }
 
-            @Override
-            public void channelActive(ChannelHandlerContext context) {
-                updateSockets();
-            }
+        void connectToListener(Consumer<Channel> initializer) {
+            Sockets.createClientBootstrap(scheduler, initializer)
+                    .option(ChannelOption.SO_RCVBUF, RelayedConnection.RECEIVE_BUFFER_BYTES)
+                    .connect(target.resolve());
+        }
 
-            @Override
-            public void channelWritabilityChanged(ChannelHandlerContext context) {
-                updateSockets();
-            }
+        void removeConnection(RelayedConnection connection) {
+            connections.remove(connection);
+        }
 
-            @Override
-            public void channelUnregistered(ChannelHandlerContext context) {
-                updateSockets();
-            }
-
-            @Override
-            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                context.close();
-            }
+        private void updateConnections() {
+            scheduler.runAndWait(() -> List.copyOf(connections).forEach(RelayedConnection::updateSockets));
         }
     }
 }

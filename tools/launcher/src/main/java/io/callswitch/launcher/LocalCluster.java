@@ -8,8 +8,10 @@ import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +39,7 @@ public final class LocalCluster implements AutoCloseable {
     private final ReadinessProbe probe;
     private final LinkRelays relays = new LinkRelays();
     private final Map<String, HostPort> trunkRelayAddresses;
+    private final Map<String, String> relayUrls = new ConcurrentHashMap<>();
     private final Map<String, ChildProcess> processes = new ConcurrentHashMap<>();
     private final Map<String, Path> dataDirectories = new ConcurrentHashMap<>();
     private boolean closed;
@@ -45,10 +48,14 @@ public final class LocalCluster implements AutoCloseable {
      * How to run the processes.
      *
      * @param runPhones whether to run the phone simulator
-     * @param isolatableNodeIds the nodes for {@link #isolateNode}, whose links pass through relays in this process
      * @param jvmOptions added to each node's command line
      */
-    public record Options(boolean runPhones, Set<String> isolatableNodeIds, List<String> jvmOptions) {
+    public record Options(boolean runPhones, FaultTargets faultTargets, List<String> jvmOptions) {
+        /** Prepares no fault but the isolation of {@code isolatableNodeIds}. */
+        public Options(boolean runPhones, Set<String> isolatableNodeIds, List<String> jvmOptions) {
+            this(runPhones, new FaultTargets(isolatableNodeIds, Set.of(), Set.of()), jvmOptions);
+        }
+
         public static Options createDefault() {
             return new Options(true, Set.of(), List.of());
         }
@@ -60,6 +67,12 @@ public final class LocalCluster implements AutoCloseable {
         this.options = options;
         this.probe = new ReadinessProbe(cluster);
         this.trunkRelayAddresses = openRelays(ClusterDirectory.PHONES);
+        for (String nodeId : options.faultTargets().slowLinkNodeIds()) {
+            URI url = cluster.getNode(nodeId).getUri();
+            relayUrls.put(
+                    nodeId,
+                    url.getScheme() + "://" + relays.openHttpRelay(nodeId, HostPort.valueOf(url.getAuthority())));
+        }
     }
 
     /**
@@ -84,11 +97,12 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Returns the cluster with its current process ids, and with the peer addresses that a trunk must dial. */
+    /** Returns the cluster with its current process ids, and with the addresses that clients and trunks must dial. */
     public ClusterFile getClusterFile() {
         return cluster.withNodes(describeNodes()
-                .map(node ->
-                        node.withPeerAddress(Objects.toString(trunkRelayAddresses.get(node.id()), node.peerAddress())))
+                .map(node -> node.withAddresses(
+                        relayUrls.getOrDefault(node.id(), node.url()),
+                        Objects.toString(trunkRelayAddresses.get(node.id()), node.peerAddress())))
                 .toList());
     }
 
@@ -162,14 +176,47 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Cuts the node off from all nodes and trunks. Its HTTP port stays reachable. */
     public void isolateNode(String nodeId) {
-        if (!options.isolatableNodeIds().contains(nodeId)) {
-            throw new LaunchException(nodeId + " is not in isolatableNodeIds " + options.isolatableNodeIds() + ".");
-        }
+        requirePrepared(nodeId, options.faultTargets().cutNodeIds());
         relays.setIsolated(nodeId, true);
     }
 
     public void healNode(String nodeId) {
         relays.setIsolated(nodeId, false);
+    }
+
+    /** Cuts the links between nodes of different {@code sides}, and restores those of an earlier cut. */
+    public void cutLinks(List<List<String>> sides) {
+        Map<String, Integer> sidesByNodeId = new LinkedHashMap<>();
+        for (int side = 0; side < sides.size(); side++) {
+            for (String nodeId : sides.get(side)) {
+                requirePrepared(nodeId, options.faultTargets().cutNodeIds());
+                sidesByNodeId.putIfAbsent(nodeId, side);
+            }
+        }
+        relays.setSides(sidesByNodeId);
+    }
+
+    /** Limits each direction of the node's link to {@code mbitPerSecond}, which may be infinite, and delays its output. */
+    public void setLinkSpeed(String nodeId, double mbitPerSecond, Duration delay) {
+        requirePrepared(nodeId, options.faultTargets().slowLinkNodeIds());
+        relays.setLinkSpeed(nodeId, mbitPerSecond, delay);
+    }
+
+    /** Adds {@code delay} to each of the node's syncs. */
+    public void setSyncDelay(String nodeId, Duration delay) {
+        requirePrepared(nodeId, options.faultTargets().slowDiskNodeIds());
+        getSlowDisk(nodeId).setDelay(delay);
+    }
+
+    /** Lets the nodes run for only {@code cpuFraction} of the time, until the result is closed. */
+    public CpuLimit limitCpu(List<String> nodeIds, double cpuFraction) {
+        return new CpuLimit(nodeIds.stream().map(this::getProcess).toList(), cpuFraction);
+    }
+
+    /** Confines the running nodes to {@code coreCount} cores together, until the result is closed. */
+    public CoreReservation reserveCores(int coreCount) {
+        return new CoreReservation(
+                processes.values().stream().map(ChildProcess::getHandle).toList(), coreCount);
     }
 
     public void waitUntilReady(String nodeId) {
@@ -203,6 +250,9 @@ public final class LocalCluster implements AutoCloseable {
             dataDirectories.put(
                     node.id(), NodeConfig.read(getConfigFiles(node.id())).dataDir());
         }
+        options.faultTargets()
+                .slowDiskNodeIds()
+                .forEach(nodeId -> getSlowDisk(nodeId).compileLibrary());
         // Scripts wait for cluster.json, so it must not exist until the cluster is ready.
         cluster.write(directory.getBackupClusterFile());
         PrivateFiles.deleteFile(directory.getClusterFile());
@@ -242,8 +292,8 @@ public final class LocalCluster implements AutoCloseable {
     private Map<String, HostPort> openRelays(String dialerId) {
         Map<String, HostPort> addresses = new LinkedHashMap<>();
         for (ClusterFile.Node node : cluster.nodes()) {
-            if (options.isolatableNodeIds().contains(dialerId)
-                    || options.isolatableNodeIds().contains(node.id())) {
+            if (options.faultTargets().isRelayed(dialerId)
+                    || options.faultTargets().isRelayed(node.id())) {
                 addresses.put(node.id(), relays.openRelay(dialerId, node.id(), HostPort.valueOf(node.peerAddress())));
             }
         }
@@ -278,7 +328,21 @@ public final class LocalCluster implements AutoCloseable {
             // With less than a core each, the nodes' optimizing compilers would take half of the machine for minutes.
             jvmOptions.addFirst("-XX:TieredStopAtLevel=1");
         }
-        return JvmCommands.createNodeCommand(getConfigFiles(node.id()), jvmOptions);
+        List<String> command = new ArrayList<>(JvmCommands.createNodeCommand(getConfigFiles(node.id()), jvmOptions));
+        if (options.faultTargets().slowDiskNodeIds().contains(node.id())) {
+            command.addAll(0, getSlowDisk(node.id()).getCommandPrefix());
+        }
+        return command;
+    }
+
+    private SlowDisk getSlowDisk(String nodeId) {
+        return new SlowDisk(directory.getNodeDirectory(nodeId));
+    }
+
+    private static void requirePrepared(String nodeId, Set<String> preparedNodeIds) {
+        if (!preparedNodeIds.contains(nodeId)) {
+            throw new LaunchException(nodeId + " is not one of this fault's targets " + preparedNodeIds + ".");
+        }
     }
 
     private List<Path> getConfigFiles(String nodeId) {

@@ -1,7 +1,9 @@
 package io.callswitch.client.model;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -75,6 +77,12 @@ public final class CallswitchException extends RuntimeException {
     /** Returns the calls that replaced the addressed one, for the code {@code call_superseded}. */
     public List<String> getSuccessors() {
         return problem.path("successors").valueStream().map(JsonNode::asString).toList();
+    }
+
+    /** Returns how long the cluster asks the client to wait before it retries. */
+    public Optional<Duration> getRetryAfter() {
+        JsonNode millis = problem.path("retry_after_ms");
+        return millis.isIntegralNumber() ? Optional.of(Duration.ofMillis(millis.asLong())) : Optional.empty();
     }
 
     /** Returns the RFC 9457 problem document. */

@@ -3,8 +3,10 @@ package io.callswitch.client.transport;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.CallswitchException.Outcome;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -156,20 +158,30 @@ final class RetryingRequest {
         void onFailure(CallswitchException failure) {
             attempts.remove(this);
             boolean retryable = certificateFailures.recordFailure(failure) || failure.isRetryable();
-            if (!retryable || (failure.getOutcome() == Outcome.UNKNOWN && !policy.idempotent())) {
+            // A refusal is final only if no other attempt can have taken effect.
+            boolean givesUp =
+                    failure.getStatus() == 429 && !policy.retriesOverloaded() && !outcomeUnknown && attempts.isEmpty();
+            if (!retryable || givesUp || (failure.getOutcome() == Outcome.UNKNOWN && !policy.idempotent())) {
                 endpoint.recordProgress();
                 RetryingRequest.this.fail(failure);
                 return;
             }
             lastFailure = failure;
             outcomeUnknown |= failure.getOutcome() == Outcome.UNKNOWN;
+            // A node that names a delay is healthy, and the other nodes would refuse the request too.
+            Optional<Duration> retryAfter = failure.getRetryAfter();
+            retryAfter.ifPresentOrElse(delay -> endpoint.recordProgress(), () -> reportFailure(failure));
+            if (number == attemptCount) {
+                long delayMillis = retryAfter.map(Duration::toMillis).orElse(0L)
+                        + Backoff.getDelayMillis(attemptCount, MAX_BACKOFF_MILLIS);
+                setTimer(TimeUnit.MILLISECONDS.toNanos(delayMillis), RetryingRequest.this::submitRetry);
+            }
+        }
+
+        private void reportFailure(CallswitchException failure) {
             context.healthChecks().reportFailure(endpoint, startNanos);
             if (failure.getStatus() == 0 || !endpoint.hasProgressedSince(startNanos)) {
                 endpoint.getAddresses().reportFailure(startNanos);
-            }
-            if (number == attemptCount) {
-                long delayMillis = Backoff.getDelayMillis(attemptCount, MAX_BACKOFF_MILLIS);
-                setTimer(TimeUnit.MILLISECONDS.toNanos(delayMillis), RetryingRequest.this::submitRetry);
             }
         }
     }

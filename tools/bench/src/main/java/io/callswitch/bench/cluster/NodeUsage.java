@@ -17,6 +17,7 @@ public record NodeUsage(double residentBytes, Map<String, Double> counters) {
     private static final String CPU_SECONDS = "process_cpu_seconds_total";
     private static final String RESIDENT_BYTES = "process_resident_memory_bytes";
     private static final String ELECTIONS = "callswitch_elections_total";
+    private static final String HANDOFFS = "callswitch_leadership_transfers_total";
     private static final Pattern COUNTER_LINE =
             Pattern.compile("^((?:(?:process|jvm)_\\w+_total|\\w+_bucket)(?:\\{.*})?) (\\S+)$", Pattern.MULTILINE);
 
@@ -27,7 +28,7 @@ public record NodeUsage(double residentBytes, Map<String, Double> counters) {
                 .matcher(text)
                 .results()
                 .forEach(line -> counters.put(line.group(1), Double.valueOf(line.group(2))));
-        for (String requiredName : List.of(CPU_SECONDS, ELECTIONS)) {
+        for (String requiredName : List.of(CPU_SECONDS, ELECTIONS, HANDOFFS)) {
             counters.put(requiredName, ServerMetrics.parseValue(text, requiredName));
         }
         return new NodeUsage(ServerMetrics.parseValue(text, RESIDENT_BYTES), counters);
@@ -39,6 +40,14 @@ public record NodeUsage(double residentBytes, Map<String, Double> counters) {
 
     public long getElectionCount() {
         return Math.round(getCounter(ELECTIONS));
+    }
+
+    public long getHandoffCount() {
+        return Math.round(getCounter(HANDOFFS));
+    }
+
+    public double getResidentMib() {
+        return residentBytes / (1 << 20);
     }
 
     /** Returns the counter {@code name}, which has no labels, or 0 if no scrape had it. */

@@ -1,5 +1,6 @@
 package io.callswitch.bench.cluster;
 
+import io.callswitch.server.config.NodeRole;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,23 @@ public final class ServerMetrics {
 
     public synchronized Map<String, NodeUsage> getTotalsByNodeId() {
         return new LinkedHashMap<>(totals);
+    }
+
+    /** Sums the changes of all nodes' counters since {@link #getTotalsByNodeId} returned {@code earlierTotals}. */
+    public synchronized NodeUsage sumChangesSince(Map<String, NodeUsage> earlierTotals) {
+        return NodeUsage.ZERO.addChange(
+                earlierTotals.values().stream().reduce(NodeUsage.ZERO, NodeUsage::addNode),
+                totals.values().stream().reduce(NodeUsage.ZERO, NodeUsage::addNode));
+    }
+
+    /** Returns the largest rise of a gateway's peak memory since {@code earlierTotals}. */
+    public synchronized double getGatewayGrowthMib(Map<String, NodeUsage> earlierTotals) {
+        return cluster.getClusterFile().getNodesWithRole(NodeRole.GATEWAY).stream()
+                .mapToDouble(node -> Math.rint(totals.getOrDefault(node.id(), NodeUsage.ZERO)
+                                .getResidentMib()
+                        - earlierTotals.getOrDefault(node.id(), NodeUsage.ZERO).getResidentMib()))
+                .max()
+                .orElse(0);
     }
 
     /** Sums the nodes that have the same roles. A key is their names, joined by {@code +}. */

@@ -28,7 +28,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
-import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -149,22 +148,6 @@ public final class ConsumerFleet implements AutoCloseable {
         return threads.getFirst().scheduler().callAndWait(() -> otherCallsStalls.getStalls(firstSecond, lastSecond));
     }
 
-    /** Returns the live groups' latency for the actions scheduled from {@code firstSecond} through {@code lastSecond}. */
-    public Latency getLatency(int firstSecond, int lastSecond) {
-        return Latency.fromHistogram(collectLatencies(firstSecond, lastSecond));
-    }
-
-    /** Returns the distribution that {@link #getLatency} summarizes. */
-    public Histogram collectLatencies(int firstSecond, int lastSecond) {
-        var total = Latency.createHistogram();
-        threads.forEach(thread -> thread.scheduler().runAndWait(() -> {
-            for (int second = firstSecond; second <= lastSecond; second++) {
-                thread.statistics().copySecond(second, total);
-            }
-        }));
-        return total;
-    }
-
     /** Returns the live groups' latency for the deliveries since the previous call. */
     public Latency takeRecentLatency() {
         var total = Latency.createHistogram();
@@ -175,7 +158,7 @@ public final class ConsumerFleet implements AutoCloseable {
 
     public DeliveryStatistics collectStatistics() {
         var total = new DeliveryStatistics();
-        threads.forEach(thread -> thread.scheduler().runAndWait(() -> total.addGroups(thread.statistics())));
+        threads.forEach(thread -> thread.scheduler().runAndWait(() -> total.addAll(thread.statistics())));
         return total;
     }
 

@@ -2,20 +2,17 @@ package io.callswitch.bench.consumers;
 
 import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.Latency;
+import io.callswitch.bench.measurement.LatencyTimeline;
 import io.callswitch.bench.measurement.RunClock;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.IntCountsHistogram;
 
 /** The latencies that one consumer thread, or all together, observed. An action belongs to its scheduled time. */
 public final class DeliveryStatistics {
-    private static final int TIMELINE_SIGNIFICANT_DIGITS = 2;
 
     private final Map<String, Group> groups = new LinkedHashMap<>();
-    private final List<IntCountsHistogram> liveLatenciesBySecond = new ArrayList<>();
+    private final LatencyTimeline liveTimeline = new LatencyTimeline();
     private final Histogram recentLiveLatencies = Latency.createHistogram();
 
     /** One consumer group's part of the measurement. */
@@ -63,7 +60,7 @@ public final class DeliveryStatistics {
         long latencyMicros = nowMicros - scheduledMicros;
         if (live) {
             recentLiveLatencies.recordValue(latencyMicros);
-            getSecond(RunClock.toSecondIndex(scheduledMicros)).recordValue(latencyMicros);
+            liveTimeline.recordAction(scheduledMicros, nowMicros);
         }
         if (clock.isMeasured(scheduledMicros)) {
             group.latencies.recordValue(latencyMicros);
@@ -73,19 +70,9 @@ public final class DeliveryStatistics {
         }
     }
 
-    /** Adds each bucket at its highest value. {@link Histogram#add} uses the lowest, which understates a maximum. */
-    void copySecond(int secondIndex, Histogram target) {
-        getSecond(secondIndex)
-                .recordedValues()
-                .forEach(bucket ->
-                        target.recordValueWithCount(bucket.getValueIteratedTo(), bucket.getCountAtValueIteratedTo()));
-    }
-
-    IntCountsHistogram getSecond(int secondIndex) {
-        while (liveLatenciesBySecond.size() <= secondIndex) {
-            liveLatenciesBySecond.add(new IntCountsHistogram(TIMELINE_SIGNIFICANT_DIGITS));
-        }
-        return liveLatenciesBySecond.get(secondIndex);
+    /** Returns the deliveries to the groups that no fault pauses. */
+    public LatencyTimeline getLiveTimeline() {
+        return liveTimeline;
     }
 
     void moveRecentLatencies(Histogram target) {
@@ -93,7 +80,8 @@ public final class DeliveryStatistics {
         recentLiveLatencies.reset();
     }
 
-    void addGroups(DeliveryStatistics other) {
+    void addAll(DeliveryStatistics other) {
+        liveTimeline.addAll(other.liveTimeline);
         other.groups.forEach((name, source) -> {
             Group target = getGroup(name);
             target.latencies.add(source.latencies);

@@ -1,7 +1,9 @@
 package io.callswitch.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.callswitch.bench.measurement.Latency;
+import io.callswitch.bench.workload.Limit;
 import io.callswitch.client.model.Json;
 import io.callswitch.launcher.LaunchException;
 import java.nio.file.Path;
@@ -26,6 +28,8 @@ public record BenchResult(
         double crossNodeTransfersPerSecond,
         long unfinishedActions,
         long skippedActivities,
+        double refusalsPerSecond,
+        Latency refusalLatencyMs,
         Latency latencyMs,
         Latency transferLatencyMs,
         Latency commandLatencyMs,
@@ -36,6 +40,8 @@ public record BenchResult(
         double generatorCpuCores,
         double meanEventBytes,
         long electionCount,
+        long handoffCount,
+        List<Limit> limits,
         List<FaultResult> faults,
         List<GroupResult> consumerGroups,
         List<NodeResult> nodes,
@@ -48,22 +54,6 @@ public record BenchResult(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionResult partition) {
     /** Which of several generators a result is from, and the encoded histograms from which {@link ResultMerger} works. */
     public record PartitionResult(int number, int count, Map<String, String> histograms) {}
-
-    /** One injected fault. Only that of one switch node has {@code otherCallsStallMs}. */
-    public record FaultResult(
-            String type,
-            String target,
-            long callCount,
-            double startSeconds,
-            double durationMs,
-            double recoveryMs,
-            double stallMs,
-
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Double otherCallsStallMs,
-
-            long reconnectCount,
-            double reconnectMs) {}
 
     /** One consumer group. It is {@code live} unless a fault pauses it. */
     public record GroupResult(
@@ -105,6 +95,26 @@ public record BenchResult(
         } catch (JacksonException cause) {
             throw new LaunchException("Cannot read the result " + file + ": " + cause.getOriginalMessage(), cause);
         }
+    }
+
+    /** Returns the longest latency of any action in any live consumer group. */
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public double getStallMs() {
+        return consumerGroups.stream()
+                .filter(GroupResult::live)
+                .mapToDouble(group -> group.latencyMs().max())
+                .max()
+                .orElseThrow();
+    }
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public List<LimitResult> getLimitResults() {
+        return limits.stream().map(limit -> LimitResult.judgeLimit(limit, this)).toList();
+    }
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public long getMissedLimitCount() {
+        return getLimitResults().stream().filter(LimitResult::missed).count();
     }
 
     public String toJson() {

@@ -13,6 +13,7 @@ import org.HdrHistogram.Histogram;
 /** The distributions behind a result's percentiles. A partition's result carries them, since percentiles cannot be added. */
 final class LatencyHistograms {
     static final String COMMANDS = "commands";
+    static final String REFUSALS = "refusals";
     static final String SCHEDULING = "scheduling";
     static final String COLD_START = "cold_start";
     static final String GROUP_PREFIX = "deliveries/";

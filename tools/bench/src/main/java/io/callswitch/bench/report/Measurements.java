@@ -27,9 +27,8 @@ public record Measurements(
         DeliveryStatistics deliveries,
         FeedCounts finalCounts,
         Histogram coldStartLatencies,
-        List<BenchResult.FaultResult> faults,
+        List<FaultResult> faults,
         List<Second> timeline) {
-    private static final double BYTES_PER_MIB = 1 << 20;
 
     /** The counters over the measured interval. */
     public record Interval(
@@ -44,6 +43,7 @@ public record Measurements(
             String workloadName, TrafficPlan plan, long seed, Verdict verdict, List<String> runErrors) {
         var histograms = new LatencyHistograms();
         histograms.addHistogram(LatencyHistograms.COMMANDS, actions.getCommandLatencies());
+        histograms.addHistogram(LatencyHistograms.REFUSALS, actions.getRefusalLatencies());
         histograms.addHistogram(LatencyHistograms.SCHEDULING, actions.getSchedulingDelays());
         histograms.addHistogram(LatencyHistograms.COLD_START, coldStartLatencies);
         List<GroupResult> groups = plan.workload().consumers().keySet().stream()
@@ -54,7 +54,7 @@ public record Measurements(
                 .map(node -> new NodeResult(
                         node.getKey(),
                         toRate(node.getValue().getCpuSeconds()),
-                        roundToThousandths(node.getValue().residentBytes() / BYTES_PER_MIB)))
+                        roundToThousandths(node.getValue().getResidentMib())))
                 .toList();
         List<String> errors = new ArrayList<>(runErrors);
         if (actions.getFailureCount() > 0) {
@@ -64,6 +64,7 @@ public record Measurements(
         FeedCounts start = interval.startCounts();
         FeedCounts end = interval.endCounts();
         long eventCount = end.eventCount() - start.eventCount();
+        NodeUsage usage = interval.usageByNodeId().values().stream().reduce(NodeUsage.ZERO, NodeUsage::addNode);
         return new BenchResult(
                 workloadName,
                 plan.scale(),
@@ -85,6 +86,8 @@ public record Measurements(
                 toRate(end.crossNodeTransferCount() - start.crossNodeTransferCount()),
                 countUnfinishedActions(),
                 actions.getSkippedActivityCount(),
+                toRate(actions.getRefusalLatencies().getTotalCount()),
+                histograms.getLatency(LatencyHistograms.REFUSALS),
                 findWorstLatency(groups, GroupResult::latencyMs),
                 findWorstLatency(groups, GroupResult::transferLatencyMs),
                 histograms.getLatency(LatencyHistograms.COMMANDS),
@@ -96,9 +99,9 @@ public record Measurements(
                         nodes.stream().mapToDouble(NodeResult::rssMib).sum()),
                 toRate(interval.generatorCpuSeconds()),
                 roundToThousandths((double) (end.eventBytes() - start.eventBytes()) / Math.max(1, eventCount)),
-                interval.usageByNodeId().values().stream()
-                        .mapToLong(NodeUsage::getElectionCount)
-                        .sum(),
+                usage.getElectionCount(),
+                usage.getHandoffCount(),
+                plan.workload().limits(),
                 faults,
                 groups,
                 nodes,

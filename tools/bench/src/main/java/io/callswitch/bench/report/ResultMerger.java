@@ -2,7 +2,6 @@ package io.callswitch.bench.report;
 
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.report.BenchResult.Checked;
-import io.callswitch.bench.report.BenchResult.FaultResult;
 import io.callswitch.bench.report.BenchResult.GroupResult;
 import io.callswitch.bench.report.BenchResult.PartitionResult;
 import io.callswitch.bench.report.BenchResult.PromiseResult;
@@ -12,13 +11,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Combines the results of all partitions of a run. Figures about the whole cluster are those of the first partition. */
 public final class ResultMerger {
@@ -74,6 +74,8 @@ public final class ResultMerger {
                 sumRates(results, BenchResult::crossNodeTransfersPerSecond),
                 sumCounts(results, BenchResult::unfinishedActions),
                 sumCounts(results, BenchResult::skippedActivities),
+                sumRates(results, BenchResult::refusalsPerSecond),
+                histograms.getLatency(LatencyHistograms.REFUSALS),
                 Measurements.findWorstLatency(groups, GroupResult::latencyMs),
                 Measurements.findWorstLatency(groups, GroupResult::transferLatencyMs),
                 histograms.getLatency(LatencyHistograms.COMMANDS),
@@ -84,6 +86,8 @@ public final class ResultMerger {
                 sumRates(results, BenchResult::generatorCpuCores),
                 first.meanEventBytes(),
                 first.electionCount(),
+                first.handoffCount(),
+                first.limits(),
                 mergeFaults(),
                 groups,
                 first.nodes(),
@@ -126,13 +130,23 @@ public final class ResultMerger {
                 findMaximum(parts, FaultResult::durationMs),
                 findMaximum(parts, FaultResult::recoveryMs),
                 findMaximum(parts, FaultResult::stallMs),
-                parts.stream()
-                        .map(FaultResult::otherCallsStallMs)
-                        .filter(Objects::nonNull)
-                        .max(Double::compare)
-                        .orElse(null),
+                findPresentMaximum(parts.stream().map(FaultResult::otherCallsStallMs)),
                 sumCounts(parts, FaultResult::reconnectCount),
-                findMaximum(parts, FaultResult::reconnectMs));
+                findMaximum(parts, FaultResult::reconnectMs),
+                findPresentMaximum(parts.stream().map(FaultResult::sustainedP99Ms)),
+                findPresentMaximum(parts.stream().map(FaultResult::recoveredP99Ms)),
+                findMaximum(parts, FaultResult::commandP99Ms),
+                findMaximum(parts, FaultResult::commandRecoveryMs),
+                findMaximum(parts, FaultResult::consumerRecoveryMs),
+                first.electionCount(),
+                first.handoffCount(),
+                first.gatewayGrowthMib(),
+                first.offlineMs(),
+                first.surge());
+    }
+
+    private static @Nullable Double findPresentMaximum(Stream<@Nullable Double> values) {
+        return values.flatMap(Stream::ofNullable).max(Double::compare).orElse(null);
     }
 
     private static Checked mergeChecked(List<Checked> parts) {

@@ -1,6 +1,7 @@
 package io.callswitch.bench.report;
 
 import io.callswitch.bench.measurement.Latency;
+import io.callswitch.bench.workload.Limit;
 import java.util.Formatter;
 import java.util.Locale;
 
@@ -39,11 +40,16 @@ public final class TextReport {
                 result.unfinishedActions(),
                 result.skippedActivities());
         text.format(
-                "  Servers: %.2f cores, %,.0f MiB, %d elections. Generator: %.2f cores%n",
-                result.serverCpuCores(), result.serverRssMib(), result.electionCount(), result.generatorCpuCores());
+                "  Servers: %.2f cores, %,.0f MiB, %d elections, %d handoffs. Generator: %.2f cores%n",
+                result.serverCpuCores(),
+                result.serverRssMib(),
+                result.electionCount(),
+                result.handoffCount(),
+                result.generatorCpuCores());
         formatLatencies(text, result);
         text.format("%s", result.serverProfile().formatTables());
-        formatFaults(text, result);
+        FaultTables.formatFaults(text, result.faults());
+        formatLimits(text, result);
         formatVerdict(text, result);
         return text.toString();
     }
@@ -58,6 +64,12 @@ public final class TextReport {
                         group.latencyMs()));
         formatLatency(text, "Attended transfer to consumer", result.transferLatencyMs());
         formatLatency(text, "Command to confirmation", result.commandLatencyMs());
+        if (result.refusalsPerSecond() > 0) {
+            formatLatency(
+                    text,
+                    String.format(Locale.ROOT, "New call to refusal (%,.0f/s)", result.refusalsPerSecond()),
+                    result.refusalLatencyMs());
+        }
         formatLatency(text, "First minute, with the warm-up", result.coldStartLatencyMs());
         formatLatency(text, "Generator's scheduling delay", result.schedulingDelayMs());
     }
@@ -68,25 +80,19 @@ public final class TextReport {
                 label, latency.p50(), latency.p99(), latency.p999(), latency.max());
     }
 
-    private static void formatFaults(Formatter text, BenchResult result) {
-        if (!result.faults().isEmpty()) {
-            text.format(
-                    "%n%-30s%8s%13s%13s%10s%16s  %s%n",
-                    "Fault", "calls", "duration ms", "recovery ms", "stall ms", "other calls ms", "reconnects");
+    private static void formatLimits(Formatter text, BenchResult result) {
+        if (!result.limits().isEmpty()) {
+            text.format("%nLimits%n");
         }
-        result.faults()
-                .forEach(fault -> text.format(
-                        "  %-28s%,8d%,13.0f%,13.0f%,10.0f%16s  %,d in %,.0f ms%n",
-                        fault.type() + " " + fault.target(),
-                        fault.callCount(),
-                        fault.durationMs(),
-                        fault.recoveryMs(),
-                        fault.stallMs(),
-                        fault.otherCallsStallMs() == null
-                                ? "-"
-                                : String.format(Locale.ROOT, "%,.0f", fault.otherCallsStallMs()),
-                        fault.reconnectCount(),
-                        fault.reconnectMs()));
+        for (LimitResult verdict : result.getLimitResults()) {
+            Limit limit = verdict.limit();
+            text.format(
+                    "  %-7s%-22s%12s  %s%n",
+                    verdict.value() == null ? "-" : verdict.missed() ? "MISSED" : "HELD",
+                    limit.figure().getName(),
+                    FaultTables.formatOptional("%,.2f", verdict.value()),
+                    limit.max() == null ? "at least " + limit.min() : "at most " + limit.max());
+        }
     }
 
     private static void formatVerdict(Formatter text, BenchResult result) {

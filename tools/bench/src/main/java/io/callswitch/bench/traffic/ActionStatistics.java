@@ -1,6 +1,7 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.measurement.Latency;
+import io.callswitch.bench.measurement.LatencyTimeline;
 import java.util.ArrayList;
 import java.util.List;
 import org.HdrHistogram.Histogram;
@@ -11,6 +12,8 @@ public final class ActionStatistics {
 
     private final Histogram schedulingDelays = Latency.createHistogram();
     private final Histogram commandLatencies = Latency.createHistogram();
+    private final Histogram refusalLatencies = Latency.createHistogram();
+    private final LatencyTimeline commandTimeline = new LatencyTimeline();
     private final List<String> failureExamples = new ArrayList<>();
     private long transferCount;
     private long failureCount;
@@ -22,8 +25,14 @@ public final class ActionStatistics {
         transferCount += transfer ? 1 : 0;
     }
 
-    void recordCommandLatency(long micros) {
-        commandLatencies.recordValue(micros);
+    void recordConfirmation(long scheduledMicros, long nowMicros) {
+        commandLatencies.recordValue(nowMicros - scheduledMicros);
+        commandTimeline.recordAction(scheduledMicros, nowMicros);
+    }
+
+    void recordRefusal(long scheduledMicros, long nowMicros) {
+        refusalLatencies.recordValue(nowMicros - scheduledMicros);
+        commandTimeline.recordLateAction(nowMicros);
     }
 
     void recordRedundantHangup() {
@@ -43,6 +52,8 @@ public final class ActionStatistics {
     void addAll(ActionStatistics other) {
         schedulingDelays.add(other.schedulingDelays);
         commandLatencies.add(other.commandLatencies);
+        refusalLatencies.add(other.refusalLatencies);
+        commandTimeline.addAll(other.commandTimeline);
         failureExamples.addAll(other.failureExamples);
         transferCount += other.transferCount;
         redundantHangupCount += other.redundantHangupCount;
@@ -50,9 +61,9 @@ public final class ActionStatistics {
         skippedActivityCount += other.skippedActivityCount;
     }
 
-    /** Counts the actions that must have an event, which the hangup of an ended call does not. */
+    /** Counts the actions that must have an event, which a refused call and the hangup of an ended call do not. */
     public long getActionCount() {
-        return schedulingDelays.getTotalCount() - redundantHangupCount;
+        return schedulingDelays.getTotalCount() - redundantHangupCount - refusalLatencies.getTotalCount();
     }
 
     public long getTransferCount() {
@@ -73,6 +84,14 @@ public final class ActionStatistics {
 
     public Histogram getSchedulingDelays() {
         return schedulingDelays;
+    }
+
+    public Histogram getRefusalLatencies() {
+        return refusalLatencies;
+    }
+
+    public LatencyTimeline getCommandTimeline() {
+        return commandTimeline;
     }
 
     public Histogram getCommandLatencies() {

@@ -1,5 +1,6 @@
 package io.callswitch.bench.traffic;
 
+import io.callswitch.bench.workload.Workload;
 import io.callswitch.checker.Checker;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.CallswitchException;
@@ -22,7 +23,7 @@ final class CheckedCommands {
     private final CallswitchClient client;
     private final Checker checker;
     private final RandomGenerator random;
-    private final double duplicateFraction;
+    private final Workload.Retries retries;
     private int pendingCount;
 
     CheckedCommands(
@@ -30,12 +31,12 @@ final class CheckedCommands {
             CallswitchClient client,
             Checker checker,
             RandomGenerator random,
-            double duplicateFraction) {
+            Workload.Retries retries) {
         this.scheduler = scheduler;
         this.client = client;
         this.checker = checker;
         this.random = random;
-        this.duplicateFraction = duplicateFraction;
+        this.retries = retries;
     }
 
     /** Sends {@code command} to {@code callId}, or creates a call if that is null. */
@@ -48,12 +49,17 @@ final class CheckedCommands {
         Command identified = command.withRequestId(requestId);
         pendingCount++;
         sendRequest(callId, requestId, identified, onSuccess, onFailure);
-        if (random.nextDouble() < duplicateFraction) {
+        // The duplicate of a refused call could create the call after its caller has given up.
+        if (random.nextDouble() < retries.duplicateFraction() && (callId != null || retries.callAttempts() == 0)) {
             pendingCount++;
             scheduler.schedule(
                     random.nextLong(MAX_DUPLICATE_DELAY_MICROS),
                     () -> sendRequest(callId, requestId, identified, _ -> {}, _ -> {}));
         }
+    }
+
+    int getCallAttempts() {
+        return retries.callAttempts();
     }
 
     boolean knowsOwner(String callId) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One trunk's scripted phones, recorded in the checker. Each leg has at most one signal in progress. */
@@ -74,12 +75,11 @@ final class CheckedPhones implements TrunkClient.Listener {
     }
 
     /** Returns the calls that have a phone which is not released. */
-    List<String> listLiveCallIds() {
+    Stream<String> streamLiveCallIds() {
         return trunk.getLegs().stream()
                 .filter(leg -> !leg.isReleased())
                 .map(TrunkLeg::getCallId)
-                .distinct()
-                .toList();
+                .distinct();
     }
 
     int getLegCount() {

@@ -9,7 +9,9 @@ import io.callswitch.client.model.Command;
 import io.callswitch.launcher.TrunkRuntime;
 import io.callswitch.transport.EventLoopScheduler;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 
 /** One thread's client, trunk and sessions. They share its event loop, so an action needs no thread hand-off. */
 final class Generator {
@@ -39,18 +41,14 @@ final class Generator {
                 .commandTransport(workload.commandTransport())
                 .nodeSelector(entryNodes)
                 .ownerRouting(workload.ownerRouting())
+                .retryRefusedCalls(workload.retries().callAttempts() == 0)
                 .build();
         runner = new StepRunner(
                 context.clock(),
                 new Timers(scheduler, context.clock()),
                 new RandomValues(context.plan(), random.split()),
                 entryNodes,
-                new CheckedCommands(
-                        scheduler,
-                        client,
-                        context.checker(),
-                        random,
-                        workload.retries().duplicateFraction()),
+                new CheckedCommands(scheduler, client, context.checker(), random, workload.retries()),
                 new CheckedPhones(runtime, trunkName, context.checker()),
                 new ActionStatistics(),
                 context.plan().partition());
@@ -72,9 +70,13 @@ final class Generator {
         return runner.phones().getLegCount();
     }
 
+    Optional<String> findLiveCallId(Predicate<String> condition) {
+        return runner.phones().streamLiveCallIds().filter(condition).findFirst();
+    }
+
     void hangUpCalls() {
 
-        Iterator<String> callIds = runner.phones().listLiveCallIds().iterator();
+        Iterator<String> callIds = runner.phones().streamLiveCallIds().toList().iterator();
         for (int index = 0; index < CONCURRENT_HANGUP_COUNT; index++) {
             hangUpNextCall(callIds);
         }

@@ -4,11 +4,16 @@ import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.workload.Activity;
 import io.callswitch.bench.workload.Flow;
 import io.callswitch.bench.workload.Phase;
+import io.callswitch.bench.workload.Step;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.ToDoubleFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
 
 /** One generator thread's share of the sessions: their arrivals, conversations and activities. */
 final class Sessions {
@@ -26,6 +31,7 @@ final class Sessions {
     private final DoubleArrayList idleWeights = new DoubleArrayList();
     private int unfilledCount;
     private long warmUpStartMicros;
+    private double surgeSessionRate;
 
     /** {@code share} is this thread's fraction of all traffic. */
     Sessions(TrafficPlan plan, double share, StepRunner runner) {
@@ -79,18 +85,33 @@ final class Sessions {
         }
     }
 
+    /** Adds sessions of {@code flow} that offer {@code eventRate} in all generators together. A rate of 0 ends them. */
+    void setSurgeRate(Flow flow, double eventRate) {
+        boolean starting = surgeSessionRate == 0;
+        surgeSessionRate = eventRate * share / Step.countEvents(flow.getAllSteps());
+        if (starting) {
+            RandomGenerator random = values.random.split();
+            PrimitiveIterator.OfDouble arrivals = DoubleStream.iterate(
+                            getElapsedSeconds(), seconds -> seconds + random.nextExponential() / surgeSessionRate)
+                    .iterator();
+            scheduleArrival(arrivals::nextDouble, micros -> startSession(flow, micros));
+        }
+    }
+
+    /** Returns the time since the start of the warm-up. */
+    double getElapsedSeconds() {
+        return (timers.getMicros() - warmUpStartMicros) / 1e6;
+    }
+
     private void startProcess(ToDoubleFunction<Phase> rate, LongConsumer onArrival) {
-        scheduleArrival(
-                new PoissonArrivals(plan, values.random.split(), phase -> rate.applyAsDouble(phase) * share),
-                onArrival);
+        var arrivals = new PoissonArrivals(plan, values.random.split(), phase -> rate.applyAsDouble(phase) * share);
+        scheduleArrival(arrivals::drawNextSeconds, onArrival);
     }
 
     /** Starts every arrival that is already due, so that a late thread never lowers the rate. */
-    private void scheduleArrival(PoissonArrivals arrivals, LongConsumer onArrival) {
+    private void scheduleArrival(DoubleSupplier arrivals, LongConsumer onArrival) {
         long nowMicros = timers.getMicros();
-        for (double seconds = arrivals.drawNextSeconds();
-                Double.isFinite(seconds);
-                seconds = arrivals.drawNextSeconds()) {
+        for (double seconds = arrivals.getAsDouble(); Double.isFinite(seconds); seconds = arrivals.getAsDouble()) {
             long micros = warmUpStartMicros + RunClock.toMicros(seconds);
             if (micros > nowMicros) {
                 timers.scheduleAt(micros, () -> {

@@ -7,6 +7,7 @@ import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
 import io.callswitch.protocol.proto.Signal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -37,6 +38,7 @@ record StepRunner(
         private final Variables variables;
         private final Completion completion;
         private int index;
+        private int refusalCount;
         private long scheduledMicros;
 
         Execution(List<Step> steps, Variables variables, long startMicros, Completion completion) {
@@ -83,9 +85,26 @@ record StepRunner(
                     statistics.recordRedundantHangup();
                 }
                 finishStep();
+            } else if (callId == null && commands.getCallAttempts() > 0 && failure.getStatus() == 429) {
+                handleRefusal(step, failure);
             } else {
                 fail(step.getType() + (callId == null ? "" : " on " + callId) + ": " + failure.getMessage());
             }
+        }
+
+        /** A new caller gives up after some attempts, but a session in progress keeps trying. Each attempt is a new action. */
+        private void handleRefusal(Step step, CallswitchException refusal) {
+            if (clock.isMeasured(scheduledMicros)) {
+                statistics.recordRefusal(scheduledMicros, clock.getMicros());
+            }
+            if (index == 0 && ++refusalCount >= commands.getCallAttempts()) {
+                completion.onFinished(false);
+                return;
+            }
+            double delaySeconds =
+                    refusal.getRetryAfter().orElse(Duration.ofSeconds(1)).toMillis() / 1e3;
+            scheduledMicros = clock.getMicros() + RunClock.toMicros(delaySeconds * random.random.nextDouble(1, 1.5));
+            timers.scheduleAt(scheduledMicros, () -> sendCommand(step));
         }
 
         private Command addCallFields(Command creation) {
@@ -97,7 +116,7 @@ record StepRunner(
 
         private void handleResult(Step step, CommandResult result) {
             if (clock.isMeasured(scheduledMicros)) {
-                statistics.recordCommandLatency(clock.getMicros() - scheduledMicros);
+                statistics.recordConfirmation(scheduledMicros, clock.getMicros());
             }
             for (Map.Entry<String, String> saved : step.save().entrySet()) {
                 JsonNode value = result.json().at("/" + saved.getValue());

@@ -6,21 +6,27 @@ import io.callswitch.checker.Checker;
 import io.callswitch.launcher.TrunkRuntime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 
 /** All generator threads of a run. */
 public final class Traffic implements AutoCloseable {
     private static final int EVENTS_PER_SECOND_PER_THREAD = 15_000;
 
+    private final TrafficPlan plan;
     private final List<Generator> generators = new ArrayList<>();
 
     public Traffic(
             TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int maxThreadCount, long seed) {
+        this.plan = plan;
         // Each thread writes to every node in every cycle, so an extra thread multiplies system calls on both sides.
-        int threadCount =
-                Math.clamp((long) Math.ceil(plan.getPeakEventRate() / EVENTS_PER_SECOND_PER_THREAD), 1, maxThreadCount);
+        int threadCount = plan.hasSurge()
+                ? maxThreadCount
+                : Math.clamp(
+                        (long) Math.ceil(plan.getPeakEventRate() / EVENTS_PER_SECOND_PER_THREAD), 1, maxThreadCount);
         var context = new Generator.Context(cluster, plan, clock, checker, threadCount);
         var seeds = new SplittableRandom(seed + ((plan.partition().number() - 1L) << Integer.SIZE));
         for (int index = 0; index < threadCount; index++) {
@@ -43,6 +49,24 @@ public final class Traffic implements AutoCloseable {
     /** Starts the warm-up, which the phases follow. */
     public void startArrivals(long startMicros) {
         runOnEach(generator -> generator.sessions.startArrivals(startMicros));
+    }
+
+    /** Returns the event rate of the current phase, in all partitions together. */
+    public double getPlannedEventRate() {
+        Generator generator = generators.getFirst();
+        double elapsedSeconds = generator.scheduler.callAndWait(generator.sessions::getElapsedSeconds);
+        return plan.getEventRate(plan.workload().phases().get(plan.findPhaseIndex(elapsedSeconds)));
+    }
+
+    /** Offers {@code eventRate} more, in all partitions together, through new sessions of a flow. */
+    public void setSurgeRate(String flowName, double eventRate) {
+        generators.forEach(generator ->
+                generator.scheduler.execute(() -> generator.sessions.setSurgeRate(plan.getFlow(flowName), eventRate)));
+    }
+
+    public Optional<String> findLiveCallId(Predicate<String> condition) {
+        Generator generator = generators.getFirst();
+        return generator.scheduler.callAndWait(() -> generator.findLiveCallId(condition));
     }
 
     public void stopActions() {

@@ -1,6 +1,7 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.workload.Activity;
+import io.callswitch.bench.workload.Fault;
 import io.callswitch.bench.workload.Flow;
 import io.callswitch.bench.workload.Phase;
 import io.callswitch.bench.workload.Step;
@@ -75,11 +76,18 @@ public record TrafficPlan(
     /** Returns this partition's highest event rate in any phase or burst. */
     double getPeakEventRate() {
         return workload.phases().stream()
-                        .mapToDouble(phase -> Math.max(phase.eventsPerSecond() * scale, getFlowEventRate(phase))
-                                * phase.getMaxRateFactor())
+                        .mapToDouble(phase -> getEventRate(phase) * phase.getMaxRateFactor())
                         .max()
                         .orElseThrow()
                 / partition.count();
+    }
+
+    double getEventRate(Phase phase) {
+        return Math.max(phase.eventsPerSecond() * scale, getFlowEventRate(phase));
+    }
+
+    boolean hasSurge() {
+        return workload.faults().stream().anyMatch(fault -> fault.type() == Fault.Type.SURGE);
     }
 
     private double getFlowEventRate(Phase phase) {

@@ -3,34 +3,103 @@ package io.callswitch.bench.workload;
 import static io.callswitch.server.config.InvalidKeyException.checkKey;
 import static io.callswitch.server.config.InvalidKeyException.checkPresent;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 
 /**
  * One fault and its repair.
  *
- * @param target a node id, one of the selectors of this class, or a consumer group
+ * @param target a node id, one of the selectors of this class, a consumer group or a flow; empty for a cut
  * @param afterSeconds the delay after the previous fault's repair, or after the start of the measurement
  * @param seconds the time until the repair starts
+ * @param sides the node ids and selectors on each side of a cut
+ * @param mbitPerSecond a slow link's rate at scale 1, or 0 for no limit
+ * @param delayMs what a slow link adds to the node's output, or a slow disk to each sync
+ * @param cpuFraction the part of the time for which the node may run
+ * @param factor a surge's offered event rate, as a multiple of the cluster's capacity
  */
-public record Fault(Type type, String target, double afterSeconds, double seconds) {
+public record Fault(
+        Type type,
+        String target,
+        double afterSeconds,
+        double seconds,
+        List<List<String>> sides,
+        double mbitPerSecond,
+        double delayMs,
+        double cpuFraction,
+        double factor) {
     /** The node that leads the feed when the fault starts. */
     public static final String FEED_LEADER = "feed_leader";
-
+    /** A gateway that does not lead the feed when the fault starts. */
+    public static final String FEED_FOLLOWER = "feed_follower";
     /** Every node, one after another. */
     public static final String EACH_NODE = "each_node";
-
     /** Every node at once. */
     public static final String ALL_NODES = "all_nodes";
+    /** Every switch node at once. */
+    public static final String SWITCH_NODES = "switch_nodes";
+
+    private static final int MAX_DELAY_MS = 60_000;
 
     public Fault {
         checkPresent(type, "type");
-        checkPresent(target, "target");
+        target = Objects.requireNonNullElse(target, "");
+        sides = Objects.requireNonNullElse(sides, List.of());
+        checkUsage(type, "target", !target.isEmpty(), type != Type.CUT);
+        checkUsage(type, "sides", !sides.isEmpty(), type == Type.CUT);
+        checkUsage(type, "cpu_fraction", cpuFraction != 0, type == Type.LIMIT_CPU);
+        checkUsage(type, "factor", factor != 0, type == Type.SURGE);
+        if (type != Type.SLOW_LINK || delayMs == 0) {
+            checkUsage(type, "mbit_per_second", mbitPerSecond != 0, type == Type.SLOW_LINK);
+            checkUsage(type, "delay_ms", delayMs != 0, type == Type.SLOW_DISK);
+        }
         checkKey(afterSeconds >= 0, "after_seconds", "must not be negative");
         checkKey(seconds >= 0, "seconds", "must not be negative");
+        checkKey(mbitPerSecond >= 0, "mbit_per_second", "must not be negative");
+        checkKey(0 <= delayMs && delayMs <= MAX_DELAY_MS, "delay_ms", "must be from 0 to " + MAX_DELAY_MS);
+        checkKey(factor == 0 || (1 < factor && factor <= 10), "factor", "must be above 1 and at most 10");
         checkKey(
-                !target.equals(ALL_NODES) || type == Type.KILL || type == Type.PAUSE,
+                cpuFraction == 0 || (0.01 <= cpuFraction && cpuFraction <= 1),
+                "cpu_fraction",
+                "must be from 0.01 to 1");
+        checkKey(
+                sides.size() != 1 && sides.stream().noneMatch(side -> side.isEmpty() || side.contains(EACH_NODE)),
+                "sides",
+                "must be at least two lists of nodes, without " + EACH_NODE);
+        checkKey(
+                !(target.equals(ALL_NODES) || target.equals(SWITCH_NODES))
+                        || type == Type.KILL
+                        || type == Type.PAUSE
+                        || type.isSustained(),
                 "target",
-                ALL_NODES + " needs the type kill or pause");
+                target + " needs the type kill, pause, slow_link, slow_disk or limit_cpu");
+    }
+
+    /** Describes a fault of a type that has no parameters. */
+    public static Fault create(Type type, String target, double afterSeconds, double seconds) {
+        return new Fault(type, target, afterSeconds, seconds, List.of(), 0, 0, 0, 0);
+    }
+
+    /** Returns the node ids and selectors that this fault names. */
+    public List<String> listNodeSelectors() {
+        return switch (type) {
+            case PAUSE_CONSUMERS, SURGE -> List.of();
+            case CUT -> sides.stream().flatMap(List::stream).toList();
+            default -> List.of(target);
+        };
+    }
+
+    public Duration toDelay() {
+        return Duration.ofNanos((long) (delayMs * 1e6));
+    }
+
+    private static void checkUsage(Type type, String key, boolean present, boolean expected) {
+        checkKey(
+                present == expected,
+                key,
+                (expected ? "is required for" : "does not apply to") + " the type " + type.getName());
     }
 
     /** What happens to the target. */
@@ -44,6 +113,11 @@ public record Fault(Type type, String target, double afterSeconds, double second
         REMOVE,
         PAUSE,
         ISOLATE,
+        CUT,
+        SLOW_LINK,
+        SLOW_DISK,
+        LIMIT_CPU,
+        SURGE,
         PAUSE_CONSUMERS;
 
         public String getName() {
@@ -51,7 +125,12 @@ public record Fault(Type type, String target, double afterSeconds, double second
         }
 
         public boolean needsLocalCluster() {
-            return this != DRAIN && this != PAUSE_CONSUMERS;
+            return this != DRAIN && this != SURGE && this != PAUSE_CONSUMERS;
+        }
+
+        /** Returns whether every node keeps running, so that the cluster must adapt while the fault lasts. */
+        public boolean isSustained() {
+            return this == CUT || this == SLOW_LINK || this == SLOW_DISK || this == LIMIT_CPU || this == SURGE;
         }
     }
 }

@@ -27,13 +27,16 @@ public record Workload(
         Map<String, Activity> activities,
         Map<String, ConsumerGroup> consumers,
         List<Fault> faults,
-        boolean repeatFaults) {
+        boolean repeatFaults,
+        int serverCores,
+        List<Limit> limits) {
     public Workload {
         checkRange(liveCalls, 0, 10_000_000, "live_calls");
         checkRange(agents, 1, 1_000_000, "agents");
         checkRange(queues, 1, 100_000, "queues");
         checkKey(fillSeconds > 0, "fill_seconds", "must be positive");
         checkKey(warmUpSeconds >= 0, "warm_up_seconds", "must not be negative");
+        checkRange(serverCores, 0, 1024, "server_cores");
         checkPresent(phases, "phases");
         checkPresent(flows, "flows");
         checkPresent(consumers, "consumers");
@@ -46,6 +49,10 @@ public record Workload(
                         "names the flow " + name + ", but the flows are " + flows.keySet())));
         flows.forEach((name, flow) -> flow.checkVariables("flows." + name, activities));
         for (Fault fault : faults) {
+            checkKey(
+                    fault.type() != Fault.Type.SURGE || flows.containsKey(fault.target()),
+                    "faults",
+                    "names the flow " + fault.target() + ", but the flows are " + flows.keySet());
             checkKey(
                     fault.type() != Fault.Type.PAUSE_CONSUMERS || consumers.containsKey(fault.target()),
                     "faults",
@@ -85,9 +92,14 @@ public record Workload(
         }
     }
 
-    /** The client's timeouts, and the fraction of commands that are sent twice although nothing failed. */
-    public record Retries(int timeoutMs, int failoverTimeoutMs, double duplicateFraction) {
+    /**
+     * The client's timeouts, and the fraction of commands that are sent twice although nothing failed.
+     *
+     * @param callAttempts after how many refusals a caller gives up, or 0 to leave refusals to the SDK's retries
+     */
+    public record Retries(int timeoutMs, int failoverTimeoutMs, double duplicateFraction, int callAttempts) {
         public Retries {
+            checkRange(callAttempts, 0, 1_000, "call_attempts");
             checkRange(timeoutMs, 1, 3_600_000, "timeout_ms");
             checkRange(failoverTimeoutMs, 1, timeoutMs, "failover_timeout_ms");
             checkKey(0 <= duplicateFraction && duplicateFraction <= 1, "duplicate_fraction", "must be from 0 to 1");

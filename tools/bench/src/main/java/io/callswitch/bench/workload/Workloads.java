@@ -27,6 +27,8 @@ public final class Workloads {
             "desktops",
             "broadcast",
             "cluster-crash",
+            "gray-failure",
+            "overload",
             "every-command",
             "soak",
             "demo");

@@ -29,6 +29,7 @@ class ServerMetricsTest {
                 process_thread_cpu_seconds_total{thread="VM Thread"} %1$d
                 process_resident_memory_bytes %2$d
                 callswitch_elections_total %3$d
+                callswitch_leadership_transfers_total %3$d
                 """.formatted(cpuSeconds, residentBytes, electionCount));
         assertThat(usage.getCountersByLabel("process_thread_cpu_seconds_total")).containsOnlyKeys("VM Thread");
         return usage;

@@ -3,7 +3,6 @@ package io.callswitch.bench.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.bench.measurement.Latency;
-import io.callswitch.bench.report.BenchResult.FaultResult;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -30,6 +29,26 @@ class ResultMergerTest {
     }
 
     private static FaultResult createFault(double stallMs, Double otherCallsStallMs) {
-        return new FaultResult("drain", "node", 1, 2, 3, 4, stallMs, otherCallsStallMs, 0, 0);
+        return new FaultResult(
+                "drain",
+                "node",
+                1,
+                2,
+                3,
+                4,
+                stallMs,
+                otherCallsStallMs,
+                0,
+                0,
+                otherCallsStallMs,
+                otherCallsStallMs,
+                stallMs,
+                stallMs,
+                stallMs,
+                5,
+                6,
+                7,
+                null,
+                null);
     }
 }

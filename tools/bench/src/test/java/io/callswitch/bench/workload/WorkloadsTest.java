@@ -62,6 +62,11 @@ class WorkloadsTest {
             {extends: steady, faults: [{type: flood, target: switch-1}]} | type: expected one of
             {extends: steady, faults: [{type: pause_consumers, target: crm}]} | names the consumer group crm
             {extends: steady, activities: {a: {steps: [{command: dequeue}]}}} | activities.a.weight: is required
+            {extends: steady, faults: [{type: slow_link, target: switch-1}]} | mbit_per_second: is required
+            {extends: steady, faults: [{type: kill, target: switch-1, delay_ms: 5}]} | delay_ms: does not apply
+            {extends: steady, faults: [{type: cut, sides: [[switch-1]]}]} | sides: must be at least two
+            {extends: steady, faults: [{type: surge, target: typo, factor: 3}]} | names the flow typo
+            {extends: steady, limits: [{figure: p99_ms}]} | needs either min or max
             {extends: custom.yaml} | extends itself
             {agents: 5} | phases: is required
             """)

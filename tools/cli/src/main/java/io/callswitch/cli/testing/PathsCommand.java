@@ -5,9 +5,9 @@ import io.callswitch.bench.paths.PathBenchmark;
 import io.callswitch.bench.report.JsonReport;
 import io.callswitch.cli.support.CommandException;
 import io.callswitch.launcher.ClusterPlan;
+import io.callswitch.launcher.FaultTargets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -50,7 +50,9 @@ final class PathsCommand implements Runnable {
         output.checkFile();
         var target = newCluster.createTarget(ClusterPlan.createLocal(3, 3, newCluster.getBasePort()), List.of());
         try (var run = new LocalRun(
-                target, Set.of(), new ProgressPrinter(spec.commandLine().getErr()))) {
+                target,
+                FaultTargets.NONE,
+                new ProgressPrinter(spec.commandLine().getErr()))) {
             output.writeJson(JsonReport.formatResult(PathBenchmark.timePaths(
                     run, scale, consumerCommands, spec.commandLine().getOut())));
             run.setPassed(true);

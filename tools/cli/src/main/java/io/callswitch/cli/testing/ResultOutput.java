@@ -20,6 +20,11 @@ final class ResultOutput {
             description = "Write an HTML report with plots of latency over time.")
     private @Nullable Path reportFile;
 
+    @Option(
+            names = "--enforce-limits",
+            description = "Also exit with 1 if the run misses one of the workload's limits.")
+    private boolean enforceLimits;
+
     void checkFiles() {
         json.checkFile();
         JsonOutput.checkWritable(reportFile);
@@ -30,6 +35,6 @@ final class ResultOutput {
         out.printf("%s", TextReport.formatResult(result));
         json.writeJson(result.toJson());
         JsonOutput.writeFile(reportFile, HtmlReport.formatResult(result));
-        return result.passed() ? 0 : 1;
+        return result.passed() && !(enforceLimits && result.getMissedLimitCount() > 0) ? 0 : 1;
     }
 }

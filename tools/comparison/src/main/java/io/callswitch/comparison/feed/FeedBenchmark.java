@@ -19,6 +19,7 @@ import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Filter;
 import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterPlan;
+import io.callswitch.launcher.FaultTargets;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import java.io.PrintWriter;
@@ -27,7 +28,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine;
@@ -108,7 +108,9 @@ public final class FeedBenchmark implements Callable<Integer> {
                 .withShardCount(1);
         var target = newCluster.createTarget(plan, List.of("-Xms1g"));
         try (var run = new LocalRun(
-                        target, Set.of(), new ProgressPrinter(spec.commandLine().getErr()));
+                        target,
+                        FaultTargets.NONE,
+                        new ProgressPrinter(spec.commandLine().getErr()));
                 var cluster = new TargetCluster(run.getCluster().getClusterFile(), run.getCluster());
                 CallswitchClient client = CallswitchClient.builder()
                         .token(cluster.getClusterFile().token())

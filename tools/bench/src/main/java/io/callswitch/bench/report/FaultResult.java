@@ -1,0 +1,31 @@
+package io.callswitch.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
+/** One injected fault. {@code docs/operators/workloads.md} defines each field, and says when it is absent. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record FaultResult(
+        String type,
+        String target,
+        long callCount,
+        double startSeconds,
+        double durationMs,
+        double recoveryMs,
+        double stallMs,
+        @Nullable Double otherCallsStallMs,
+        long reconnectCount,
+        double reconnectMs,
+        @Nullable Double sustainedP99Ms,
+        @Nullable Double recoveredP99Ms,
+        double commandP99Ms,
+        double commandRecoveryMs,
+        double consumerRecoveryMs,
+        long electionCount,
+        long handoffCount,
+        double gatewayGrowthMib,
+        @Nullable Double offlineMs,
+        @Nullable Surge surge) {
+    /** The event rates of a surge: the mean that was offered, and the highest and lowest that were delivered. */
+    public record Surge(double offeredEventsPerSecond, double capacityEventsPerSecond, double lowestEventsPerSecond) {}
+}
