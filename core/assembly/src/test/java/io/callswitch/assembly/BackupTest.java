@@ -12,6 +12,7 @@ import io.callswitch.controller.Controller;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.delivery.StreamRequest;
 import io.callswitch.feed.Feed;
+import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
@@ -98,8 +99,8 @@ class BackupTest {
         setRetention(3600 * SECOND);
         traffic.runActions(50);
         Subscriptions subscriptions = getFeed().getSubscriptions();
-        cluster.<Subscription>waitForValue(
-                callback -> subscriptions.put(BILLING, Filter.getDefaultInstance(), true, 1, callback));
+        cluster.<Subscription>waitForValue(callback ->
+                subscriptions.put(BILLING, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
         cluster.<Subscription>waitForValue(
                 callback -> subscriptions.seek(BILLING, getFeed().getFloorOffset() + 10, callback));
         runBackup();
