@@ -46,6 +46,10 @@ public final class Connector {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        if (!endpoint.usesTls()) {
+                            // The TLS handler retains its input.
+                            channel.config().setRecvByteBufAllocator(new ReceiveBuffers());
+                        }
                         initializeChannel(channel, endpoint);
                         channel.pipeline().addLast(handlers);
                     }

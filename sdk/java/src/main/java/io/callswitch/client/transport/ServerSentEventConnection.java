@@ -12,15 +12,14 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A stream of server-sent events with one JSON message in each. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in channelInactive.
 public final class ServerSentEventConnection extends MessageConnection {
-    private final ServerSentEventParser parser = new ServerSentEventParser(this::reportMessage);
+
     private final ByteBuf errorBody = Unpooled.buffer(0, MAX_MESSAGE_BYTES);
-    private Consumer<ByteBuf> chunkReader = parser::parseChunk;
+    private ChunkParser parser = new ServerSentEventParser(this::reportMessage);
     private @Nullable HttpResponse errorResponse;
 
     public ServerSentEventConnection(Connector connector, Endpoint endpoint, String path, Listener listener) {
@@ -41,7 +40,7 @@ public final class ServerSentEventConnection extends MessageConnection {
         } else if (message instanceof HttpResponse response) {
             if (response.status().equals(HttpResponseStatus.OK)) {
                 if (response.headers().contains(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.ZSTD, true)) {
-                    chunkReader = new FrameDecompressor(parser::parseChunk)::decompressChunk;
+                    parser = new FrameDecompressor(parser);
                 }
                 reportOpen();
             } else {
@@ -52,7 +51,7 @@ public final class ServerSentEventConnection extends MessageConnection {
 
     private void handleChunk(ChannelHandlerContext context, HttpContent chunk) {
         if (errorResponse == null) {
-            chunkReader.accept(chunk.content());
+            parser.parseChunk(chunk.content());
         } else {
             errorBody.writeBytes(chunk.content());
         }

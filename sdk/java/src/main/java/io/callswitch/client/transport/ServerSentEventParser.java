@@ -1,53 +1,65 @@
 package io.callswitch.client.transport;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
  * Extracts the JSON from a gateway's server-sent events. Each message has one {@code data} line, which repeats the
  * message's id and name, so all other lines are skipped. An incomplete line is never reported.
  */
-final class ServerSentEventParser {
-    private static final ByteBuf DATA_FIELD = Unpooled.wrappedBuffer("data:".getBytes(US_ASCII));
+final class ServerSentEventParser extends ChunkParser {
+    private static final String DATA_FIELD = "data:";
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long LOW_BITS = 0x0101010101010101L;
+    private static final long HIGH_BITS = 0x8080808080808080L;
 
     private final Consumer<byte[]> listener;
-    private final ByteBuf partialLine = Unpooled.buffer(0, MessageConnection.MAX_MESSAGE_BYTES);
 
     ServerSentEventParser(Consumer<byte[]> listener) {
         this.listener = listener;
     }
 
-    void parseChunk(ByteBuf chunk) {
-        int start = chunk.readerIndex();
-        int limit = chunk.writerIndex();
-        while (start < limit) {
-            int end = chunk.indexOf(start, limit, (byte) '\n');
-            if (end < 0) {
-                partialLine.writeBytes(chunk, start, limit - start);
+    @Override
+    int parseUnits(byte[] bytes, int start, int end) {
+        int lineStart = start;
+        for (int lineEnd = findLineFeed(bytes, lineStart, end);
+                lineEnd < end;
+                lineEnd = findLineFeed(bytes, lineStart, end)) {
+            parseLine(bytes, lineStart, lineEnd);
+            lineStart = lineEnd + 1;
+        }
+        return lineStart;
+    }
+
+    private void parseLine(byte[] bytes, int start, int end) {
+        // The line feed ends the comparison of a shorter line.
+        for (int index = 0; index < DATA_FIELD.length(); index++) {
+            if (bytes[start + index] != DATA_FIELD.charAt(index)) {
                 return;
             }
-            if (partialLine.isReadable()) {
-                partialLine.writeBytes(chunk, start, end - start);
-                parseLine(partialLine, 0, partialLine.writerIndex());
-                partialLine.clear();
-            } else {
-                parseLine(chunk, start, end);
-            }
-            start = end + 1;
+        }
+        int valueStart = start + DATA_FIELD.length();
+        if (valueStart < end) {
+            listener.accept(Arrays.copyOfRange(bytes, bytes[valueStart] == ' ' ? valueStart + 1 : valueStart, end));
         }
     }
 
-    private void parseLine(ByteBuf buffer, int start, int end) {
-        int valueStart = start + DATA_FIELD.capacity();
-        if (valueStart < end && ByteBufUtil.equals(buffer, start, DATA_FIELD, 0, DATA_FIELD.capacity())) {
-            if (buffer.getByte(valueStart) == ' ') {
-                valueStart++;
+    /** Searches eight bytes at a time. Returns {@code end} if there is no line feed. */
+    private static int findLineFeed(byte[] bytes, int start, int end) {
+        int index = start;
+        for (; index <= end - Long.BYTES; index += Long.BYTES) {
+            long difference = (long) WORDS.get(bytes, index) ^ (LOW_BITS * '\n');
+            long zeroBytes = (difference - LOW_BITS) & ~difference & HIGH_BITS;
+            if (zeroBytes != 0) {
+                return index + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
             }
-            listener.accept(ByteBufUtil.getBytes(buffer, valueStart, end - valueStart));
         }
+        while (index < end && bytes[index] != '\n') {
+            index++;
+        }
+        return index;
     }
 }

@@ -2,47 +2,57 @@ package io.callswitch.client.transport;
 
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.CallswitchException.Outcome;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
-import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker13;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 
 /** A WebSocket with one JSON message in each text frame, and compressed server-sent events in each binary frame. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in channelInactive.
 public final class WebSocketConnection extends MessageConnection {
     private final WebSocketClientHandshaker handshaker;
-    private final FrameDecompressor decompressor =
-            new FrameDecompressor(new ServerSentEventParser(this::reportMessage)::parseChunk);
+    private final WebSocketParser parser = new WebSocketParser(new FrameListener());
     private boolean flushScheduled;
 
     public WebSocketConnection(Connector connector, Endpoint endpoint, String path, Listener listener) {
         super(connector, endpoint, path, listener);
-        handshaker = WebSocketClientHandshakerFactory.newHandshaker(
-                endpoint.getUrl().resolve(endpoint.resolvePath(path)),
-                WebSocketVersion.V13,
-                null,
-                /* allowExtensions= */ false,
-                connector.createHeaders(endpoint),
-                MAX_MESSAGE_BYTES,
-                /* performMasking= */ true,
-                /* allowMaskMismatch= */ false,
-                /* forceCloseTimeoutMillis= */ -1,
-                /* absoluteUpgradeUrl= */ false,
-                /* generateOriginHeader= */ false);
+        handshaker =
+                new WebSocketClientHandshaker13(
+                        endpoint.getUrl().resolve(endpoint.resolvePath(path)),
+                        WebSocketVersion.V13,
+                        null,
+                        /* allowExtensions= */ false,
+                        connector.createHeaders(endpoint),
+                        MAX_MESSAGE_BYTES,
+                        /* performMasking= */ true,
+                        /* allowMaskMismatch= */ false,
+                        /* forceCloseTimeoutMillis= */ -1) {
+                    @Override
+                    protected FullHttpRequest newHandshakeRequest() {
+                        FullHttpRequest request = super.newHandshakeRequest();
+                        request.headers().remove(HttpHeaderNames.ORIGIN);
+                        return request;
+                    }
+
+                    @Override
+                    protected WebSocketFrameDecoder newWebsocketDecoder() {
+                        return new PassThroughDecoder();
+                    }
+                };
     }
 
     /** Sends a message on the open connection. The messages of one event loop cycle share one socket write. */
@@ -69,14 +79,8 @@ public final class WebSocketConnection extends MessageConnection {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Object message) {
-        if (message instanceof TextWebSocketFrame frame) {
-            reportMessage(ByteBufUtil.getBytes(frame.content()));
-        } else if (message instanceof BinaryWebSocketFrame frame) {
-            decompressor.decompressChunk(frame.content());
-        } else if (message instanceof PingWebSocketFrame ping) {
-            context.writeAndFlush(new PongWebSocketFrame(ping.content().retain()));
-        } else if (message instanceof CloseWebSocketFrame) {
-            context.close();
+        if (message instanceof ByteBuf chunk) {
+            parser.parseChunk(chunk);
         } else if (message instanceof FullHttpResponse response) {
             if (response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
                 handshaker.finishHandshake(context.channel(), response);
@@ -85,6 +89,33 @@ public final class WebSocketConnection extends MessageConnection {
                 fail(CallswitchException.fromResponse(
                         response.status().code(), Responses.parseBody(response, response.content())));
             }
+        }
+    }
+
+    private static final class PassThroughDecoder extends ChannelInboundHandlerAdapter
+            implements WebSocketFrameDecoder {}
+
+    private final class FrameListener implements WebSocketParser.Listener {
+        private final ChunkParser decompressor = new FrameDecompressor(new ServerSentEventParser(this::onText));
+
+        @Override
+        public void onText(byte[] message) {
+            reportMessage(message);
+        }
+
+        @Override
+        public void onBinaryFragment(byte[] bytes, int start, int end) {
+            decompressor.parseBytes(bytes, start, end);
+        }
+
+        @Override
+        public void onPing(byte[] payload) {
+            getChannel().writeAndFlush(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload)));
+        }
+
+        @Override
+        public void onClose() {
+            getChannel().close();
         }
     }
 

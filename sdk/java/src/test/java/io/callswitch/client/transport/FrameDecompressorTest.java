@@ -16,8 +16,13 @@ import org.junit.jupiter.api.Test;
 
 class FrameDecompressorTest {
     private final List<String> contents = new ArrayList<>();
-    private final FrameDecompressor decompressor =
-            new FrameDecompressor(content -> contents.add(content.toString(UTF_8)));
+    private final FrameDecompressor decompressor = new FrameDecompressor(new ChunkParser() {
+        @Override
+        int parseUnits(byte[] bytes, int start, int end) {
+            contents.add(new String(bytes, start, end - start, UTF_8));
+            return end;
+        }
+    });
 
     @Test
     void decodesFramesAtEveryChunkSize() {
@@ -28,7 +33,7 @@ class FrameDecompressorTest {
             contents.clear();
             frames.readerIndex(0);
             while (frames.isReadable()) {
-                decompressor.decompressChunk(frames.readSlice(Math.min(chunkBytes, frames.readableBytes())));
+                decompressor.parseChunk(frames.readSlice(Math.min(chunkBytes, frames.readableBytes())));
             }
             assertThat(contents).isEqualTo(expected);
         }
@@ -37,7 +42,7 @@ class FrameDecompressorTest {
     @Test
     void rejectsContentAboveTheLimit() {
         byte[] frame = Zstd.compress(new byte[MessageConnection.MAX_MESSAGE_BYTES + 1]);
-        assertThatThrownBy(() -> decompressor.decompressChunk(Unpooled.wrappedBuffer(frame)))
+        assertThatThrownBy(() -> decompressor.parseChunk(Unpooled.wrappedBuffer(frame)))
                 .hasMessageContaining("the limit is");
     }
 
@@ -51,7 +56,7 @@ class FrameDecompressorTest {
             ByteBuf frames =
                     Unpooled.copiedBuffer(frame, frame).setByte(random.nextInt(frame.length), random.nextInt());
             try {
-                new FrameDecompressor(new ServerSentEventParser(message -> {})::parseChunk).decompressChunk(frames);
+                new FrameDecompressor(new ServerSentEventParser(message -> {})).parseChunk(frames);
             } catch (ZstdException | TooLongFrameException exception) {
                 rejectionCount++;
             }
@@ -61,7 +66,7 @@ class FrameDecompressorTest {
 
     @Test
     void rejectsUncompressedInput() {
-        assertThatThrownBy(() -> decompressor.decompressChunk(Unpooled.copiedBuffer("data: {}\n\n", UTF_8)))
+        assertThatThrownBy(() -> decompressor.parseChunk(Unpooled.copiedBuffer("data: {}\n\n", UTF_8)))
                 .isInstanceOf(ZstdException.class);
     }
 }
