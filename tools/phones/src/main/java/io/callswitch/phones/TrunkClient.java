@@ -174,9 +174,12 @@ public final class TrunkClient {
 
     /** A finished leg is live in the switch only if a recovery has lost its hangup. */
     private boolean isLegUnknown(Directive directive, DirectiveContext context) {
+        if (legs.containsKey(directive.getLegId())) {
+            return false;
+        }
         return finishedLegIds.contains(directive.getLegId())
                 ? directive.getState() != Directive.State.RELEASE
-                : !legs.containsKey(directive.getLegId()) && instance.isLegOfEarlierInstance(directive, context);
+                : instance.isLegOfEarlierInstance(directive, context);
     }
 
     private void handleDirective(Directive directive) {

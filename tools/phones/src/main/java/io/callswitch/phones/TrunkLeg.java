@@ -28,6 +28,7 @@ public final class TrunkLeg {
     private final List<String> playbackIds = new ArrayList<>();
     private String callId;
     private @Nullable Directive directive;
+    private boolean released;
     private long lastSignalSequence;
     private long answeredAtMicros;
     private long hungUpAtMicros;
@@ -54,7 +55,7 @@ public final class TrunkLeg {
     }
 
     public boolean isReleased() {
-        return directive != null && directive.getState() == Directive.State.RELEASE;
+        return released;
     }
 
     public PhoneRecord createRecord() {
@@ -113,7 +114,8 @@ public final class TrunkLeg {
             heardDigits += digits.substring((int) Math.max(0, digits.length() - newDigitCount));
         }
         directive = candidate;
-        if (isReleased()) {
+        released = candidate.getState() == Directive.State.RELEASE;
+        if (released) {
             releasedAtMicros = wallMicros;
         }
         callId = candidate.getCallId();

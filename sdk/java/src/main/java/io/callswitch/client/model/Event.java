@@ -5,8 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 
 /**
  * A saved event. It keeps the JSON as received and parses on demand: the offset needs no parser, and the other
@@ -14,6 +18,8 @@ import tools.jackson.databind.JsonNode;
  */
 public final class Event {
     private static final byte[] PREFIX = "{\"offset\":".getBytes(UTF_8);
+    private static final ObjectReader RELATED_CALLS_READER =
+            Json.MAPPER.readerFor(RelatedCall[].class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
     private final byte[] bytes;
     private final long offset;
@@ -183,7 +189,21 @@ public final class Event {
         if (type != EventType.CALL_JOINED && type != EventType.CALL_SPLIT) {
             return List.of();
         }
-        return List.of(Json.MAPPER.treeToValue(getData().path(name), RelatedCall[].class));
+        try (JsonParser parser = Json.MAPPER.createParser(bytes)) {
+            parser.nextToken();
+            advanceToValue(parser, "data");
+            advanceToValue(parser, name);
+            return List.of(RELATED_CALLS_READER.<RelatedCall[]>readValue(parser));
+        }
+    }
+
+    private static void advanceToValue(JsonParser parser, String name) {
+        while (!Objects.requireNonNull(parser.nextName(), () -> "The event has no " + name)
+                .equals(name)) {
+            parser.nextToken();
+            parser.skipChildren();
+        }
+        parser.nextToken();
     }
 
     private EventHeader getHeader() {

@@ -85,7 +85,7 @@ final class FeedObserver {
             default -> 0;
         };
         if (transfer) {
-            String otherCallId = event.getData().at("/sources/1/call_id").asString();
+            String otherCallId = event.getSources().get(1).callId();
             crossNodeTransferCount += ownersByShard
                             .getOrDefault(CallIds.parseShard(otherCallId), owner)
                             .equals(owner)

@@ -1,7 +1,7 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.workload.Step;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One session's variables. */
 final class Variables {
     private final RandomValues random;
-    private final Map<String, String> values = new HashMap<>();
+    private final Map<String, String> values = new Object2ObjectArrayMap<>(8);
     private boolean payloadUsed;
 
     Variables(RandomValues random) {
