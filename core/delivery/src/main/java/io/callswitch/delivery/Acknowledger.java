@@ -46,7 +46,7 @@ final class Acknowledger {
     private final LiveFanOut fanOut;
     private final CatchUp catchUp;
     private final TokenBucket saveTokens;
-    private final SharedBudget budget = new SharedBudget();
+    private final SharedBudget<String> budget = new SharedBudget<>();
 
     /** Each of these is either saving or in {@link #readyQueues}. */
     private final Map<SubscriptionKey, RequestQueue> queuesByKey = new HashMap<>();

@@ -32,7 +32,7 @@ public final class QueryQueue<T> {
     private final DeliverySettings settings;
     private final DeliveryMetrics metrics;
     private final ToLongFunction<T> sizeFunction;
-    private final SharedBudget budget = new SharedBudget();
+    private final SharedBudget<String> budget = new SharedBudget<>();
     private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_RUNNING_QUERIES, this::hasCapacity);
     private final Map<String, Integer> pendingCountsByApplication = new HashMap<>();
 

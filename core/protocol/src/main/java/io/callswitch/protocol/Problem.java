@@ -7,9 +7,19 @@ import java.util.List;
  *
  * @param callId the call that has ended or is superseded, which in a join may be the other call; otherwise empty
  * @param successors the calls that replaced that call, for {@link ErrorCode#CALL_SUPERSEDED}
+ * @param retryAfterMillis how long a retry is pointless on every node, or 0
  */
-public record Problem(ErrorCode code, String detail, String callId, List<String> successors) {
+public record Problem(ErrorCode code, String detail, String callId, List<String> successors, int retryAfterMillis) {
+    public Problem(ErrorCode code, String detail, String callId, List<String> successors) {
+        this(code, detail, callId, successors, 0);
+    }
+
     public Problem(ErrorCode code, String detail) {
         this(code, detail, "", List.of());
+    }
+
+    /** Describes an overload of the whole cluster. */
+    public static Problem createOverload(String detail) {
+        return new Problem(ErrorCode.OVERLOADED, detail, "", List.of(), 1000);
     }
 }

@@ -15,6 +15,8 @@ public record Channel<M extends MessageLite>(Id id, Parser<M> parser) {
         CONTROLLER(6),
         TRUNK(7),
         PUBLICATION_PROGRESS(8),
+        ADMISSION(13),
+        STREAM_BALANCE(14),
         ROUTING(15);
 
         private final int number;

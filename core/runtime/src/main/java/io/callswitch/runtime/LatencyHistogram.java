@@ -39,6 +39,10 @@ public final class LatencyHistogram {
         return IntStream.range(0, counts.length()).mapToLong(counts::get).toArray();
     }
 
+    public long getTotalCount() {
+        return Arrays.stream(getCounts()).sum();
+    }
+
     public double getSumSeconds() {
         return sumSeconds.sum();
     }

@@ -6,12 +6,14 @@ import java.util.Map;
 /**
  * A limit that applications share. An application may take more only while it holds less than is free. So one gets half
  * of the limit, each of two gets a third, and a part stays free for the next.
+ *
+ * @param <A> identifies an application
  */
-public final class SharedBudget {
-    private final Map<String, Long> bytesByApplication = new HashMap<>();
+public final class SharedBudget<A> {
+    private final Map<A, Long> bytesByApplication = new HashMap<>();
     private long usedBytes;
 
-    public boolean hasCapacity(String application, long maxBytes) {
+    public boolean hasCapacity(A application, long maxBytes) {
         return getUsedBytes(application) < maxBytes - usedBytes;
     }
 
@@ -19,12 +21,12 @@ public final class SharedBudget {
         return usedBytes;
     }
 
-    public long getUsedBytes(String application) {
+    public long getUsedBytes(A application) {
         return bytesByApplication.getOrDefault(application, 0L);
     }
 
     /** A negative {@code byteCount} releases bytes. */
-    public void addBytes(String application, long byteCount) {
+    public void addBytes(A application, long byteCount) {
         usedBytes += byteCount;
         if (byteCount != 0 && bytesByApplication.merge(application, byteCount, Long::sum) == 0) {
             bytesByApplication.remove(application);

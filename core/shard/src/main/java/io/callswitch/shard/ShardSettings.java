@@ -38,7 +38,7 @@ public record ShardSettings(
                 1_500_000,
                 new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
                 new Limits(64 << 20, 8192, 32 << 20, 4_000_000, memoryBytes, 64 << 20, 128 << 20),
-                new Overload(300_000, 1_500_000, 8, 20_000));
+                new Overload(40_000));
     }
 
     public ShardSettings withRetention(Retention newRetention) {
@@ -69,29 +69,12 @@ public record ShardSettings(
                 overload);
     }
 
-    public ShardSettings withOverload(Overload newOverload) {
-        return new ShardSettings(
-                tickMicros,
-                resendMicros,
-                offlineTimeoutMicros,
-                unknownTimeoutMicros,
-                lockTimeoutMicros,
-                maintenanceMicros,
-                applyDelayMicros,
-                retention,
-                limits,
-                newOverload);
-    }
-
     /**
-     * When a node refuses commands because of their queueing delay at an owner.
+     * When the cluster refuses new calls.
      *
-     * @param maxDelayMicros the delay above which a reply is late; new calls are refused at half of it
-     * @param intervalMicros how long all of an owner's replies must be late before the first refusal
-     * @param minQueuedCount the number of waiting requests below which the delay is that of a slow disk or link
-     * @param warmUpRequestCount how many requests a new process accepts whatever their delay, since it runs them slowly
+     * @param targetDelayMicros the queueing delay above which a node is congested. An action passes several queues, and must reach its consumers within 200 ms.
      */
-    public record Overload(long maxDelayMicros, long intervalMicros, int minQueuedCount, int warmUpRequestCount) {}
+    public record Overload(long targetDelayMicros) {}
 
     /**
      * The lifetimes of request ids. They seed the cluster settings, and apply to a shard until its log has lifetimes.

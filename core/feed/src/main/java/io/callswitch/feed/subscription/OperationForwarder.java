@@ -38,7 +38,7 @@ public final class OperationForwarder {
     private final CycleEndTask batchStart;
     private final FairQueue<Request> queue = new FairQueue<>();
     private final Set<String> lastBatchNames = new HashSet<>();
-    private SharedBudget budget = new SharedBudget();
+    private SharedBudget<String> budget = new SharedBudget<>();
     private boolean batchDue;
     private boolean batchScheduled;
     private @Nullable SentBatch sentBatch;
@@ -127,7 +127,7 @@ public final class OperationForwarder {
         List<Request> queuedRequests = queue.copyElements();
         sentBatch = null;
         queue.clear();
-        budget = new SharedBudget();
+        budget = new SharedBudget<>();
         for (Request request : sentRequests) {
             boolean isRead = request.operation().getActionCase() == Operation.ActionCase.ACTION_NOT_SET;
             request.callback()

@@ -36,7 +36,7 @@ public final class SubscriptionTable {
     private final Map<SubscriptionKey, SubscriptionState> subscriptions = new LinkedHashMap<>();
     private final Map<String, Integer> countsByApplication = new HashMap<>();
     private final NavigableMap<String, SubscriptionKey> keysByPosition = new TreeMap<>();
-    private final SharedBudget budget = new SharedBudget();
+    private final SharedBudget<String> budget = new SharedBudget<>();
     private final ConnectionIndex connections = new ConnectionIndex();
     private final FeedListener listener;
 

@@ -18,11 +18,6 @@ final class PendingRequest {
     @Nullable
     String nodeId;
 
-    /** The last node that got an attempt, and when it got the first. */
-    @Nullable
-    OwnerQueue queue;
-
-    long sentAtMicros;
     long resendAtMicros;
 
     /** The number of attempts that are not known to have had no effect. Only at 0 may the request be refused. */

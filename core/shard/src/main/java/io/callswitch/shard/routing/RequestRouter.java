@@ -1,27 +1,23 @@
 package io.callswitch.shard.routing;
 
-import io.callswitch.calls.Commands;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Trunks;
-import io.callswitch.protocol.proto.Command;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Network;
 import io.callswitch.runtime.ResendBudget;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.SharedBudget;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,20 +34,19 @@ public final class RequestRouter {
     private final ShardSettings settings;
     private final ResendBudget resendBudget = new ResendBudget();
     private final Int2ObjectMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
-    private final Map<String, OwnerQueue> queuesByNodeId = new HashMap<>();
-    /** By application key, which is 0 for signals and reads. No value is 0. */
-    private final Int2LongOpenHashMap pendingBytesByApplication = new Int2LongOpenHashMap();
+
+    /** By application key, which is 0 for signals and reads.  */
+    private final SharedBudget<Integer> pendingBytes = new SharedBudget<>();
     /** Random, so that a late reply to an earlier process of this node matches no request of this one. */
     private final long firstRequestNumber;
 
     private long requestCount;
-    private long pendingBytes;
+
     private boolean tickScheduled;
     private long redirectCount;
     private long resendCount;
     private long offlineCount;
     private long unknownCount;
-    private long shedCount;
 
     public RequestRouter(
             Environment environment,
@@ -89,9 +84,9 @@ public final class RequestRouter {
         metrics.registerCounter("call_requests_offline", "Requests that found no owner.", () -> offlineCount);
         metrics.registerCounter(
                 "call_requests_unknown", "Requests that ended with an unknown outcome.", () -> unknownCount);
-        metrics.registerCounter(
-                "call_requests_shed", "Commands that were refused because of their queueing delay.", () -> shedCount);
-        metrics.registerGauge("call_request_pending_bytes", "The memory of unanswered requests.", () -> pendingBytes);
+
+        metrics.registerGauge(
+                "call_request_pending_bytes", "The memory of unanswered requests.", pendingBytes::getUsedBytes);
     }
 
     /** Sets the target and its shard, which is invalid if {@code targetId} is malformed. */
@@ -103,34 +98,18 @@ public final class RequestRouter {
     /** Passes the final reply to {@code callback}: a failure, or the body that belongs to the request's action. */
     public void submitRequest(Request.Builder builder, Consumer<Reply> callback) {
         Request request = builder.setNumber(firstRequestNumber + requestCount++).build();
-        long nowMicros = scheduler.getMonotonicMicros();
-        Failure failure = checkAdmission(request, nowMicros);
+        Failure failure = checkRequest(request);
         if (failure != null) {
             callback.accept(Reply.newBuilder().setFailure(failure).build());
             return;
         }
-        var pending = new PendingRequest(request, callback, nowMicros);
-        addPendingBytes(request, pending.sizeBytes);
+        var pending = new PendingRequest(request, callback, scheduler.getMonotonicMicros());
+        pendingBytes.addBytes(request.getApplicationKey(), pending.sizeBytes);
         routeRequest(pending);
         scheduleTick();
     }
 
-    private void addPendingBytes(Request request, long byteCount) {
-        pendingBytes += byteCount;
-        if (pendingBytesByApplication.addTo(request.getApplicationKey(), byteCount) == -byteCount) {
-            pendingBytesByApplication.remove(request.getApplicationKey());
-        }
-    }
-
-    /** Returns whether the request's application has under half of the mean bytes of unanswered commands. */
-    private boolean hasMinorShare(Request request) {
-        long applicationBytes = pendingBytesByApplication.get(request.getApplicationKey());
-        long unattributedBytes = pendingBytesByApplication.get(0);
-        int applicationCount = pendingBytesByApplication.size() - Long.signum(unattributedBytes);
-        return 2 * applicationBytes * applicationCount < pendingBytes - unattributedBytes;
-    }
-
-    private @Nullable Failure checkAdmission(Request request, long nowMicros) {
+    private @Nullable Failure checkRequest(Request request) {
         if (cluster.getShardCount() == 0) {
             return Failures.createFailure(
                     ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " has not joined the cluster yet.");
@@ -138,36 +117,14 @@ public final class RequestRouter {
         if (request.getShard() < 0 || request.getShard() >= cluster.getShardCount()) {
             return Failures.createNotFound(request.getTargetId());
         }
-        // The rule of SharedBudget, without its allocations.
-        long applicationBytes = pendingBytesByApplication.get(request.getApplicationKey());
-        if (applicationBytes >= settings.limits().pendingRequestBytes() - pendingBytes) {
+        if (!pendingBytes.hasCapacity(
+                request.getApplicationKey(), settings.limits().pendingRequestBytes())) {
             return Failures.createFailure(
                     ErrorCode.OVERLOADED,
-                    "Node " + localNodeId + " has " + applicationBytes
+                    "Node " + localNodeId + " has " + pendingBytes.getUsedBytes(request.getApplicationKey())
                             + " bytes of unanswered requests of this sender, which is its limit.");
         }
-        return checkQueueingDelay(request, nowMicros);
-    }
-
-    /** New calls are refused first. What ends a call is never refused, since it lowers the load. */
-    private @Nullable Failure checkQueueingDelay(Request request, long nowMicros) {
-        Route route = routes.get(request.getShard());
-        if (route == null
-                || route.owner == null
-                || !request.hasCommand()
-                || request.getCommand().getType() == Command.Type.HANGUP
-                || requestCount <= settings.overload().warmUpRequestCount()) {
-            return null;
-        }
-        long maxDelayMicros =
-                settings.overload().maxDelayMicros() / (Commands.isCreation(request.getCommand()) ? 2 : 1);
-        if (!route.owner.refusesRequest(maxDelayMicros, nowMicros) || hasMinorShare(request)) {
-            return null;
-        }
-        shedCount++;
-        return Failures.createFailure(
-                ErrorCode.OVERLOADED,
-                "Requests wait over " + maxDelayMicros / 1000 + " ms at node " + route.owner.nodeId + ".");
+        return null;
     }
 
     private void routeRequest(PendingRequest pending) {
@@ -178,8 +135,8 @@ public final class RequestRouter {
             routes.put(shard, route);
         }
         route.requests.put(pending.request.getNumber(), pending);
-        if (route.owner != null) {
-            sendAttempt(pending, route.owner);
+        if (route.ownerId != null) {
+            sendAttempt(pending, route.ownerId);
         } else if (route.probeTimer == null) {
             restartProbes(route);
         }
@@ -192,20 +149,12 @@ public final class RequestRouter {
         return replication.getLeaderId(route.shard);
     }
 
-    private void sendAttempt(PendingRequest pending, OwnerQueue owner) {
+    private void sendAttempt(PendingRequest pending, String ownerId) {
         long nowMicros = scheduler.getMonotonicMicros();
-        if (!owner.equals(pending.queue)) {
-            if (pending.queue != null) {
-                pending.queue.removeRequest();
-            }
-            pending.queue = owner;
-            pending.sentAtMicros = nowMicros;
-            owner.addRequest();
-        }
-        pending.nodeId = owner.nodeId;
+        pending.nodeId = ownerId;
         pending.uncertainAttemptCount++;
         pending.resendAtMicros = nowMicros + settings.resendMicros() * pending.uncertainAttemptCount;
-        channel.sendRequest(owner.nodeId, pending.request);
+        channel.sendRequest(ownerId, pending.request);
     }
 
     private void handleReply(String senderId, Reply reply) {
@@ -253,12 +202,10 @@ public final class RequestRouter {
         }
         route.probeTimer.cancel();
         route.probeTimer = null;
-        OwnerQueue owner =
-                queuesByNodeId.computeIfAbsent(senderId, nodeId -> new OwnerQueue(nodeId, settings.overload()));
-        route.owner = owner;
+        route.ownerId = senderId;
         for (PendingRequest pending : route.requests.values()) {
             if (!senderId.equals(pending.nodeId)) {
-                sendAttempt(pending, owner);
+                sendAttempt(pending, senderId);
             }
         }
     }
@@ -309,10 +256,8 @@ public final class RequestRouter {
 
     private void completeRequest(Route route, PendingRequest pending, Reply reply) {
         route.requests.remove(pending.request.getNumber());
-        addPendingBytes(pending.request, -pending.sizeBytes);
-        if (pending.queue != null) {
-            pending.queue.completeRequest(pending.sentAtMicros, scheduler.getMonotonicMicros());
-        }
+        pendingBytes.addBytes(pending.request.getApplicationKey(), -pending.sizeBytes);
+
         pending.callback.accept(reply);
     }
 
@@ -333,7 +278,7 @@ public final class RequestRouter {
             return;
         }
         route.hintedOwnerId = "";
-        if (route.owner == null || !route.owner.nodeId.equals(findOwner(route))) {
+        if (route.ownerId == null || !route.ownerId.equals(findOwner(route))) {
             route.requests.values().forEach(pending -> pending.nodeId = null);
             restartProbes(route);
         }
@@ -344,7 +289,7 @@ public final class RequestRouter {
      * multiply the load during an election, and a node that starts to serve midway would run the later ones first.
      */
     private void restartProbes(Route route) {
-        route.owner = null;
+        route.ownerId = null;
         if (route.probeTimer != null) {
             route.probeTimer.cancel();
         }
@@ -373,7 +318,7 @@ public final class RequestRouter {
     }
 
     private void scheduleTick() {
-        if (!tickScheduled && pendingBytes > 0) {
+        if (!tickScheduled && pendingBytes.getUsedBytes() > 0) {
             tickScheduled = true;
             scheduler.schedule(settings.tickMicros(), () -> {
                 tickScheduled = false;
@@ -404,10 +349,8 @@ public final class RequestRouter {
                     && nowMicros >= pending.resendAtMicros
                     && resendBudget.tryAcquire(nowMicros)) {
                 resendCount++;
-                if (route.owner != null
-                        && pending.nodeId.equals(route.owner.nodeId)
-                        && pending.nodeId.equals(ownerId)) {
-                    sendAttempt(pending, route.owner);
+                if (route.ownerId != null && pending.nodeId.equals(route.ownerId) && pending.nodeId.equals(ownerId)) {
+                    sendAttempt(pending, route.ownerId);
                 } else {
                     holdRequest(route, pending, pending.nodeId, "");
                 }

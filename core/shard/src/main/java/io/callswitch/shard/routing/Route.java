@@ -15,7 +15,7 @@ final class Route {
 
     /** The node that confirmed that it serves the shard, or null while requests are held. */
     @Nullable
-    OwnerQueue owner;
+    String ownerId;
 
     Scheduler.@Nullable Timer probeTimer;
 

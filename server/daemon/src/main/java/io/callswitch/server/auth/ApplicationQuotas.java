@@ -24,7 +24,7 @@ public final class ApplicationQuotas {
     private final LongSupplier nanoClock;
     private final Map<String, Usage> usageByApplication = new ConcurrentHashMap<>();
 
-    private final SharedBudget responseBudget = new SharedBudget();
+    private final SharedBudget<String> responseBudget = new SharedBudget<>();
     private int freeConnectionCount;
 
     public ApplicationQuotas(

@@ -35,6 +35,10 @@ final class KeyAliases {
             "cluster.shard_count",
             "threads.core_cycle_interval_micros",
             "threads.delivery_cycle_interval_micros",
+            "settings.shard.overload.max_delay_micros",
+            "settings.shard.overload.interval_micros",
+            "settings.shard.overload.min_queued_count",
+            "settings.shard.overload.warm_up_request_count",
             "settings.delivery.writes_per_second",
             "settings.delivery.max_round_interval_micros");
 

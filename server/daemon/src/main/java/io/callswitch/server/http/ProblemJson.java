@@ -31,6 +31,9 @@ public final class ProblemJson {
         if (!problem.successors().isEmpty()) {
             Json.writeStrings(generator, "successors", problem.successors());
         }
+        if (problem.retryAfterMillis() > 0) {
+            generator.writeNumberProperty("retry_after_ms", problem.retryAfterMillis());
+        }
         generator.writeEndObject();
     }
 }

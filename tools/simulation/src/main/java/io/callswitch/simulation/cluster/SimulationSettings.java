@@ -36,14 +36,13 @@ public record SimulationSettings(NodeSettings node, ClusterSettings cluster) {
         if (random.nextInt(5) == 0) {
             ShardSettings.Limits limits = shard.limits();
             shard = shard.withLimits(new ShardSettings.Limits(
-                            32 * KIB,
-                            8,
-                            limits.outcomeBytes(),
-                            limits.creationCount(),
-                            limits.memoryBytes(),
-                            17 * KIB,
-                            18 * KIB))
-                    .withOverload(new ShardSettings.Overload(2000, 10_000, 1, 0));
+                    32 * KIB,
+                    8,
+                    limits.outcomeBytes(),
+                    limits.creationCount(),
+                    limits.memoryBytes(),
+                    17 * KIB,
+                    18 * KIB));
         }
         if (random.nextInt(5) == 0) {
             cluster = cluster.withValue(ClusterSetting.TRUNK_TIMEOUT, 2 * SECOND_MICROS);
