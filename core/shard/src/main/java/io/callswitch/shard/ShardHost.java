@@ -12,19 +12,21 @@ import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.owner.ActionClock;
 import io.callswitch.shard.owner.JoinChannel;
 import io.callswitch.shard.owner.NodeBudget;
 import io.callswitch.shard.owner.NodeContext;
 import io.callswitch.shard.owner.OwnerCounters;
 import io.callswitch.shard.owner.ShardOwner;
 import io.callswitch.shard.owner.ShardReplica;
+import io.callswitch.shard.owner.ShardStages;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.LocalShards;
-import io.callswitch.shard.state.EntryEncoder;
+import io.callswitch.shard.stage.Lanes;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -48,21 +50,32 @@ public final class ShardHost implements StateMachine.Factory {
             DiskBudget diskBudget,
             ShardSettings settings) {
         Scheduler scheduler = environment.scheduler();
+        var lanes = new Lanes(scheduler);
+        var actionClock = new ActionClock(scheduler, replication);
         node = new NodeContext(
                 environment.nodeId(),
                 scheduler,
                 replication,
                 cluster,
                 settings,
-                new OwnerCounters(environment.metrics()),
-                new EntryEncoder(),
+                new OwnerCounters(environment, replication),
+                lanes,
+                new ShardStages(scheduler, lanes, actionClock),
+                actionClock,
                 new JoinChannel(
                         environment,
                         replication,
+                        lanes,
                         (senderId, message) ->
                                 runOnOwner(message.getShard(), owner -> owner.handleJoinMessage(senderId, message))),
                 new TrunkEndpoint(
-                        environment, replication, cluster, requests.getRouter(), settings, new TrunkDispatcher()),
+                        environment,
+                        replication,
+                        cluster,
+                        requests.getRouter(),
+                        settings,
+                        lanes,
+                        new TrunkDispatcher()),
                 new FeedChannel(
                         environment,
                         replication,
@@ -173,6 +186,7 @@ public final class ShardHost implements StateMachine.Factory {
         long nowMicros = node.scheduler().getMonotonicMicros();
         owners.values().forEach(owner -> owner.checkTimeouts(nowMicros));
         node.trunks().checkTimeouts();
+        node.stages().requestFollowerApply();
     }
 
     private final class ReplicaListener implements ShardReplica.Listener {

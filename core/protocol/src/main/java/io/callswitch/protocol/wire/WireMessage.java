@@ -180,6 +180,10 @@ public class WireMessage {
         return Arrays.copyOfRange(bytes, offsets[1], offsets[offsets.length - 1]);
     }
 
+    public final WireReader createReader() {
+        return new WireReader(bytes, offsets[1], offsets[offsets.length - 1]);
+    }
+
     public final byte[] getArray() {
         return bytes;
     }

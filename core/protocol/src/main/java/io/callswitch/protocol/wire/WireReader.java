@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WireReader {
     /** A reader at its end never changes, so all empty ranges share one. */
-    private static final WireReader EMPTY = new WireReader(new byte[0], 0, 0);
+    public static final WireReader EMPTY = new WireReader(new byte[0], 0, 0);
 
     final byte[] bytes;
     final int limit;

@@ -90,6 +90,15 @@ public final class WireWriter extends ResizableBytes {
         writeRange(field, content.bytes, 0, content.size);
     }
 
+    /** Writes the remaining bytes of {@code content}. */
+    public void writeContent(int field, WireReader content) {
+        writeRange(field, content.bytes, content.position, content.limit);
+    }
+
+    public void writeContent(int field, byte[] content) {
+        writeRange(field, content, 0, content.length);
+    }
+
     public void writeMessage(int field, MessageLite message) {
         writeRange(field, message.toByteArray(), 0, message.getSerializedSize());
     }

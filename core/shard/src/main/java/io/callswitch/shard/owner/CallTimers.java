@@ -58,7 +58,7 @@ final class CallTimers {
         }
         if (wallMicros <= horizonMicros) {
             deadlines.add(new Deadline(wallMicros, callNumber));
-            scheduleIfImminent(wallMicros, node.getWallMicros());
+            node.runEffect(() -> scheduleIfImminent(wallMicros, node.getWallMicros()));
         }
     }
 

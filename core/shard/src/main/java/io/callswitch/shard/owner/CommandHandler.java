@@ -52,14 +52,14 @@ final class CommandHandler {
                     task, CallEngine.createCall(task.getRequest().getCommand(), proposer));
         } catch (ProblemException exception) {
             // The rejection depends on the command alone, so a retry gets it again.
-            task.getAttempt().sendFailure(Failures.toFailure(exception.getProblem()));
+            task.sendFailure(Failures.toFailure(exception.getProblem()));
         }
     }
 
     void handleCommand(RequestTask task) {
         WireCall call = proposer.resolveCall(task.getRequest().getTargetId());
         if (call == null) {
-            proposer.reportMissingCall(task.getAttempt());
+            proposer.reportMissingCall(task);
             return;
         }
         if (outcomes.handleKnownCommand(task, call)

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.stage.Stage;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireEntry;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,36 +16,48 @@ import org.jspecify.annotations.Nullable;
  * retain no object and are read from consecutive memory.
  */
 final class DeferredEntries {
-    private static final int MAX_BYTES = 16 << 10;
-    private static final int MAX_RETAINED_BYTES = 2 * MAX_BYTES;
+    private static final int BATCH_BYTES = 16 << 10;
+    private static final int MAX_RETAINED_BYTES = 2 * BATCH_BYTES;
+
+    /** A replica that catches up applies a batch of this size at once, so that the log's limit on a cycle holds. */
+    private static final int MAX_BYTES = 4 * BATCH_BYTES;
+
+    private static final int APPLIED_BYTES_PER_MICROSECOND = 100;
 
     private final Scheduler scheduler;
     private final long timeoutMicros;
-    private final Runnable applyTask;
+    private final Supplier<ShardState> state;
+    private final Stage.Job job;
     private WireWriter entries = new WireWriter(0);
     private Scheduler.@Nullable Timer timer;
 
-    /** {@code applyTask} calls {@link #applyEntries}. It runs once the batch is full or {@code timeoutMicros} old. */
-    DeferredEntries(Scheduler scheduler, long timeoutMicros, Runnable applyTask) {
-        this.scheduler = scheduler;
-        this.timeoutMicros = timeoutMicros;
-        this.applyTask = applyTask;
+    DeferredEntries(NodeContext node, Supplier<ShardState> state) {
+        this.scheduler = node.scheduler();
+        this.timeoutMicros = node.settings().applyDelayMicros();
+        this.state = state;
+        this.job = node.stages().followerApply.createJob(this::applyEntries);
     }
 
     void addEntry(long index, ByteString payload) {
+        int previousBytes = entries.getSizeBytes();
         entries.appendVarint(index);
         WireEntry.appendWithoutEvents(entries, payload);
         if (entries.getSizeBytes() >= MAX_BYTES) {
-            applyTask.run();
-        } else if (timer == null) {
-            timer = scheduler.schedule(timeoutMicros, applyTask);
+            applyEntries();
+        } else if (previousBytes < BATCH_BYTES && entries.getSizeBytes() >= BATCH_BYTES) {
+            requestApply();
+        } else if (previousBytes == 0) {
+            if (timer != null) {
+                timer.cancel();
+            }
+            timer = scheduler.schedule(timeoutMicros, this::requestApply);
         }
     }
 
-    void applyEntries(ShardState state) {
+    void applyEntries() {
         WireReader input = entries.createReader();
         while (input.getRemainingBytes() > 0) {
-            state.applyEntry(input.readRawVarint(), WireEntry.readWithoutEvents(input));
+            state.get().applyEntry(input.readRawVarint(), WireEntry.readWithoutEvents(input));
         }
         discardEntries();
     }
@@ -53,9 +67,9 @@ final class DeferredEntries {
             entries = new WireWriter(0);
         }
         entries.clear();
-        if (timer != null) {
-            timer.cancel();
-            timer = null;
-        }
+    }
+
+    private void requestApply() {
+        job.requestRun(1 + entries.getSizeBytes() / APPLIED_BYTES_PER_MICROSECOND);
     }
 }

@@ -8,6 +8,7 @@ import io.callswitch.shard.proto.JoinBatch;
 import io.callswitch.shard.proto.JoinMessage;
 import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.routing.Outbox;
+import io.callswitch.shard.stage.Lanes;
 import java.util.function.BiConsumer;
 
 /** Sends the messages between shard owners. */
@@ -15,10 +16,13 @@ public final class JoinChannel {
     public static final Channel<JoinBatch> CHANNEL = new Channel<>(Channel.Id.JOINS, JoinBatch.parser());
 
     private final Replication replication;
+    private final Lanes lanes;
     private final Outbox<JoinBatch.Builder> outbox;
 
-    public JoinChannel(Environment environment, Replication replication, BiConsumer<String, JoinMessage> handler) {
+    public JoinChannel(
+            Environment environment, Replication replication, Lanes lanes, BiConsumer<String, JoinMessage> handler) {
         this.replication = replication;
+        this.lanes = lanes;
         Network network = environment.network();
         this.outbox = new Outbox<>(
                 environment.scheduler(),
@@ -35,14 +39,17 @@ public final class JoinChannel {
 
     /** Sends {@code message} to the leader of its shard, or drops it if none is known. */
     void sendToOwner(JoinMessage.Builder message) {
-        String leaderId = replication.getLeaderId(message.getShard());
-        if (leaderId != null) {
-            sendToNode(leaderId, message);
-        }
+        lanes.runEffect(() -> {
+            String leaderId = replication.getLeaderId(message.getShard());
+            if (leaderId != null) {
+                sendToNode(leaderId, message);
+            }
+        });
     }
 
     void sendToNode(String nodeId, JoinMessage.Builder builder) {
         JoinMessage message = builder.build();
-        outbox.obtainBuilder(nodeId, message.getSerializedSize()).addMessages(message);
+        lanes.runEffect(
+                () -> outbox.obtainBuilder(nodeId, message.getSerializedSize()).addMessages(message));
     }
 }

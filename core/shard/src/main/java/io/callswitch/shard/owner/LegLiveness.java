@@ -97,7 +97,7 @@ final class LegLiveness {
     }
 
     boolean needsSave() {
-        return !unsavedByTrunk.isEmpty() && node.getMonotonicMicros() >= saveAtMicros;
+        return node.actionClock().getMonotonicMicros() >= saveAtMicros && !unsavedByTrunk.isEmpty();
     }
 
     /** Returns the records for the next entry, with which an estimate survives a restart of every node. */

@@ -5,7 +5,7 @@ import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.publication.FeedChannel;
-import io.callswitch.shard.state.EntryEncoder;
+import io.callswitch.shard.stage.Lanes;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 
 /** What all shard owners of one node share. */
@@ -16,7 +16,9 @@ public record NodeContext(
         ClusterView cluster,
         ShardSettings settings,
         OwnerCounters counters,
-        EntryEncoder encoder,
+        Lanes lanes,
+        ShardStages stages,
+        ActionClock actionClock,
         JoinChannel joins,
         TrunkEndpoint trunks,
         FeedChannel feed,
@@ -36,6 +38,11 @@ public record NodeContext(
     }
 
     void incrementCounter(OwnerCounters.Name name) {
-        counters.incrementCounter(name);
+        runEffect(() -> counters.incrementCounter(name));
+    }
+
+    /** Any code that a stage can reach must change what is outside its shard through this method. See {@link Lanes}. */
+    void runEffect(Runnable effect) {
+        lanes.runEffect(effect);
     }
 }

@@ -19,22 +19,16 @@ import io.callswitch.shard.state.NewOutcome;
 import io.callswitch.shard.state.Outcome;
 import io.callswitch.shard.state.RequestIds;
 import io.callswitch.shard.state.ShardState;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Instant;
 
 /** Checks request ids against the stored and proposed outcomes, and proposes each new outcome with its events. */
 final class Outcomes {
-    private static final long CREATION_SCOPE = 0;
 
     private final NodeContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final Quotas quotas;
     private final ShardState state;
-
-    /** A hash of (scope, key) for each outcome in flight. A collision only makes a command wait for a commit. */
-    private final LongSet proposedKeys = new LongOpenHashSet();
 
     Outcomes(NodeContext node, Proposer proposer, TaskQueue tasks, Quotas quotas) {
         this.node = node;
@@ -47,7 +41,7 @@ final class Outcomes {
     /** Returns false if the creation's request id is new. Otherwise {@code task} is answered or deferred. */
     boolean handleKnownCreation(RequestTask task) {
         Request request = task.getRequest();
-        if (proposedKeys.contains(hashScopedKey(CREATION_SCOPE, request.getKey()))) {
+        if (proposer.getProposals().mayHaveOutcome(NewOutcome.CREATION_SCOPE, request.getKey())) {
             deferTask(task);
             return true;
         }
@@ -93,8 +87,8 @@ final class Outcomes {
         // While a conference's join or split is in flight, the original may be in flight on any of its calls.
         if (applied == null
                 || (applied.getNumber() == callNumber
-                        ? proposedKeys.contains(hashScopedKey(callNumber, key))
-                        : proposer.hasProposedOutcome(key))) {
+                        ? proposer.getProposals().mayHaveOutcome(callNumber, key)
+                        : proposer.getProposals().hasOutcomeInAnyScope(key))) {
             deferTask(task);
             return true;
         }
@@ -137,15 +131,16 @@ final class Outcomes {
     void proposeCreation(RequestTask task, Transition transition) {
         long callNumber = transition.changes().getFirst().call().getNumber();
         NewOutcome outcome = createOutcome(NewOutcome.Kind.CREATION, task.getRequest(), callNumber, ByteString.EMPTY);
-        proposeOutcome(outcome, transition, Control.getDefaultInstance());
-        proposer.sendAfterProposals(task.getAttempt(), Reply.newBuilder().setResult(transition.result()));
+        proposer.proposeEntry(transition, outcome, Control.getDefaultInstance());
+        proposer.sendAfterProposals(task, Reply.newBuilder().setResult(transition.result()));
     }
 
     void proposeSuccess(RequestTask task, WireCall call, Control control, Transition transition) {
         Request request = task.getRequest();
         ByteString result = Outcome.encodeResult(transition.result(), request.getTargetId());
-        proposeOutcome(createOutcome(NewOutcome.Kind.SUCCESS, request, call.getNumber(), result), transition, control);
-        proposer.sendAfterProposals(task.getAttempt(), Reply.newBuilder().setResult(transition.result()));
+        proposer.proposeEntry(
+                transition, createOutcome(NewOutcome.Kind.SUCCESS, request, call.getNumber(), result), control);
+        proposer.sendAfterProposals(task, Reply.newBuilder().setResult(transition.result()));
     }
 
     /** Refuses {@code task} instead if a limit leaves no capacity to store the rejection. */
@@ -157,27 +152,18 @@ final class Outcomes {
         }
         NewOutcome outcome =
                 createOutcome(NewOutcome.Kind.REJECTION, task.getRequest(), call.getNumber(), rejection.toByteString());
-        proposeOutcome(outcome, Transition.EMPTY, Control.getDefaultInstance());
-        proposer.sendAfterProposals(task.getAttempt(), Reply.newBuilder().setFailure(rejection));
-    }
-
-    void onOutcomeApplied(NewOutcome outcome) {
-        proposedKeys.remove(hashScopedKey(outcome));
-    }
-
-    private void proposeOutcome(NewOutcome outcome, Transition transition, Control control) {
-        proposedKeys.add(hashScopedKey(outcome));
-        proposer.proposeEntry(transition, outcome, control);
+        proposer.proposeEntry(Transition.EMPTY, outcome, Control.getDefaultInstance());
+        proposer.sendAfterProposals(task, Reply.newBuilder().setFailure(rejection));
     }
 
     private void sendStoredReply(RequestTask task, int storedFingerprint, Reply.Builder reply) {
         node.incrementCounter(Name.REPEATED_COMMANDS);
         if (storedFingerprint == task.getRequest().getFingerprint()) {
-            task.getAttempt().sendReply(reply);
+            task.sendReply(reply);
         } else {
             String detail = "request_id " + task.getRequest().getCommand().getRequestId()
                     + " was used for a command with another body.";
-            task.getAttempt().sendFailure(Failures.createFailure(ErrorCode.REQUEST_ID_CONFLICT, detail));
+            task.sendFailure(Failures.createFailure(ErrorCode.REQUEST_ID_CONFLICT, detail));
         }
     }
 
@@ -186,8 +172,7 @@ final class Outcomes {
     }
 
     private void reportFailure(RequestTask task, ErrorCode code, String detail) {
-        proposer.sendLinearizableReply(
-                task.getAttempt(), Reply.newBuilder().setFailure(Failures.createFailure(code, detail)));
+        proposer.sendLinearizableReply(task, Reply.newBuilder().setFailure(Failures.createFailure(code, detail)));
     }
 
     private void deferTask(RequestTask task) {
@@ -216,14 +201,5 @@ final class Outcomes {
                 RequestIds.parseTimeMicros(request.getCommand().getRequestId()),
                 body,
                 request.getApplicationKey());
-    }
-
-    private static long hashScopedKey(NewOutcome outcome) {
-        return hashScopedKey(
-                outcome.kind() == NewOutcome.Kind.CREATION ? CREATION_SCOPE : outcome.callNumber(), outcome.key());
-    }
-
-    private static long hashScopedKey(long scope, long key) {
-        return key + scope;
     }
 }

@@ -1,10 +1,12 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.Lifetimes;
 import io.callswitch.shard.state.ShardClock;
 import io.callswitch.shard.state.ShardState;
+import org.jspecify.annotations.Nullable;
 
 /** Decides the clock, the steps and the lifetimes that one epoch's entries give to the {@link ShardClock}. */
 final class OwnerClock {
@@ -17,6 +19,10 @@ final class OwnerClock {
     private final NodeContext node;
     private final ShardClock appliedClock;
     private Lifetimes proposedLifetimes;
+
+    /** Settings that have {@link #proposedLifetimes}, so that most entries compare one reference. */
+    private @Nullable ClusterSettings matchingSettings;
+
     private long startMonotonicMicros;
     private long startClockMicros;
     private long wallMicros;
@@ -32,14 +38,15 @@ final class OwnerClock {
         startMonotonicMicros = node.getMonotonicMicros();
         startClockMicros = state.getClockMicros() == 0 ? node.getWallMicros() : state.getClockMicros();
         clockMicros = startClockMicros;
-        readClock();
+        node.actionClock().readClocks();
+        updateClock();
         startClockMicros = Math.max(startClockMicros, wallMicros);
     }
 
-    /** Fixes the time of the next action. */
-    void readClock() {
-        wallMicros = node.getWallMicros();
-        long elapsedMicros = node.getMonotonicMicros() - startMonotonicMicros;
+    /** Takes the time of the next action from the {@link ActionClock}. */
+    void updateClock() {
+        wallMicros = node.actionClock().getWallMicros();
+        long elapsedMicros = node.actionClock().getMonotonicMicros() - startMonotonicMicros;
         long maxClockMicros = startClockMicros + elapsedMicros + elapsedMicros / CLOCK_DRIFT_DIVISOR;
         clockMicros = Math.max(clockMicros, Math.min(wallMicros, maxClockMicros));
         if (Math.abs(wallMicros - clockMicros) >= MIN_STEP_MICROS) {
@@ -76,10 +83,8 @@ final class OwnerClock {
         proposedStepCount += stepPending ? 1 : 0;
         stepPending = false;
         if (haveLifetimesChanged()) {
-            proposedLifetimes = Lifetimes.newBuilder()
-                    .setOutcomeMicros(getSetting(ClusterSetting.REQUEST_ID_LIFETIME))
-                    .setCreationMicros(getSetting(ClusterSetting.CREATION_ID_LIFETIME))
-                    .build();
+            proposedLifetimes = toLifetimes(node.cluster().getSettings());
+            matchingSettings = null;
             changed.setLifetimes(proposedLifetimes);
         }
         return changed.build();
@@ -91,12 +96,21 @@ final class OwnerClock {
 
     /** The first entry has lifetimes even if they are not current, so that replicas with unequal files agree. */
     private boolean haveLifetimesChanged() {
-        return (node.cluster().hasCurrentSettings() || proposedLifetimes.getCreationMicros() == 0)
-                && (proposedLifetimes.getOutcomeMicros() != getSetting(ClusterSetting.REQUEST_ID_LIFETIME)
-                        || proposedLifetimes.getCreationMicros() != getSetting(ClusterSetting.CREATION_ID_LIFETIME));
+        ClusterSettings settings = node.cluster().getSettings();
+        if (settings.equals(matchingSettings)) {
+            return false;
+        }
+        if (proposedLifetimes.equals(toLifetimes(settings))) {
+            matchingSettings = settings;
+            return false;
+        }
+        return node.cluster().hasCurrentSettings() || proposedLifetimes.getCreationMicros() == 0;
     }
 
-    private long getSetting(ClusterSetting setting) {
-        return node.cluster().getSettings().getValue(setting);
+    private static Lifetimes toLifetimes(ClusterSettings settings) {
+        return Lifetimes.newBuilder()
+                .setOutcomeMicros(settings.getValue(ClusterSetting.REQUEST_ID_LIFETIME))
+                .setCreationMicros(settings.getValue(ClusterSetting.CREATION_ID_LIFETIME))
+                .build();
     }
 }

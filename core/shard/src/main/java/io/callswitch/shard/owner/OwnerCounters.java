@@ -1,5 +1,8 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.replication.Replication;
+import io.callswitch.runtime.CycleEndTask;
+import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import java.util.Locale;
@@ -9,11 +12,21 @@ import java.util.Locale;
 public final class OwnerCounters {
     private final long[] counts = new long[Name.values().length];
     private final LatencyHistogram commitLatency = new LatencyHistogram();
+    private final Replication replication;
+    private final CycleEndTask recordTask;
 
-    public OwnerCounters(Metrics metrics) {
+    /** The creation time and count of the committed events that {@link #commitLatency} does not have yet. */
+    private long unrecordedTimeMicros;
+
+    private int unrecordedEventCount;
+
+    public OwnerCounters(Environment environment, Replication replication) {
+        this.replication = replication;
+        this.recordTask = new CycleEndTask(environment.scheduler(), this::recordLatency);
+        Metrics metrics = environment.metrics();
         metrics.registerHistogram(
                 "shard_commit_latency_seconds",
-                "Time from an event's creation until its owner has applied the committed entry.",
+                "Time from an event's creation until its owner has committed its entry.",
                 commitLatency);
         for (Name name : Name.values()) {
             metrics.registerCounter(
@@ -21,8 +34,22 @@ public final class OwnerCounters {
         }
     }
 
-    void recordCommitLatency(long latencyMicros, int eventCount) {
-        commitLatency.recordDuration(latencyMicros, eventCount);
+    /** Records the commit of events that were created at {@code timeMicros}, as all of one round are. */
+    void recordCommit(long timeMicros, int eventCount) {
+        if (timeMicros != unrecordedTimeMicros) {
+            recordLatency();
+            unrecordedTimeMicros = timeMicros;
+        }
+        unrecordedEventCount += eventCount;
+        recordTask.requestRun();
+    }
+
+    private void recordLatency() {
+        if (unrecordedEventCount > 0) {
+            commitLatency.recordDuration(
+                    replication.getClusterTimeMicros() - unrecordedTimeMicros, unrecordedEventCount);
+            unrecordedEventCount = 0;
+        }
     }
 
     void incrementCounter(Name name) {

@@ -27,7 +27,7 @@ record OwnerRepairs(NodeContext node, Proposer proposer, CallLocks locks, TrunkL
     public void runIfLeader(Runnable task) {
         proposer.confirmLeadership(confirmed -> {
             if (confirmed) {
-                task.run();
+                node.runEffect(task);
             }
         });
     }
@@ -36,7 +36,7 @@ record OwnerRepairs(NodeContext node, Proposer proposer, CallLocks locks, TrunkL
     public void runAfterProposals(Runnable task) {
         proposer.runAfterProposals(applied -> {
             if (applied) {
-                task.run();
+                node.runEffect(task);
             }
         });
     }
@@ -46,7 +46,8 @@ record OwnerRepairs(NodeContext node, Proposer proposer, CallLocks locks, TrunkL
         if (!proposer.canProposeRepair()) {
             return false;
         }
-        proposer.readClock();
+        node.actionClock().readClocks();
+        proposer.updateClock();
         return true;
     }
 

@@ -1,41 +1,32 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.LegDirective;
-import io.callswitch.calls.WireCall;
-import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.state.NewOutcome;
+import io.callswitch.calls.Transition;
+import io.callswitch.shard.state.WireEntry;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An entry in flight, with what its owner does once it is applied. */
 final class Proposal {
-    final long logIndex;
+    final WireEntry entry;
     final long timeMicros;
-    final Control control;
-
-    /** The state of each changed call, in the order of the entry's changes. */
-    final WireCall[] calls;
-
+    final List<ChangedCall> changes;
     final List<LegDirective> directives;
-    final @Nullable NewOutcome outcome;
+    long logIndex;
+
+    @Nullable
+    Proposal next;
 
     private @Nullable Callback firstCallback;
     private @Nullable List<Callback> laterCallbacks;
 
-    Proposal(
-            long logIndex,
-            long timeMicros,
-            Control control,
-            WireCall[] calls,
-            List<LegDirective> directives,
-            @Nullable NewOutcome outcome) {
-        this.logIndex = logIndex;
+    Proposal(WireEntry entry, long timeMicros, Transition transition) {
+        this.entry = entry;
         this.timeMicros = timeMicros;
-        this.control = control;
-        this.calls = calls;
-        this.directives = directives;
-        this.outcome = outcome;
+        this.changes = transition.changes();
+        this.directives = transition.directives();
     }
 
     void addCallback(Callback callback) {

@@ -1,6 +1,7 @@
 package io.callswitch.shard.owner;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
@@ -18,14 +19,12 @@ import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Failures;
-import io.callswitch.shard.state.EntryEncoder;
+import io.callswitch.shard.state.Bookkeeping;
 import io.callswitch.shard.state.LegLocations;
 import io.callswitch.shard.state.NewOutcome;
-import io.callswitch.shard.state.ProposedCalls;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +38,13 @@ final class Proposer implements CallContext {
     private final ReplicatedLog log;
     private final ShardState state;
     private final long epoch;
-    private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
-    private final ProposedCalls proposedCalls;
+    private final ProposalQueue proposals;
     private final LegLiveness liveness;
     private final LongArrayList releasedLegKeys = new LongArrayList();
     private final OwnerClock clock;
+    private boolean recovering;
     private long lastCallNumber;
+    private int deferredBytes;
     private long proposedPublishedIndex;
     private Cleanup.@Nullable Builder cleanup;
 
@@ -53,16 +53,17 @@ final class Proposer implements CallContext {
         this.log = log;
         this.state = state;
         this.epoch = epoch;
-        this.proposedCalls = new ProposedCalls(state.getCalls());
+        this.proposals = new ProposalQueue(state.getCalls());
         this.liveness = new LegLiveness(
                 node, state.getTrunkProgress(), Generation.ofTerm(epoch).number());
         this.lastCallNumber = state.getCalls().getLastCallNumber();
+        this.recovering = state.getGenerations().isRecovering(epoch);
         this.clock = new OwnerClock(node, state);
     }
 
-    /** Fixes the time of the next action. */
-    void readClock() {
-        clock.readClock();
+    /** Takes the time of the next action from the {@link ActionClock}. */
+    void updateClock() {
+        clock.updateClock();
     }
 
     @Override
@@ -91,7 +92,7 @@ final class Proposer implements CallContext {
 
     @Override
     public WireWriter getEventBuffer() {
-        return node.encoder().getEventBuffer();
+        return node.lanes().getEventBuffer();
     }
 
     @Override
@@ -120,11 +121,7 @@ final class Proposer implements CallContext {
 
     /** Returns whether the shard was recovered from a loss and is not reconciled with the feed yet. */
     boolean isRecovering() {
-        return state.getGenerations().isRecovering(epoch);
-    }
-
-    void onRecovered() {
-        lastCallNumber = state.getCalls().getLastCallNumber();
+        return recovering;
     }
 
     boolean canPropose() {
@@ -136,18 +133,18 @@ final class Proposer implements CallContext {
     }
 
     void requestResumeCallback() {
-        log.requestResumeCallback();
+        node.runEffect(log::requestResumeCallback);
     }
 
     @Nullable
     WireCall findCall(long number) {
-        return proposedCalls.findCall(number);
+        return proposals.findCall(number);
     }
 
     /** Returns the call with the id {@code targetId} of this shard, or the newest call of that conference. */
     @Nullable
     WireCall resolveCall(String targetId) {
-        WireCall call = findCall(proposedCalls.resolveCallNumber(targetId));
+        WireCall call = findCall(proposals.resolveCallNumber(targetId));
         return isKnown(call) ? call : null;
     }
 
@@ -179,7 +176,7 @@ final class Proposer implements CallContext {
 
     /** Sends a reply that was derived from the proposed state and has no entry of its own. */
     void sendLinearizableReply(Attempt attempt, Reply.Builder reply) {
-        log.confirmLeadership(confirmed -> {
+        confirmLeadership(confirmed -> {
             if (confirmed) {
                 if (reply.hasCallRead()) {
                     // Only now are the call's proposed entries applied.
@@ -194,8 +191,10 @@ final class Proposer implements CallContext {
         });
     }
 
+    /** Like {@link ReplicatedLog#confirmLeadership}. {@code callback} may run in a lane. */
     void confirmLeadership(Consumer<Boolean> callback) {
-        log.confirmLeadership(callback);
+        node.runEffect(
+                () -> log.confirmLeadership(confirmed -> proposals.runAfterCommitted(_ -> callback.accept(confirmed))));
     }
 
     /** Returns the bookkeeping that the next entry carries. */
@@ -239,40 +238,51 @@ final class Proposer implements CallContext {
 
     /** Every call that {@code transition} changes must be of this shard. */
     void proposeEntry(Transition transition, @Nullable NewOutcome outcome, Control control) {
-        EntryEncoder encoder = node.encoder();
-        long publishedIndex = state.getBacklog().getPublishedIndex();
-        encoder.beginEntry(getClockMicros(), publishedIndex > proposedPublishedIndex ? publishedIndex : 0);
-        proposedPublishedIndex = publishedIndex;
-        if (outcome != null) {
-            encoder.addOutcome(outcome);
-        }
-        encoder.addChanges(transition.changes(), control.hasAdoptedCallNumber());
-        encoder.addReleases(transition.directives(), getClockMicros());
-        while (!releasedLegKeys.isEmpty()) {
-            encoder.addReleasedLeg(releasedLegKeys.popLong());
-        }
+        var entry = new WireEntry(
+                getClockMicros(), transition, outcome, clock.addPendingChanges(control), takeBookkeeping());
+        var proposal = new Proposal(entry, getNowMicros(), transition);
+        proposals.addProposal(proposal);
+        WireWriter output = node.lanes().getEntryBuffer();
+        entry.writePayload(output);
+        ByteString payload = node.lanes().defersEffects()
+                ? UnsafeByteOperations.unsafeWrap(output.toByteArray())
+                : output.toByteString();
+        int payloadBytes = output.getSizeBytes();
+        deferredBytes += payloadBytes;
+        node.runEffect(() -> {
+            deferredBytes -= payloadBytes;
+            proposal.logIndex = log.propose(payload);
+            node.counters().incrementCounter(Name.ENTRIES);
+        });
+    }
+
+    private Bookkeeping takeBookkeeping() {
         if (liveness.needsSave()) {
             getCleanup().addAllTrunkProgress(liveness.takeUnsavedRecords());
         }
-        if (cleanup != null) {
-            encoder.addCleanup(cleanup.build());
-            cleanup = null;
-        }
-        Control fullControl = clock.addPendingChanges(control);
-        ByteString payload = encoder.finishEntry(fullControl, transition);
-        WireCall[] calls = proposedCalls.addChanges(transition.changes());
-        long logIndex = log.propose(payload);
-        proposals.add(new Proposal(logIndex, getNowMicros(), fullControl, calls, transition.directives(), outcome));
-        node.incrementCounter(Name.ENTRIES);
+        long publishedIndex = state.getBacklog().getPublishedIndex();
+        var bookkeeping = new Bookkeeping(
+                publishedIndex > proposedPublishedIndex ? publishedIndex : 0,
+                releasedLegKeys.toLongArray(),
+                cleanup == null ? null : cleanup.build());
+        proposedPublishedIndex = publishedIndex;
+        releasedLegKeys.clear();
+        cleanup = null;
+        return bookkeeping;
+    }
+
+    /** Returns the size of the entries that a lane has yet to append to the log. */
+    int getDeferredBytes() {
+        return deferredBytes;
+    }
+
+    ProposalQueue getProposals() {
+        return proposals;
     }
 
     /** Calls {@code callback} once every entry proposed so far is applied, or once the epoch ends. */
     void runAfterProposals(Proposal.Callback callback) {
-        if (proposals.isEmpty()) {
-            callback.onFinished(true);
-        } else {
-            proposals.getLast().addCallback(callback);
-        }
+        proposals.runAfterProposed(callback);
     }
 
     void confirmSignalAfterProposals(Attempt attempt) {
@@ -290,35 +300,12 @@ final class Proposer implements CallContext {
                 attempt.sendReply(applied ? reply : Reply.newBuilder().setInterrupted(true)));
     }
 
-    /** Returns whether an entry in flight has an outcome with {@code key}, in any scope. */
-    boolean hasProposedOutcome(long key) {
-        return proposals.stream().anyMatch(proposal -> proposal.outcome != null && proposal.outcome.key() == key);
-    }
-
-    /** Removes the oldest entry in flight, which has committed at {@code index}. */
-    Proposal removeProposal(long index) {
-        Proposal proposal = proposals.poll();
-        if (proposal == null || proposal.logIndex != index) {
-            throw new IllegalStateException("The owner of shard " + state.getShard() + " in epoch " + epoch
-                    + " did not propose entry " + index);
-        }
-        return proposal;
-    }
-
-    /** Removes the changes of {@code proposal} from the proposed state, and returns its entry. */
-    WireEntry commitProposal(Proposal proposal, ByteString payload) {
-        WireEntry entry = WireEntry.wrapProposal(payload, proposal.control);
-        node.counters().recordCommitLatency(node.getWallMicros() - proposal.timeMicros, entry.getEventCount());
-        if (entry.hasControl()) {
-            clock.onControlApplied(entry.getControl());
-        }
-        proposedCalls.removeChanges(entry, proposal.calls);
-        return entry;
-    }
-
-    void abandonProposals() {
-        while (!proposals.isEmpty()) {
-            proposals.remove().runCallbacks(false);
+    /** Follows a control that the applied state now has. */
+    void onControlApplied(Control control) {
+        clock.onControlApplied(control);
+        if (control.hasStartedGeneration()) {
+            recovering = state.getGenerations().isRecovering(epoch);
+            lastCallNumber = state.getCalls().getLastCallNumber();
         }
     }
 }

@@ -74,7 +74,7 @@ final class Quotas {
 
     private @Nullable Failure checkRequest(Request request, Level refusingLevel) {
         String trunk = request.getCommand().getTrunk();
-        if (!trunk.isEmpty() && !node.trunks().admitTrunk(trunk)) {
+        if (!node.trunks().isAdmitted(trunk)) {
             return createRefusal("Trunk " + trunk + " is not connected, and node " + node.nodeId()
                     + " already waits for " + TrunkEndpoint.MAX_UNKNOWN_TRUNK_COUNT + " other trunks.");
         }
@@ -89,6 +89,9 @@ final class Quotas {
             return createShardRefusal(backlogBytes + " bytes of events that the feed has not taken");
         }
         Failure refusal = checkStatus(node.budget().getStatus(), applicationKey, refusingLevel);
+        if (statusesByNode.isEmpty()) {
+            return refusal;
+        }
         for (ReceivedStatus received : statusesByNode.values()) {
             refusal = refusal != null ? refusal : checkStatus(received.status(), applicationKey, refusingLevel);
         }

@@ -79,9 +79,10 @@ final class ReleaseWaits {
                     .addLegIds(leg.getLegId());
         }
         requestsByTrunk.remove(Trunks.MANUAL);
+        String callId = call.getCallId();
         int shard = proposer.getAppliedState().getShard();
-        requestsByTrunk.forEach((trunk, request) ->
-                node.trunks().requestProgress(trunk, request.setShard(shard).setCallId(call.getCallId())));
+        requestsByTrunk.forEach((trunk, request) -> node.runEffect(() ->
+                node.trunks().requestProgress(trunk, request.setShard(shard).setCallId(callId))));
     }
 
     /** {@code listener} receives the call id of each report that {@link #requestReports} caused. */

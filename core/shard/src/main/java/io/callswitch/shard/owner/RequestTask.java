@@ -1,27 +1,45 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.shard.proto.Failure;
+import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.stage.Lanes;
 import java.util.function.Consumer;
 
 /** A command, signal or read at its owner. Its handler starts over each time that it runs. */
-final class RequestTask implements Task {
+final class RequestTask implements Task, Attempt {
+    private final Lanes lanes;
     private final Attempt attempt;
+    private final Request request;
     private final Consumer<RequestTask> handler;
     private long joinStartedAtMicros;
 
-    RequestTask(Attempt attempt, Consumer<RequestTask> handler) {
+    RequestTask(Lanes lanes, Attempt attempt, Consumer<RequestTask> handler) {
+        this.lanes = lanes;
+        this.request = attempt.getRequest();
         this.attempt = attempt;
         this.handler = handler;
     }
 
-    Attempt getAttempt() {
-        return attempt;
+    @Override
+    public Request getRequest() {
+        return request;
     }
 
-    Request getRequest() {
-        return attempt.getRequest();
+    @Override
+    public void sendReply(Reply.Builder reply) {
+        lanes.runEffect(() -> attempt.sendReply(reply));
+    }
+
+    @Override
+    public void sendRedirect() {
+        lanes.runEffect(attempt::sendRedirect);
+    }
+
+    @Override
+    public void confirmSignal() {
+        lanes.runEffect(attempt::confirmSignal);
     }
 
     /** Returns the {@code nowMicros} of the first call, so that a restarted join keeps its age. */
@@ -39,11 +57,11 @@ final class RequestTask implements Task {
 
     @Override
     public void onNotServed() {
-        attempt.sendRedirect();
+        sendRedirect();
     }
 
     @Override
     public void onRefused(Failure refusal) {
-        attempt.sendFailure(refusal);
+        sendFailure(refusal);
     }
 }

@@ -11,6 +11,7 @@ import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.CallRead;
+import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.JoinMessage;
 import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.Request;
@@ -18,6 +19,7 @@ import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.ShardPublisher;
 import io.callswitch.shard.reconciliation.ShardReconciler;
 import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.stage.Stage;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireChange;
 import io.callswitch.shard.state.WireEntry;
@@ -26,6 +28,7 @@ import java.util.function.Consumer;
 /** Everything that a shard's leader does during one epoch. None of its state outlives that epoch. */
 public final class ShardOwner {
     private static final int LEG_PROBES_PER_RETENTION = 4;
+    private static final int ESTIMATED_APPLY_MICROS = 3;
 
     private final NodeContext node;
     private final ShardState state;
@@ -44,6 +47,7 @@ public final class ShardOwner {
     private final LegProbes legProbes;
     private final ShardPublisher publisher;
     private final ShardReconciler reconciler;
+    private final Stage.Job applyJob;
     private final Consumer<RequestTask> requestHandler = this::handleRequest;
     private long maintenanceAtMicros;
     private long legProbeAtMicros;
@@ -51,6 +55,7 @@ public final class ShardOwner {
     ShardOwner(NodeContext node, ReplicatedLog log, ShardState state, long epoch) {
         this.node = node;
         this.state = state;
+        applyJob = node.stages().ownerApply.createJob(this::applyCommittedEntries);
         quotas = new Quotas(node, state);
         proposer = new Proposer(node, log, state, epoch);
         tasks = new TaskQueue(node, proposer);
@@ -116,7 +121,8 @@ public final class ShardOwner {
     }
 
     public void handleAttempt(Attempt attempt) {
-        tasks.submitTask(new RequestTask(attempt, requestHandler));
+        node.trunks().admitTrunk(attempt.getRequest().getCommand().getTrunk());
+        tasks.submitTask(new RequestTask(node.lanes(), attempt, requestHandler));
     }
 
     public void handleJoinMessage(String senderId, JoinMessage message) {
@@ -192,32 +198,56 @@ public final class ShardOwner {
         tasks.requestRun();
     }
 
-    void applyEntry(long logIndex, long publicationIndex, ByteString payload) {
-        Proposal proposal = proposer.removeProposal(logIndex);
-        WireEntry entry = proposer.commitProposal(proposal, payload);
+    /** Publishes the events of a committed entry. Until a later stage applies it, it still counts as in flight. */
+    void commitEntry(long logIndex, long publicationIndex, ByteString payload) {
+        Proposal proposal = proposer.getProposals().commitProposal(logIndex);
+        if (proposal == null) {
+            throw new IllegalStateException("The owner of shard " + state.getShard() + " in epoch " + getEpoch()
+                    + " did not propose entry " + logIndex);
+        }
+        WireEntry entry = proposal.entry;
+        entry.attachPayload(payload);
         long previousEventIndex = state.getBacklog().getLastEventIndex();
-        state.applyEntry(publicationIndex, entry);
+        state.addToBacklog(publicationIndex, entry);
         if (entry.getEventCount() > 0) {
             publisher.publishEntry(previousEventIndex, publicationIndex, entry);
+            node.counters().recordCommit(proposal.timeMicros, entry.getEventCount());
         }
-        if (entry.getOutcome() != null) {
-            outcomes.onOutcomeApplied(entry.getOutcome());
+        applyJob.requestRun(ESTIMATED_APPLY_MICROS);
+    }
+
+    void applyCommittedEntries() {
+        ProposalQueue proposals = proposer.getProposals();
+        for (Proposal proposal = proposals.pollCommitted(); proposal != null; proposal = proposals.pollCommitted()) {
+            applyProposal(proposal);
         }
-        if (entry.getControl().hasDecision()) {
-            coordinator.onDecisionApplied(entry.getControl().getDecision());
-        }
+    }
+
+    private void applyProposal(Proposal proposal) {
+        WireEntry entry = proposal.entry;
+        state.applyChanges(entry);
         for (int changeIndex = 0; changeIndex < entry.getChangeCount(); changeIndex++) {
             WireChange change = entry.getChange(changeIndex);
             if (change.deadlineMicros() != 0) {
                 timers.updateDeadline(change.number(), change.deadlineMicros());
             }
         }
-        if (entry.getControl().hasStartedGeneration()) {
-            proposer.onRecovered();
-            trunkLegs.reconcileLegs(_ -> true);
+        if (entry.hasControl()) {
+            onControlApplied(entry.getControl());
         }
-        trunkLegs.sendNewDirectives(proposal.directives);
+        if (!proposal.directives.isEmpty()) {
+            node.runEffect(() -> trunkLegs.sendNewDirectives(proposal.directives));
+        }
         proposal.runCallbacks(true);
+    }
+
+    private void onControlApplied(Control control) {
+        proposer.onControlApplied(control);
+        if (control.hasDecision()) {
+            coordinator.onDecisionApplied(control.getDecision());
+        } else if (control.hasStartedGeneration()) {
+            node.runEffect(() -> trunkLegs.reconcileLegs(_ -> true));
+        }
     }
 
     void resumeProposals() {
@@ -226,8 +256,9 @@ public final class ShardOwner {
 
     void endEpoch() {
         tasks.closeQueue();
+        applyCommittedEntries();
         publisher.stopPublishing();
-        proposer.abandonProposals();
+        proposer.getProposals().abandonProposals();
         redirectWaitingRequests();
     }
 
@@ -248,13 +279,13 @@ public final class ShardOwner {
     private void handleRead(RequestTask task) {
         WireCall call = proposer.resolveCall(task.getRequest().getTargetId());
         if (call == null) {
-            proposer.reportMissingCall(task.getAttempt());
+            proposer.reportMissingCall(task);
         } else if (!locks.waitIfLocked(call, task)) {
             var read = CallRead.newBuilder()
                     .setCall(call.decodeState())
                     .setEpoch(getEpoch())
                     .setOwner(node.nodeId());
-            proposer.sendLinearizableReply(task.getAttempt(), Reply.newBuilder().setCallRead(read));
+            proposer.sendLinearizableReply(task, Reply.newBuilder().setCallRead(read));
         }
     }
 

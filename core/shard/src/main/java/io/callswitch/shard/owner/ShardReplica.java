@@ -23,18 +23,23 @@ public final class ShardReplica implements StateMachine {
     private @Nullable ShardOwner owner;
     private long capturedEventIndex;
 
+    /** A term in which the shard is not recovering, so that deferring an entry reads nothing of the state. */
+    private long recoveredTerm;
+
     public ShardReplica(NodeContext node, ReplicatedLog log, Listener listener) {
         this.node = node;
         this.log = log;
         this.listener = listener;
-        this.deferredEntries =
-                new DeferredEntries(node.scheduler(), node.settings().applyDelayMicros(), this::applyDeferredEntries);
+        this.deferredEntries = new DeferredEntries(node, this::getState);
         this.state = new ShardState(log.getGroupId(), node.settings().retention());
     }
 
     /** Returns the state, which then includes every entry that {@link #applyEntry} has received. */
     public ShardState applyDeferredEntries() {
-        deferredEntries.applyEntries(state);
+        if (owner != null) {
+            owner.applyCommittedEntries();
+        }
+        deferredEntries.applyEntries();
         return state;
     }
 
@@ -57,10 +62,11 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public void applyEntry(long index, long term, ByteString payload) {
-        boolean recovering = state.getGenerations().isRecovering(term);
+        boolean recovering = term != recoveredTerm && state.getGenerations().isRecovering(term);
+        recoveredTerm = recovering ? 0 : term;
         long publicationIndex = PublicationIndexes.fromLogIndex(term, index);
         if (owner != null) {
-            owner.applyEntry(index, publicationIndex, payload);
+            owner.commitEntry(index, publicationIndex, payload);
         } else {
             deferredEntries.addEntry(publicationIndex, payload);
         }

@@ -65,7 +65,7 @@ final class SignalHandler {
             nextCallId = newestCallId != null ? newestCallId : nextCallId;
         }
         if (nextCallId == null) {
-            proposer.reportMissingCall(task.getAttempt());
+            proposer.reportMissingCall(task);
         } else {
             node.incrementCounter(Name.FORWARDED_SIGNALS);
             forwardSignal(task, nextCallId);
@@ -92,12 +92,12 @@ final class SignalHandler {
         String callId = firstCallId;
         while (callId != null) {
             if (!proposer.getAppliedState().isLocal(callId)) {
-                task.getAttempt().sendReply(Reply.newBuilder().setForwardCallId(callId));
+                task.sendReply(Reply.newBuilder().setForwardCallId(callId));
                 return;
             }
             WireCall call = proposer.resolveCall(callId);
             if (call == null) {
-                proposer.reportMissingCall(task.getAttempt());
+                proposer.reportMissingCall(task);
                 return;
             }
             callId = applySignal(task, call);
@@ -138,8 +138,7 @@ final class SignalHandler {
             case SignalResult.UnknownLeg() -> {
                 String detail = "Leg " + signal.getLegId() + " was never in call " + call.getCallId() + ".";
                 proposer.sendLinearizableReply(
-                        task.getAttempt(),
-                        Reply.newBuilder().setFailure(Failures.createFailure(ErrorCode.INVALID_STATE, detail)));
+                        task, Reply.newBuilder().setFailure(Failures.createFailure(ErrorCode.INVALID_STATE, detail)));
             }
         }
         return null;
@@ -159,7 +158,7 @@ final class SignalHandler {
     }
 
     private void confirmSignal(RequestTask task) {
-        proposer.confirmSignalAfterProposals(task.getAttempt());
+        proposer.confirmSignalAfterProposals(task);
     }
 
     private void holdSignal(RequestTask task, Failure refusal) {

@@ -1,31 +1,37 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.stage.Stage;
 import java.util.ArrayDeque;
 import java.util.List;
 
 /** Runs an owner's tasks in order. They wait while its log takes no proposal, as during a handoff. */
 final class TaskQueue {
+    private static final int ESTIMATED_TASK_MICROS = 8;
+
+    /** The log's limits do not count the entries that a lane still holds, so this bounds how far they are exceeded. */
+    private static final int MAX_DEFERRED_BYTES = 256 << 10;
+
     private final NodeContext node;
     private final Proposer proposer;
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
-    private final CycleEndTask runTask;
+    private final Stage.Job job;
     private boolean closed;
 
     TaskQueue(NodeContext node, Proposer proposer) {
         this.node = node;
         this.proposer = proposer;
-        this.runTask = new CycleEndTask(node.scheduler(), this::runTasks);
+        this.job = node.stages().decision.createJob(this::runTasks);
     }
 
-    /** Runs a new task at once, unless others are waiting. */
+    /** Queues a new task, or refuses it if too many are waiting for the log. A lane must not call this. */
     void submitTask(Task task) {
-        if (tasks.isEmpty() && prepareProposal()) {
-            task.run();
-        } else if (tasks.size() >= node.settings().limits().queuedTaskCount()) {
+        if (isFull() && prepareProposal()) {
+            runTasks();
+        }
+        if (isFull()) {
             node.incrementCounter(Name.QUEUE_OVERFLOWS);
             task.onRefused(Failures.createFailure(
                     ErrorCode.OVERLOADED,
@@ -38,7 +44,7 @@ final class TaskQueue {
     /** Queues a task that has finished waiting elsewhere. It never runs inside this call. */
     void resumeTask(Task task) {
         tasks.add(task);
-        runTask.requestRun();
+        job.requestRun(ESTIMATED_TASK_MICROS);
     }
 
     /** Queues tasks that arrived before all that are queued now. */
@@ -47,19 +53,15 @@ final class TaskQueue {
         requestRun();
     }
 
-    /** Returns whether one entry may be proposed now, and if so fixes its time. */
+    /** Returns whether one entry may be proposed now, outside a task, and if so fixes its time. */
     boolean prepareProposal() {
-        if (closed || !proposer.canPropose()) {
-            proposer.requestResumeCallback();
-            return false;
-        }
-        proposer.readClock();
-        return true;
+        node.actionClock().readClocks();
+        return prepareTask();
     }
 
     void requestRun() {
         if (!tasks.isEmpty()) {
-            runTask.requestRun();
+            job.requestRun(ESTIMATED_TASK_MICROS);
         }
     }
 
@@ -74,7 +76,10 @@ final class TaskQueue {
 
     private void runTasks() {
         while (!tasks.isEmpty()) {
-            if (prepareProposal()) {
+            if (proposer.getDeferredBytes() >= MAX_DEFERRED_BYTES) {
+                job.requestRun(tasks.size() * ESTIMATED_TASK_MICROS);
+                return;
+            } else if (prepareTask()) {
                 tasks.remove().run();
             } else if (closed || !node.isServing()) {
                 tasks.remove().onNotServed();
@@ -82,5 +87,18 @@ final class TaskQueue {
                 return;
             }
         }
+    }
+
+    private boolean prepareTask() {
+        if (closed || !proposer.canPropose()) {
+            proposer.requestResumeCallback();
+            return false;
+        }
+        proposer.updateClock();
+        return true;
+    }
+
+    private boolean isFull() {
+        return tasks.size() >= node.settings().limits().queuedTaskCount();
     }
 }

@@ -20,6 +20,14 @@ public record NewOutcome(
         long idTimeMicros,
         ByteString body,
         int applicationKey) {
+    /** The scope of the request ids that create calls. */
+    public static final long CREATION_SCOPE = 0;
+
+    /** Returns the number of the call that stores the outcome, or {@link #CREATION_SCOPE}. */
+    public long getScope() {
+        return kind == Kind.CREATION ? CREATION_SCOPE : callNumber;
+    }
+
     static NewOutcome readOutcome(WireReader input) {
         long key = input.readFixed64(SavedOutcome.KEY_FIELD_NUMBER);
         int fingerprint = (int) input.readVarint(SavedOutcome.FINGERPRINT_FIELD_NUMBER);

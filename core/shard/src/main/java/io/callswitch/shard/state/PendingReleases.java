@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.LegDirective;
 import io.callswitch.protocol.wire.WireReader;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.PendingRelease;
 import io.callswitch.shard.proto.ShardEntry;
@@ -13,6 +14,8 @@ import java.util.function.LongUnaryOperator;
 
 /** The directives of the legs that hung up, until their trunks acknowledge them. */
 public final class PendingReleases {
+    private static final int USUAL_RELEASE_BYTES = 160;
+    private static final int RELEASED_KEY_BYTES = 1 + WireWriter.MAX_VARINT_BYTES;
 
     /** Encoded {@link PendingRelease} messages, oldest first. */
     private final Long2ObjectLinkedOpenHashMap<byte[]> releasesByLegKey = new Long2ObjectLinkedOpenHashMap<>();
@@ -26,6 +29,32 @@ public final class PendingReleases {
                 .map(encoded -> Messages.parseMessage(PendingRelease.parser(), encoded))
                 .map(release -> LegDirective.encodeDirective(release.getTrunk(), release.getDirective()))
                 .toList();
+    }
+
+    /** Returns the fields of an entry that add the releases among {@code directives} and remove {@code releasedLegKeys}. */
+    static WireReader encodeFields(List<LegDirective> directives, long[] releasedLegKeys, long clockMicros) {
+        int capacityBytes = releasedLegKeys.length * RELEASED_KEY_BYTES;
+        for (int index = 0; index < directives.size(); index++) {
+            capacityBytes += directives.get(index).release() ? USUAL_RELEASE_BYTES : 0;
+        }
+        if (capacityBytes == 0) {
+            return WireReader.EMPTY;
+        }
+        var output = new WireWriter(capacityBytes);
+        for (LegDirective directive : directives) {
+            if (directive.release()) {
+                int start = output.beginMessage(ShardEntry.RELEASES_FIELD_NUMBER);
+                output.writeFixed64(PendingRelease.LEG_KEY_FIELD_NUMBER, LegLocations.toLegKey(directive.legId()));
+                output.writeFixed64(PendingRelease.CREATED_AT_MICROS_FIELD_NUMBER, clockMicros);
+                output.writeString(PendingRelease.TRUNK_FIELD_NUMBER, directive.trunk());
+                output.writeContent(PendingRelease.DIRECTIVE_FIELD_NUMBER, directive.encoded());
+                output.endContent(start);
+            }
+        }
+        for (long legKey : releasedLegKeys) {
+            output.writeExplicitVarint(ShardEntry.RELEASED_LEG_KEYS_FIELD_NUMBER, legKey);
+        }
+        return output.createReader();
     }
 
     List<ByteString> encodeReleases() {

@@ -160,6 +160,17 @@ public final class ShardState {
     }
 
     public void applyEntry(long index, WireEntry entry) {
+        addToBacklog(index, entry);
+        applyChanges(entry);
+    }
+
+    /** The first step of {@link #applyEntry}, which is all that the publication of its events needs. */
+    public void addToBacklog(long index, WireEntry entry) {
+        backlog.addEntry(index, entry);
+    }
+
+    /** The second step of {@link #applyEntry}. */
+    public void applyChanges(WireEntry entry) {
         clock.applyEntry(entry.getClockMicros(), entry.getControl());
         if (entry.getControl().getClockStepped()) {
             oldestRecordMicros = 0;
@@ -184,7 +195,6 @@ public final class ShardState {
             cleanup.getExpiredLegsList().forEach(legLocations::removeLeg);
             cleanup.getTrunkProgressList().forEach(trunkProgress::putRecord);
         }
-        backlog.addEntry(index, entry);
     }
 
     private void applyJoinChange(Control control) {

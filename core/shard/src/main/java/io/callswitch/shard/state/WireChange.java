@@ -21,21 +21,28 @@ public record WireChange(
         boolean created,
         long deadlineMicros,
         boolean hasDirectives) {
+
     /** An {@code adopted} call has no previous state to patch. */
-    static void writeChange(WireWriter output, ChangedCall change, boolean adopted) {
+    static WireChange describeChange(ChangedCall change, boolean adopted) {
         WireCall call = change.call();
-        output.writeVarint(CallChange.NUMBER_FIELD_NUMBER, call.getNumber());
-        if (change.patch() == null || adopted) {
-            output.writeMessage(CallChange.STATE_FIELD_NUMBER, call);
-        } else {
-            output.writeContent(CallChange.PATCH_FIELD_NUMBER, change.patch());
-            output.writeVarint(CallChange.STATE_SIZE_FIELD_NUMBER, call.getSizeBytes());
-        }
-        output.writeBoolean(CallChange.CREATED_FIELD_NUMBER, change.created());
-        if (change.deadlineChanged() || adopted) {
-            output.writeFixed64(CallChange.DEADLINE_MICROS_FIELD_NUMBER, call.getNextDeadlineMicros());
-        }
-        output.writeBoolean(CallChange.HAS_DIRECTIVES_FIELD_NUMBER, change.hasDirectives());
+        WireWriter patch = adopted ? null : change.patch();
+        return new WireChange(
+                call.getNumber(),
+                patch == null,
+                patch == null ? call.createReader() : patch.createReader(),
+                patch == null ? 0 : call.getSizeBytes(),
+                change.created(),
+                change.deadlineChanged() || adopted ? call.getNextDeadlineMicros() : 0,
+                change.hasDirectives());
+    }
+
+    void writeChange(WireWriter output) {
+        output.writeVarint(CallChange.NUMBER_FIELD_NUMBER, number);
+        output.writeContent(replacesState ? CallChange.STATE_FIELD_NUMBER : CallChange.PATCH_FIELD_NUMBER, content);
+        output.writeVarint(CallChange.STATE_SIZE_FIELD_NUMBER, stateBytes);
+        output.writeBoolean(CallChange.CREATED_FIELD_NUMBER, created);
+        output.writeFixed64(CallChange.DEADLINE_MICROS_FIELD_NUMBER, deadlineMicros);
+        output.writeBoolean(CallChange.HAS_DIRECTIVES_FIELD_NUMBER, hasDirectives);
     }
 
     static WireChange readChange(WireReader input) {

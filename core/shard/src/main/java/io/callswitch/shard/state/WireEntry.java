@@ -3,6 +3,7 @@ package io.callswitch.shard.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import io.callswitch.calls.Transition;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Messages;
@@ -12,7 +13,7 @@ import io.callswitch.shard.proto.ShardEntry;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link ShardEntry} whose call states, patches and events stay encoded in its payload. */
+/** A {@link ShardEntry} whose call states, patches and events stay encoded. Its owner builds it, and the other replicas decode it. */
 public final class WireEntry {
     private static final WireChange[] NO_CHANGES = {};
 
@@ -25,10 +26,33 @@ public final class WireEntry {
     private final @Nullable Control control;
     private final int eventCount;
     private final long eventBytes;
-    private final WireReader eventBlock;
-    private final long sizeBytes;
+    private ByteString eventBlock;
+    private long sizeBytes;
 
-    private WireEntry(WireReader input, @Nullable Control proposedControl, boolean hasEvents) {
+    /** Describes a new entry. Every call that {@code transition} changes must be of the entry's shard. */
+    public WireEntry(
+            long clockMicros,
+            Transition transition,
+            @Nullable NewOutcome outcome,
+            Control control,
+            Bookkeeping bookkeeping) {
+        this.clockMicros = clockMicros;
+        this.outcome = outcome;
+        this.control = control.equals(Control.getDefaultInstance()) ? null : control;
+        publishedIndex = bookkeeping.publishedIndex();
+        changes = new WireChange[transition.changes().size()];
+        for (int index = 0; index < changes.length; index++) {
+            changes[index] = WireChange.describeChange(transition.changes().get(index), control.hasAdoptedCallNumber());
+        }
+        releaseFields =
+                PendingReleases.encodeFields(transition.directives(), bookkeeping.releasedLegKeys(), clockMicros);
+        cleanup = bookkeeping.cleanup();
+        eventCount = transition.eventCount();
+        eventBlock = transition.eventBlock();
+        eventBytes = eventBlock.size();
+    }
+
+    private WireEntry(WireReader input, boolean hasEvents) {
         int inputBytes = input.getRemainingBytes();
         ShardFormat.requireFormatVersion((int) input.readVarint(ShardEntry.FORMAT_VERSION_FIELD_NUMBER));
         clockMicros = input.readFixed64(ShardEntry.CLOCK_MICROS_FIELD_NUMBER);
@@ -38,24 +62,16 @@ public final class WireEntry {
         changes = readChanges(input);
         releaseFields = input.readFieldsBefore(ShardEntry.CLEANUP_FIELD_NUMBER);
         cleanup = parseContent(input.readContent(ShardEntry.CLEANUP_FIELD_NUMBER), Cleanup.parser());
-        WireReader encodedControl = input.readContent(ShardEntry.CONTROL_FIELD_NUMBER);
-        control = encodedControl != null && proposedControl != null
-                ? proposedControl
-                : parseContent(encodedControl, Control.parser());
+        control = parseContent(input.readContent(ShardEntry.CONTROL_FIELD_NUMBER), Control.parser());
         eventCount = (int) input.readVarint(ShardEntry.EVENT_COUNT_FIELD_NUMBER);
         eventBytes = input.readHeader(ShardEntry.EVENT_BLOCK_FIELD_NUMBER);
-        eventBlock = input.readRange(hasEvents ? eventBytes : 0);
+        eventBlock = hasEvents ? input.readRange(eventBytes).toByteString() : ByteString.EMPTY;
         sizeBytes = inputBytes + (hasEvents ? 0 : eventBytes);
         ShardFormat.requireEnd("ShardEntry", input);
     }
 
     public static WireEntry wrapPayload(ByteString payload) {
-        return new WireEntry(WireReader.wrapContent(payload), null, /* hasEvents= */ true);
-    }
-
-    /** Reads an entry that this node encoded with {@code control}. */
-    public static WireEntry wrapProposal(ByteString payload, Control control) {
-        return new WireEntry(WireReader.wrapContent(payload), control, /* hasEvents= */ true);
+        return new WireEntry(WireReader.wrapContent(payload), /* hasEvents= */ true);
     }
 
     /** Appends the part of {@code payload} that a replica applies, after its length. */
@@ -73,7 +89,42 @@ public final class WireEntry {
 
     /** Reads what {@link #appendWithoutEvents} appended. The result's event block is empty. */
     public static WireEntry readWithoutEvents(WireReader input) {
-        return new WireEntry(input.readRange(input.readRawVarint()), null, /* hasEvents= */ false);
+        return new WireEntry(input.readRange(input.readRawVarint()), /* hasEvents= */ false);
+    }
+
+    /** Replaces the content of {@code output} with the entry's payload. */
+    public void writePayload(WireWriter output) {
+        output.clear();
+        output.writeVarint(ShardEntry.FORMAT_VERSION_FIELD_NUMBER, ShardFormat.FORMAT_VERSION);
+        output.writeFixed64(ShardEntry.CLOCK_MICROS_FIELD_NUMBER, clockMicros);
+        output.writeVarint(ShardEntry.PUBLISHED_INDEX_FIELD_NUMBER, publishedIndex);
+        if (outcome != null) {
+            int start = output.beginMessage(ShardEntry.OUTCOME_FIELD_NUMBER);
+            outcome.writeOutcome(output);
+            output.endContent(start);
+        }
+        for (WireChange change : changes) {
+            int start = output.beginMessage(ShardEntry.CHANGES_FIELD_NUMBER);
+            change.writeChange(output);
+            output.endContent(start);
+        }
+        output.appendRemainder(releaseFields);
+        if (cleanup != null) {
+            output.writeMessage(ShardEntry.CLEANUP_FIELD_NUMBER, cleanup);
+        }
+        if (control != null) {
+            output.writeMessage(ShardEntry.CONTROL_FIELD_NUMBER, control);
+        }
+        if (eventCount > 0) {
+            output.writeVarint(ShardEntry.EVENT_COUNT_FIELD_NUMBER, eventCount);
+            output.writeContent(ShardEntry.EVENT_BLOCK_FIELD_NUMBER, eventBlock);
+        }
+    }
+
+    /** Takes the events of a new entry from its committed {@code payload}, since later actions have reused their buffer. */
+    public void attachPayload(ByteString payload) {
+        sizeBytes = payload.size();
+        eventBlock = payload.substring((int) (sizeBytes - eventBytes));
     }
 
     public boolean hasControl() {
@@ -101,7 +152,7 @@ public final class WireEntry {
     }
 
     public ByteString getEventBlock() {
-        return eventBlock.toByteString();
+        return eventBlock;
     }
 
     long getClockMicros() {

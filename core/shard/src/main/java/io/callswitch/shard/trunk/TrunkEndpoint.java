@@ -26,6 +26,7 @@ import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Outbox;
 import io.callswitch.shard.routing.RequestRouter;
+import io.callswitch.shard.stage.Lanes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ public final class TrunkEndpoint {
     private final TrunkSignals signals;
     private final DirectiveBatches batches;
     private final ShardSettings settings;
+    private final Lanes lanes;
     private final Owners owners;
     private final Outbox<TrunkMessage.Builder> outbox;
     private final CycleEndTask announceTask;
@@ -79,6 +81,7 @@ public final class TrunkEndpoint {
             ClusterView cluster,
             RequestRouter router,
             ShardSettings settings,
+            Lanes lanes,
             Owners owners) {
         this.nodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
@@ -87,6 +90,7 @@ public final class TrunkEndpoint {
         this.cluster = cluster;
 
         this.settings = settings;
+        this.lanes = lanes;
         this.owners = owners;
         this.batches = new DirectiveBatches(scheduler, settings.resendMicros());
         this.outbox = new Outbox<>(
@@ -167,16 +171,20 @@ public final class TrunkEndpoint {
         }
     }
 
-    /** Returns whether a new leg may use the trunk, which this node then tracks. */
-    public boolean admitTrunk(String trunkName) {
-        if (trunkName.equals(Trunks.MANUAL) || trunks.containsKey(trunkName)) {
-            return true;
+    /** Starts to track the trunk that a command names, unless too many tracked trunks have never sent a message. */
+    public void admitTrunk(String trunkName) {
+        if (!isAdmitted(trunkName)
+                && trunks.values().stream()
+                                .filter(trunk -> !trunk.hasSentMessage())
+                                .count()
+                        < MAX_UNKNOWN_TRUNK_COUNT) {
+            getTrunk(trunkName);
         }
-        if (trunks.values().stream().filter(trunk -> !trunk.hasSentMessage()).count() >= MAX_UNKNOWN_TRUNK_COUNT) {
-            return false;
-        }
-        getTrunk(trunkName);
-        return true;
+    }
+
+    /** Returns whether a command may name the trunk. An empty name selects the default one. */
+    public boolean isAdmitted(String trunkName) {
+        return trunkName.isEmpty() || trunkName.equals(Trunks.MANUAL) || trunks.containsKey(trunkName);
     }
 
     public boolean isReachable(String trunkName) {
@@ -369,7 +377,13 @@ public final class TrunkEndpoint {
     }
 
     private Trunk getTrunk(String name) {
-        return trunks.computeIfAbsent(name, _ -> new Trunk(name, untrackedInactiveMicros));
+        Trunk tracked = trunks.get(name);
+        if (tracked != null) {
+            return tracked;
+        }
+        var created = new Trunk(name, untrackedInactiveMicros);
+        lanes.runEffect(() -> trunks.putIfAbsent(name, created));
+        return created;
     }
 
     /** The node's shard owners. */

@@ -114,11 +114,10 @@ class EntryFuzzTest implements CallContext {
             transitions.add(CallEngine.executeCommand(
                     call, command.setType(type).setLegId("c0-1-1").build(), this));
         }
-        var encoder = new EntryEncoder();
+        var output = new WireWriter(0);
         var entries = new ArrayList<byte[]>();
         for (Transition transition : transitions) {
-            encoder.beginEntry(getNowMicros(), 0);
-            encoder.addOutcome(new NewOutcome(
+            var outcome = new NewOutcome(
                     NewOutcome.Kind.SUCCESS,
                     entries.size(),
                     1,
@@ -126,11 +125,15 @@ class EntryFuzzTest implements CallContext {
                     0,
                     0,
                     transition.result().toByteString(),
-                    4));
-            encoder.addChanges(transition.changes(), /* adopted= */ false);
-            encoder.addReleases(transition.directives(), getNowMicros());
-            entries.add(encoder.finishEntry(Control.getDefaultInstance(), transition)
-                    .toByteArray());
+                    4);
+            new WireEntry(
+                            getNowMicros(),
+                            transition,
+                            outcome,
+                            Control.getDefaultInstance(),
+                            new Bookkeeping(0, new long[0], null))
+                    .writePayload(output);
+            entries.add(output.toByteArray());
         }
         return entries;
     }

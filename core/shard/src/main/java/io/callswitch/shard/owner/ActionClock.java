@@ -1,0 +1,31 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.replication.Replication;
+import io.callswitch.runtime.Scheduler;
+
+/** The time of the actions that a node is deciding. All actions of one stage share it. */
+public final class ActionClock {
+    private final Scheduler scheduler;
+    private final Replication replication;
+    private long monotonicMicros;
+    private long wallMicros;
+
+    public ActionClock(Scheduler scheduler, Replication replication) {
+        this.scheduler = scheduler;
+        this.replication = replication;
+    }
+
+    /** A lane must not call this. */
+    void readClocks() {
+        wallMicros = replication.getClusterTimeMicros();
+        monotonicMicros = scheduler.getMonotonicMicros();
+    }
+
+    long getMonotonicMicros() {
+        return monotonicMicros;
+    }
+
+    long getWallMicros() {
+        return wallMicros;
+    }
+}
