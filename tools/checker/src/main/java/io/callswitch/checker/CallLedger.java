@@ -76,7 +76,14 @@ final class CallLedger {
         if (!event.otherQueue().isEmpty()) {
             subjects.add(new Subject(subjects.getFirst().lineage(), event.agentIds(), event.otherQueue()));
         }
-        return new EventSummary(event.offset(), event.callId(), event.sequence(), event.type(), subjects);
+        return new EventSummary(
+                event.offset(),
+                event.callId(),
+                event.sequence(),
+                event.type(),
+                subjects,
+                event.isJoinOrSplit() ? event.data().sources() : List.of(),
+                event.isJoinOrSplit() ? event.data().targets() : List.of());
     }
 
     private CallModel createCall(Event event) {

@@ -2,7 +2,9 @@ package io.callswitch.checker;
 
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ public final class Checker {
     private final List<LegLedger> legPartitions;
     private final List<ConsumerRecorder> consumers = new ArrayList<>();
     private final List<StreamVerifier> streams = new ArrayList<>();
+    private final Map<String, PartitionOrder> ordersBySubscription = new LinkedHashMap<>();
     private volatile long submittedOffset = NOT_STARTED;
     private boolean finished;
 
@@ -88,16 +91,41 @@ public final class Checker {
 
     /** Adds a consumer that must get every event after {@code afterOffset} that {@code filter} matches. */
     public synchronized ConsumerRecorder addConsumer(String name, EventFilter filter, long afterOffset) {
+        return addRecorder(new Observation.Consumer(name, filter, afterOffset), null);
+    }
+
+    /** Adds the consumers of one partition. Add all partitions of a subscription that this history has before the first delivery to any. */
+    public synchronized ConsumerRecorder addPartition(
+            SubscriptionPartition partition, EventFilter filter, long afterOffset) {
+        return addRecorder(
+                new Observation.Consumer(partition.subscription() + "/" + partition.index(), filter, afterOffset),
+                partition);
+    }
+
+    synchronized PartitionOrder.Deliveries addToPartitionOrder(SubscriptionPartition partition, long afterOffset) {
+        return ordersBySubscription
+                .computeIfAbsent(partition.subscription(), _ -> {
+                    var order = new PartitionOrder(partition, findings);
+                    stages.addPartitionOrder(order, afterOffset);
+                    return order;
+                })
+                .addPartition(partition.index());
+    }
+
+    private ConsumerRecorder addRecorder(Observation.Consumer observation, @Nullable SubscriptionPartition partition) {
+        String name = observation.name();
+        EventFilter filter = observation.filter();
+        long afterOffset = observation.afterOffset();
         if (!knowsAllLineages
                 && !(filter.callIds().isEmpty() && filter.interactionIds().isEmpty())) {
             throw new IllegalArgumentException(
                     "consumer " + name + " filters by call_ids or interaction_ids, but this checker delegates calls");
         }
-        var observation = new Observation.Consumer(name, filter, afterOffset);
-        var consumer = new ConsumerRecorder(this, findings, history, consumers.size(), observation);
-        history.write(observation);
+
+        var consumer = new ConsumerRecorder(this, findings, history, consumers.size(), observation, partition);
+        history.write(partition == null ? observation : new Observation.Partition(partition, filter, afterOffset));
         consumers.add(consumer);
-        if (filter.equals(EventFilter.ALL) && submittedOffset == NOT_STARTED) {
+        if (partition == null && filter.equals(EventFilter.ALL) && submittedOffset == NOT_STARTED) {
             window.setStartOffset(afterOffset);
             submittedOffset = afterOffset;
         }
@@ -198,14 +226,18 @@ public final class Checker {
     }
 
     synchronized StreamVerifier openStream(
-            String consumerName, EventFilter filter, long afterOffset, Acknowledgments acknowledgments) {
+            String consumerName,
+            EventFilter filter,
+            @Nullable SubscriptionPartition partition,
+            long afterOffset,
+            Acknowledgments acknowledgments) {
         if (afterOffset < 0) {
             throw new IllegalArgumentException("afterOffset " + afterOffset + " of " + consumerName + " is negative");
         }
-        boolean filtered = !filter.equals(EventFilter.ALL);
+        boolean filtered = partition != null || !filter.equals(EventFilter.ALL);
         var stream = new StreamVerifier(consumerName, filtered, afterOffset, window, acknowledgments, findings);
         if (filtered) {
-            stages.addFilteredStream(filter, stream, afterOffset);
+            stages.addFilteredStream(filter, partition, stream, afterOffset);
         }
         if (streams.size() > 2 * consumers.size()) {
             streams.removeIf(StreamVerifier::isFinished);
@@ -256,6 +288,7 @@ public final class Checker {
                     "no unfiltered consumer got offset " + (getHeadOffset() + 1) + " of " + requiredOffset);
         }
         commands.finish();
+        ordersBySubscription.values().forEach(order -> order.verifyThrough(Long.MAX_VALUE));
         legPartitions.forEach(LegLedger::finish);
         streams.forEach(stream -> stream.finish(requiredOffset));
         return new Verdict(

@@ -2,6 +2,7 @@ package io.callswitch.checker;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes what one consumer receives and acknowledges, across all its connections. Any thread may call it, in the order in
@@ -15,6 +16,9 @@ public final class ConsumerRecorder {
     private final String name;
     private final EventFilter filter;
     private final boolean unfiltered;
+    private final @Nullable SubscriptionPartition partition;
+    private final PartitionOrder.@Nullable Deliveries orderedDeliveries;
+    private final LongArrayList unwrittenOrdinals = new LongArrayList();
     private final LongArrayList unwrittenOffsets = new LongArrayList();
     private final IntArrayList unwrittenHashes = new IntArrayList();
     /** The offset and the content hash of each delivery that {@code stream} has yet to get. A batch shares its cache misses. */
@@ -32,7 +36,13 @@ public final class ConsumerRecorder {
     private long deliveryCount;
     private long highestDeliveredOffset;
 
-    ConsumerRecorder(Checker checker, Findings findings, HistorySink history, int id, Observation.Consumer start) {
+    ConsumerRecorder(
+            Checker checker,
+            Findings findings,
+            HistorySink history,
+            int id,
+            Observation.Consumer start,
+            @Nullable SubscriptionPartition partition) {
         this.checker = checker;
         this.findings = findings;
         this.history = history;
@@ -40,10 +50,14 @@ public final class ConsumerRecorder {
         name = start.name();
         unverifiedDeliveries = new long[2 * checker.getDeliveryBatchSize()];
         filter = start.filter();
-        unfiltered = filter.equals(EventFilter.ALL);
+        this.partition = partition;
+        orderedDeliveries = partition != null && partition.causal()
+                ? checker.addToPartitionOrder(partition, start.afterOffset())
+                : null;
+        unfiltered = partition == null && filter.equals(EventFilter.ALL);
         position = start.afterOffset();
         highestPosition = position;
-        stream = checker.openStream(name, filter, position, acknowledgments);
+        stream = checker.openStream(name, filter, partition, position, acknowledgments);
     }
 
     /**
@@ -73,7 +87,20 @@ public final class ConsumerRecorder {
         if (unfiltered) {
             checker.offerEvent(offset, contentHash, json);
         }
+        if (orderedDeliveries != null) {
+            recordOrdinal(offset, orderedDeliveries.takeOrdinal());
+        }
         recordDelivery(offset, contentHash);
+    }
+
+    synchronized void recordOrdinal(long offset, long ordinal) {
+        if (orderedDeliveries == null) {
+            throw new IllegalArgumentException("consumer " + name + " is not a causal partition");
+        }
+        orderedDeliveries.addDelivery(offset, ordinal);
+        if (history.isEnabled()) {
+            unwrittenOrdinals.add(ordinal);
+        }
     }
 
     /** Records a heartbeat's {@code scanned_offset}. */
@@ -121,6 +148,9 @@ public final class ConsumerRecorder {
     public synchronized void recordDeparture() {
         writeObservation(new Observation.Departure(id));
         stream.close();
+        if (orderedDeliveries != null) {
+            orderedDeliveries.addProgress(Long.MAX_VALUE);
+        }
     }
 
     synchronized void recordDelivery(long offset, int contentHash) {
@@ -167,6 +197,10 @@ public final class ConsumerRecorder {
 
     synchronized void flushDeliveries() {
         verifyDeliveries();
+        if (!unwrittenOrdinals.isEmpty()) {
+            history.write(new Observation.Ordinals(id, unwrittenOffsets, unwrittenOrdinals));
+            unwrittenOrdinals.clear();
+        }
         if (!unwrittenOffsets.isEmpty()) {
             history.write(new Observation.Deliveries(id, unwrittenOffsets, unwrittenHashes));
             unwrittenOffsets.clear();
@@ -178,6 +212,9 @@ public final class ConsumerRecorder {
         if (offset > position) {
             setPosition(offset);
             stream.addProgress(offset);
+            if (orderedDeliveries != null) {
+                orderedDeliveries.addProgress(offset);
+            }
         }
     }
 
@@ -188,7 +225,7 @@ public final class ConsumerRecorder {
 
     private void restartStream(long afterOffset) {
         stream.close();
-        stream = checker.openStream(name, filter, afterOffset, acknowledgments);
+        stream = checker.openStream(name, filter, partition, afterOffset, acknowledgments);
         position = afterOffset;
     }
 

@@ -7,6 +7,13 @@ import java.util.List;
  *
  * @param subjects the event's own call, then the sources and targets of a join or split
  */
-record EventSummary(long offset, String callId, long sequence, String type, List<Subject> subjects) {
+record EventSummary(
+        long offset,
+        String callId,
+        long sequence,
+        String type,
+        List<Subject> subjects,
+        List<Event.RelatedCall> sources,
+        List<Event.RelatedCall> targets) {
     record Subject(Lineage lineage, List<String> agentIds, String queue) {}
 }

@@ -11,14 +11,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells each filtered stream which offsets to expect. It shares no code with the server's filters. */
 final class FilterIndex {
     private final Map<FilterKey, List<Registration>> registrationsByKey = new HashMap<>();
+    private final List<Registration> unfilteredPartitions = new ArrayList<>();
     private final Set<FilterKey> watchedLineageKeys = new HashSet<>();
 
     /** Registers {@code stream} until it is finished, and passes it the matches among {@code earlierEvents}. */
-    void addStream(EventFilter filter, StreamVerifier stream, List<EventSummary> earlierEvents) {
+    void addStream(
+            EventFilter filter,
+            @Nullable SubscriptionPartition partition,
+            StreamVerifier stream,
+            List<EventSummary> earlierEvents) {
         Set<FilterKey> callKeys = createKeys(Field.CALL_ID, filter.callIds());
         Set<FilterKey> interactionKeys = createKeys(Field.INTERACTION_ID, filter.interactionIds());
         watchedLineageKeys.addAll(callKeys);
@@ -31,7 +37,13 @@ final class FilterIndex {
                         createKeys(Field.TYPE, filter.types()))
                 .filter(keys -> !keys.isEmpty())
                 .toList();
-        var registration = new Registration(List.copyOf(fields.subList(1, fields.size())), stream);
+        var registration = new Registration(fields.stream().skip(1).toList(), partition, stream);
+        if (fields.isEmpty()) {
+            unfilteredPartitions.removeIf(other -> other.stream.isFinished());
+            unfilteredPartitions.add(registration);
+            earlierEvents.forEach(event -> registration.offerEvent(event, List.of()));
+            return;
+        }
         for (FilterKey key : fields.getFirst()) {
             List<Registration> registrations = registrationsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
             registrations.removeIf(other -> other.stream.isFinished());
@@ -48,6 +60,9 @@ final class FilterIndex {
     }
 
     void dispatchEvent(EventSummary event) {
+        for (Registration registration : unfilteredPartitions) {
+            registration.offerEvent(event, List.of());
+        }
         for (Subject subject : event.subjects()) {
             List<FilterKey> keys = listKeys(event, subject);
             for (FilterKey key : keys) {
@@ -76,14 +91,17 @@ final class FilterIndex {
     }
 
     /** A filter that is indexed by its first field. */
-    private record Registration(List<Set<FilterKey>> otherFields, StreamVerifier stream) {
+    private record Registration(
+            List<Set<FilterKey>> otherFields, @Nullable SubscriptionPartition partition, StreamVerifier stream) {
         void offerEvent(EventSummary event, List<FilterKey> keys) {
             for (Set<FilterKey> field : otherFields) {
                 if (Collections.disjoint(field, keys)) {
                     return;
                 }
             }
-            stream.expectOffset(event.offset());
+            if (partition == null || partition.containsCall(event.callId())) {
+                stream.expectOffset(event.offset());
+            }
         }
     }
 }

@@ -70,6 +70,9 @@ public final class HistoryFile {
             case Observation.FeedStart line -> checker.recordFeedStart(line.afterOffset());
             case Observation.Consumer line ->
                 consumers.add(checker.addConsumer(line.name(), line.filter(), line.afterOffset()));
+            case Observation.Partition line ->
+                consumers.add(checker.addPartition(line.partition(), line.filter(), line.afterOffset()));
+            case Observation.Ordinals line -> replayOrdinals(line);
             case Observation.Connection line ->
                 getConsumer(line.consumer()).recordConnection(line.consumerEpoch(), line.afterOffset());
             case Observation.Deliveries line -> replayDeliveries(line);
@@ -91,12 +94,22 @@ public final class HistoryFile {
         checker.offerEvent(offset, PublicJson.hashContent(json), json);
     }
 
-    private void replayDeliveries(Observation.Deliveries line) {
-        if (line.offsets().size() != line.hashes().size()
-                || line.offsets().contains(null)
-                || line.hashes().contains(null)) {
-            throw new IllegalArgumentException("offsets and hashes must be equally long lists of numbers");
+    private static void requireEqualSizes(List<Long> offsets, String name, List<? extends Number> values) {
+        if (offsets.size() != values.size() || offsets.contains(null) || values.contains(null)) {
+            throw new IllegalArgumentException("offsets and " + name + " must be equally long lists of numbers");
         }
+    }
+
+    private void replayOrdinals(Observation.Ordinals line) {
+        requireEqualSizes(line.offsets(), "ordinals", line.ordinals());
+        for (int index = 0; index < line.offsets().size(); index++) {
+            getConsumer(line.consumer())
+                    .recordOrdinal(line.offsets().get(index), line.ordinals().get(index));
+        }
+    }
+
+    private void replayDeliveries(Observation.Deliveries line) {
+        requireEqualSizes(line.offsets(), "hashes", line.hashes());
         ConsumerRecorder consumer = getConsumer(line.consumer());
         for (int index = 0; index < line.offsets().size(); index++) {
             consumer.recordDelivery(line.offsets().get(index), line.hashes().get(index));

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
-/** One line of a history file. {@code consumer} counts the {@link Consumer} lines from 0. */
+/** One line of a history file. {@code consumer} counts the {@link Consumer} and {@link Partition} lines from 0. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Observation.Header.class, name = "history"),
@@ -16,6 +16,8 @@ import java.util.List;
     @JsonSubTypes.Type(value = Observation.EventContent.class, name = "event"),
     @JsonSubTypes.Type(value = Observation.FeedStart.class, name = "feed_start"),
     @JsonSubTypes.Type(value = Observation.Consumer.class, name = "consumer"),
+    @JsonSubTypes.Type(value = Observation.Partition.class, name = "partition"),
+    @JsonSubTypes.Type(value = Observation.Ordinals.class, name = "ordinals"),
     @JsonSubTypes.Type(value = Observation.Connection.class, name = "connection"),
     @JsonSubTypes.Type(value = Observation.Deliveries.class, name = "deliveries"),
     @JsonSubTypes.Type(value = Observation.Progress.class, name = "progress"),
@@ -46,6 +48,10 @@ sealed interface Observation {
     record FeedStart(long afterOffset) implements Observation {}
 
     record Consumer(String name, EventFilter filter, long afterOffset) implements Observation {}
+
+    record Partition(SubscriptionPartition partition, EventFilter filter, long afterOffset) implements Observation {}
+
+    record Ordinals(int consumer, List<Long> offsets, List<Long> ordinals) implements Observation {}
 
     record Connection(int consumer, long consumerEpoch, long afterOffset) implements Observation {}
 

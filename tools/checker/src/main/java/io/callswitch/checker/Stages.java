@@ -21,6 +21,7 @@ final class Stages {
     private final CommandLedger commands;
     private final List<LegLedger> legPartitions;
     private final FilterIndex filters = new FilterIndex();
+    private final List<PartitionOrder> partitionOrders = new ArrayList<>();
     private final List<LegUpdate> legUpdates = new ArrayList<>();
 
     Stages(
@@ -110,6 +111,9 @@ final class Stages {
             synchronized (filters) {
                 if (event.summary != null) {
                     filters.dispatchEvent(event.summary);
+                    for (PartitionOrder order : partitionOrders) {
+                        order.addEvent(event.summary);
+                    }
                 }
                 window.addEvent(event.contentHash, event.summary);
             }
@@ -117,10 +121,19 @@ final class Stages {
     }
 
     /** May be called while the stages run. */
-    void addFilteredStream(EventFilter filter, StreamVerifier stream, long afterOffset) {
+    void addFilteredStream(
+            EventFilter filter, @Nullable SubscriptionPartition partition, StreamVerifier stream, long afterOffset) {
         synchronized (filters) {
             stream.setMatchFloor(window.getSummaryFloor());
-            filters.addStream(filter, stream, window.listSummariesAfter(afterOffset));
+            filters.addStream(filter, partition, stream, window.listSummariesAfter(afterOffset));
+        }
+    }
+
+    /** May be called while the stages run. */
+    void addPartitionOrder(PartitionOrder order, long afterOffset) {
+        synchronized (filters) {
+            window.listSummariesAfter(afterOffset).forEach(order::addEvent);
+            partitionOrders.add(order);
         }
     }
 

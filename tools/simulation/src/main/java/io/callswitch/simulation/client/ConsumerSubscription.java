@@ -18,31 +18,31 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** The requests for one subscription. Each is a single attempt on a random gateway, whose callback runs on success. */
+/** The requests for one subscription or partition. Each is a single attempt on a random gateway, whose callback runs on success. */
 final class ConsumerSubscription {
     private final SimulatedCluster cluster;
     private final ClientNetwork network;
-    private final ConsumerRecorder recorder;
+
     private final SubscriptionKey key;
 
     /** Rises with each seek or deletion, which voids the responses to earlier requests. */
     private int generation;
 
-    ConsumerSubscription(SimulatedCluster cluster, ClientNetwork network, ConsumerRecorder recorder, String name) {
+    ConsumerSubscription(SimulatedCluster cluster, ClientNetwork network, SubscriptionKey key) {
         this.cluster = cluster;
         this.network = network;
-        this.recorder = recorder;
-        this.key = new SubscriptionKey(ApiClient.APPLICATION, name);
+
+        this.key = key;
     }
 
     SubscriptionKey getKey() {
         return key;
     }
 
-    void createAtEarliest(Filter filter, Consumer<Subscription> callback) {
+    void createAtEarliest(Filter filter, Partitioning partitioning, Consumer<Subscription> callback) {
         callSubscriptions(
                 (subscriptions, onResult) ->
-                        subscriptions.put(key, filter, Partitioning.NONE, true, Integer.MAX_VALUE, onResult),
+                        subscriptions.put(key, filter, partitioning, true, Integer.MAX_VALUE, onResult),
                 callback);
     }
 
@@ -56,6 +56,10 @@ final class ConsumerSubscription {
         generation++;
     }
 
+    void ignorePendingResponses() {
+        generation++;
+    }
+
     /** Fails if the stored cursor is below {@code minOffset}, an offset whose acknowledgment is confirmed. */
     void verifyCursor(long minOffset) {
         callSubscriptions((subscriptions, onResult) -> subscriptions.get(key, onResult), stored -> {
@@ -66,20 +70,21 @@ final class ConsumerSubscription {
         });
     }
 
-    void sendAcknowledgment(Acknowledgment acknowledgment, Runnable callback) {
-        recordAcknowledgment(acknowledgment, false);
+    void sendAcknowledgment(ConsumerRecorder recorder, Acknowledgment acknowledgment, Runnable callback) {
+        recordAcknowledgment(recorder, acknowledgment, false);
         callGateway(
                 (gateway, onResult) -> {
                     DeliveryLoop loop = gateway.getLoops().getFirst();
                     loop.getScheduler().execute(() -> loop.acknowledge(key, acknowledgment, onResult));
                 },
                 _ -> {
-                    recordAcknowledgment(acknowledgment, true);
+                    recordAcknowledgment(recorder, acknowledgment, true);
                     callback.run();
                 });
     }
 
-    private void recordAcknowledgment(Acknowledgment acknowledgment, boolean confirmed) {
+    private static void recordAcknowledgment(
+            ConsumerRecorder recorder, Acknowledgment acknowledgment, boolean confirmed) {
         if (acknowledgment instanceof Acknowledgment.OfCalls calls) {
             calls.sequences().forEach((callId, sequence) -> recorder.recordCallAck(callId, sequence, confirmed));
         } else if (confirmed && acknowledgment instanceof Acknowledgment.ThroughOffset through) {

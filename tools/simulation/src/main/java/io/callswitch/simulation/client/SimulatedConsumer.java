@@ -7,6 +7,8 @@ import io.callswitch.delivery.Acknowledgment;
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.FeedEvent;
 import io.callswitch.delivery.StreamRequest;
+import io.callswitch.feed.Partitioning;
+import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -21,10 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An application that follows the feed from its start, acknowledges events, and fails over between gateways. */
 public final class SimulatedConsumer {
-    private static final long MAX_TICK_MICROS = 400_000;
-    private static final long HEARTBEAT_MICROS = 400_000;
-    private static final long IDLE_TIMEOUT_MICROS = 1_000_000;
-    private static final long MAX_HALF_OPEN_MICROS = 3_000_000;
+    static final long MAX_TICK_MICROS = 400_000;
+    static final long HEARTBEAT_MICROS = 400_000;
+    static final long IDLE_TIMEOUT_MICROS = 1_000_000;
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
@@ -58,15 +59,18 @@ public final class SimulatedConsumer {
         this.name = name;
         this.filter = filter;
         this.mode = mode;
-        var checkedFilter = new EventFilter(
+        recorder = cluster.getChecker().addConsumer(name, toCheckedFilter(filter), 0);
+        positioned = mode == Mode.EPHEMERAL;
+        simulation.schedule(0, this::runTick);
+    }
+
+    static EventFilter toCheckedFilter(Filter filter) {
+        return new EventFilter(
                 filter.getTypesList(),
                 filter.getAgentIdsList(),
                 filter.getQueuesList(),
                 filter.getCallIdsList(),
                 filter.getInteractionIdsList());
-        recorder = cluster.getChecker().addConsumer(name, checkedFilter, 0);
-        positioned = mode == Mode.EPHEMERAL;
-        simulation.schedule(0, this::runTick);
     }
 
     /** Stops reading the current connection for {@code durationMicros}. */
@@ -80,10 +84,7 @@ public final class SimulatedConsumer {
     /** Drops the current connection, sometimes without the gateway noticing for a while. */
     public void disconnect() {
         if (connection != null) {
-            connection.close(
-                    simulation.getRandom().nextBoolean()
-                            ? 0
-                            : simulation.getRandom().nextLong(MAX_HALF_OPEN_MICROS));
+            connection.close();
             connection = null;
         }
     }
@@ -124,8 +125,9 @@ public final class SimulatedConsumer {
             subscription.deleteSubscription();
         }
         extendDeadline();
-        subscription = new ConsumerSubscription(cluster, network, recorder, name + "-" + ++attemptCount);
-        subscription.createAtEarliest(filter, created -> restartAt(created.ackedOffset()));
+        subscription = new ConsumerSubscription(
+                cluster, network, new SubscriptionKey(ApiClient.APPLICATION, name + "-" + ++attemptCount));
+        subscription.createAtEarliest(filter, Partitioning.NONE, created -> restartAt(created.ackedOffset()));
     }
 
     private void restartAt(long offset) {
@@ -162,6 +164,7 @@ public final class SimulatedConsumer {
         long offset = position;
         if (mode == Mode.OFFSET_ACKS && offset > confirmedOffset) {
             current.sendAcknowledgment(
+                    recorder,
                     new Acknowledgment.ThroughOffset(consumerEpoch, offset),
                     () -> confirmedOffset = Math.max(confirmedOffset, offset));
         }
@@ -169,6 +172,7 @@ public final class SimulatedConsumer {
         sequences.keySet().removeIf(_ -> simulation.getRandom().nextInt(4) == 0);
         if (!sequences.isEmpty()) {
             current.sendAcknowledgment(
+                    recorder,
                     new Acknowledgment.OfCalls(consumerEpoch, sequences),
                     () -> sequences.forEach(unacknowledgedSequences::remove));
         }
@@ -196,10 +200,11 @@ public final class SimulatedConsumer {
             recorder.recordConnection(newEpoch, afterOffset);
             long fencedEpoch = consumerEpoch;
             if (subscription != null && fencedEpoch != 0) {
-                subscription.sendAcknowledgment(new Acknowledgment.ThroughOffset(fencedEpoch, position), () -> {
-                    throw new AssertionError(name + " acknowledged under consumer_epoch " + fencedEpoch + " after "
-                            + newEpoch + " began");
-                });
+                subscription.sendAcknowledgment(
+                        recorder, new Acknowledgment.ThroughOffset(fencedEpoch, position), () -> {
+                            throw new AssertionError(name + " acknowledged under consumer_epoch " + fencedEpoch
+                                    + " after " + newEpoch + " began");
+                        });
             }
             consumerEpoch = newEpoch;
             position = afterOffset;

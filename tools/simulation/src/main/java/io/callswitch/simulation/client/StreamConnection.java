@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamConnection implements StreamSink {
     private static final int BUFFER_MESSAGE_COUNT = 8;
     private static final long MAX_DELAY_MICROS = 2_000;
+    private static final long MAX_HALF_OPEN_MICROS = 3_000_000;
 
     private final Simulation simulation;
     private final DeliveryLoop loop;
@@ -40,8 +41,11 @@ final class StreamConnection implements StreamSink {
         stalledUntilMicros = timeMicros;
     }
 
-    /** Stops reading. The gateway notices after {@code halfOpenMicros}. */
-    void close(long halfOpenMicros) {
+    /** Stops reading. The gateway sometimes notices that only later. */
+    void close() {
+        long halfOpenMicros = simulation.getRandom().nextBoolean()
+                ? 0
+                : simulation.getRandom().nextLong(MAX_HALF_OPEN_MICROS);
         abandoned = true;
         simulation.schedule(halfOpenMicros, () -> {
             connected = false;
@@ -77,6 +81,21 @@ final class StreamConnection implements StreamSink {
     @Override
     public void sendHeartbeat(long scannedOffset) {
         sendMessage(() -> listener.onHeartbeat(scannedOffset));
+    }
+
+    @Override
+    public void sendStandby() {
+        sendMessage(listener::onStandby);
+    }
+
+    @Override
+    public void sendAckRequest(long throughOffset) {
+        sendMessage(() -> listener.onAckRequested(throughOffset));
+    }
+
+    @Override
+    public void sendReleaseRequest() {
+        sendMessage(listener::onReleaseRequested);
     }
 
     @Override
@@ -124,6 +143,12 @@ final class StreamConnection implements StreamSink {
         void onEvent(FeedEvent event);
 
         void onHeartbeat(long scannedOffset);
+
+        default void onStandby() {}
+
+        default void onAckRequested(long throughOffset) {}
+
+        default void onReleaseRequested() {}
 
         void onClosed(Problem problem);
     }

@@ -2,9 +2,11 @@ package io.callswitch.simulation.workload;
 
 import static io.callswitch.simulation.cluster.SimulationSettings.SECOND_MICROS;
 
+import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.simulation.client.ClientNetwork;
+import io.callswitch.simulation.client.PartitionedApplication;
 import io.callswitch.simulation.client.SimulatedConsumer;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ public final class RandomConsumers {
     private final GatewayQueries queries;
     private final int maxConsumerCount;
     private final List<SimulatedConsumer> consumers = new ArrayList<>();
+    private final List<PartitionedApplication> applications = new ArrayList<>();
     private boolean stopped;
 
     public RandomConsumers(SimulatedCluster cluster, ClientNetwork network) {
@@ -46,11 +49,21 @@ public final class RandomConsumers {
             return;
         }
         SimulatedConsumer consumer = cluster.pickRandom(consumers);
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(12)) {
             case 0, 1 -> consumer.disconnect();
             case 2 -> consumer.stallReading(random.nextLong(4 * SECOND_MICROS));
             case 3 -> consumer.seekTo(cluster.getHistory().getStartOffset() + random.nextLong(events.size() + 1L));
             case 4, 5 -> queries.verifySnapshot();
+            case 8, 9 -> {
+                if (applications.size() < 2 && (applications.isEmpty() || random.nextInt(4) == 0)) {
+                    addApplication(
+                            random.nextBoolean()
+                                    ? Filter.getDefaultInstance()
+                                    : drawFilter(cluster.pickRandom(events)));
+                } else {
+                    cluster.pickRandom(applications).disturbInstance();
+                }
+            }
             case 6, 7 -> queries.verifyJournal(cluster.pickRandom(events).getCallId());
             default -> {
                 if (consumers.size() < maxConsumerCount) {
@@ -72,6 +85,13 @@ public final class RandomConsumers {
             }
         }
         return filter.build();
+    }
+
+    private void addApplication(Filter filter) {
+        String name = "application-" + (applications.size() + 1);
+        var partitioning = new Partitioning(random.nextInt(2, 5), /* causal= */ random.nextInt(4) > 0);
+        cluster.addTrace("add " + name + " with " + partitioning);
+        applications.add(new PartitionedApplication(cluster, network, name, filter, partitioning));
     }
 
     private void addConsumer(Filter filter) {

@@ -53,6 +53,10 @@ public final class BugHooks {
         return isActive(PlantedBug.RELEASE_JOIN_EARLY) ? 0 : lastEventIndex;
     }
 
+    public static boolean assumeAcknowledged(boolean acknowledged) {
+        return acknowledged || isActive(PlantedBug.RELEASE_BARRIER_EARLY);
+    }
+
     /** Only followers read payloads, so the owner still knows every request id until it fails. */
     public static ByteString dropOutcome(ByteString payload) {
         return isActive(PlantedBug.FORGET_REQUEST_IDS_ON_FAILOVER)

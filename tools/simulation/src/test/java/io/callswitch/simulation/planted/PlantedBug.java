@@ -38,6 +38,10 @@ public enum PlantedBug {
             "JOIN_BEFORE_SOURCE",
             List.of(PARTITION, CRASH),
             Site.afterCall("feed.sequencer.HoldbackQueue", "getLastEventIndex", "ignoreLastEventIndex")),
+    RELEASE_BARRIER_EARLY(
+            "PARTITION_BEFORE_ANCESTOR",
+            List.of(CRASH),
+            Site.afterCall("delivery.Barriers", "containsOffset", "assumeAcknowledged")),
     FORGET_REQUEST_IDS_ON_FAILOVER(
             "OUTCOME_CHANGED|DUPLICATE_RESULT",
             List.of(CRASH),

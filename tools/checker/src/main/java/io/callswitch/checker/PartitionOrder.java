@@ -1,0 +1,125 @@
+package io.callswitch.checker;
+
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Checks causal order across the recorded partitions of one subscription. Deliveries get ordinals from one counter, and the first
+ * delivery of an event must have a higher one than those of all its ancestors. Thread-safe.
+ */
+final class PartitionOrder {
+    private static final int VERIFY_INTERVAL_EVENTS = 1024;
+    private static final int MAX_WAITING_EVENT_COUNT = 1 << 21;
+
+    private final SubscriptionPartition first;
+    private final Findings findings;
+    private final AtomicLong deliveryCount = new AtomicLong();
+    private final Map<Integer, Deliveries> deliveriesByIndex = new HashMap<>();
+
+    /** The events that some partition has not passed. */
+    private final Queue<EventSummary> waitingEvents = new ArrayDeque<>();
+
+    /** The highest ordinal among the deliveries of each live call and its ancestors. */
+    private final Object2LongMap<String> ordinalsByCall = new Object2LongOpenHashMap<>();
+
+    /** The first deliveries of one partition that are not verified. */
+    final class Deliveries {
+        private final LongQueue offsetsAndOrdinals = new LongQueue();
+        private long position;
+
+        long takeOrdinal() {
+            return deliveryCount.incrementAndGet();
+        }
+
+        synchronized void addDelivery(long offset, long ordinal) {
+            if (offset > position) {
+                position = offset;
+                offsetsAndOrdinals.add(offset);
+                offsetsAndOrdinals.add(ordinal);
+            }
+        }
+
+        synchronized void addProgress(long offset) {
+            position = Math.max(position, offset);
+        }
+
+        private synchronized long getPosition() {
+            return position;
+        }
+
+        /** Returns 0 if the event at {@code offset} was not delivered. */
+        private synchronized long removeOrdinal(long offset) {
+            long ordinal = 0;
+            while (!offsetsAndOrdinals.isEmpty() && offsetsAndOrdinals.get(0) <= offset) {
+                boolean found = offsetsAndOrdinals.remove() == offset;
+                long removed = offsetsAndOrdinals.remove();
+                ordinal = found ? removed : 0;
+            }
+            return ordinal;
+        }
+    }
+
+    PartitionOrder(SubscriptionPartition first, Findings findings) {
+        this.first = first;
+        this.findings = findings;
+    }
+
+    synchronized Deliveries addPartition(int index) {
+        return deliveriesByIndex.computeIfAbsent(index, _ -> new Deliveries());
+    }
+
+    synchronized void addEvent(EventSummary event) {
+        waitingEvents.add(event);
+        if (event.offset() % VERIFY_INTERVAL_EVENTS == 0) {
+            verifyThrough(deliveriesByIndex.values().stream()
+                    .mapToLong(Deliveries::getPosition)
+                    .min()
+                    .orElse(0));
+        }
+        if (waitingEvents.size() > MAX_WAITING_EVENT_COUNT) {
+            findings.countUnverified(UnverifiedCause.REPLAY_WINDOW);
+            verifyEvent(waitingEvents.remove());
+        }
+    }
+
+    synchronized void verifyThrough(long offset) {
+        while (!waitingEvents.isEmpty() && waitingEvents.element().offset() <= offset) {
+            verifyEvent(waitingEvents.remove());
+        }
+    }
+
+    private void verifyEvent(EventSummary event) {
+        long ancestorOrdinal = ordinalsByCall.getLong(event.callId());
+        for (Event.RelatedCall source : event.sources()) {
+            ancestorOrdinal = Math.max(ancestorOrdinal, ordinalsByCall.removeLong(source.callId()));
+        }
+        int index = SubscriptionPartition.selectIndex(event.callId(), first.count());
+        Deliveries deliveries = deliveriesByIndex.get(index);
+        long ordinal = deliveries == null ? 0 : deliveries.removeOrdinal(event.offset());
+        if (ordinal != 0 && ordinal < ancestorOrdinal) {
+            findings.report(
+                    Rule.PARTITION_BEFORE_ANCESTOR,
+                    "partition %d of %s got offset %d (%s %s#%d) before another partition got one of its ancestors"
+                            .formatted(
+                                    index,
+                                    first.subscription(),
+                                    event.offset(),
+                                    event.type(),
+                                    event.callId(),
+                                    event.sequence()));
+        }
+        long highestOrdinal = Math.max(ordinal, ancestorOrdinal);
+        if (event.type().equals("call.ended")) {
+            ordinalsByCall.removeLong(event.callId());
+        } else if (event.targets().isEmpty()) {
+            ordinalsByCall.put(event.callId(), highestOrdinal);
+        } else {
+            event.targets().forEach(target -> ordinalsByCall.put(target.callId(), highestOrdinal));
+        }
+    }
+}
