@@ -17,6 +17,18 @@ const SNAPSHOT_ATTEMPT_TIMEOUT_MS = 5000;
 /** The events of one call. If `truncated`, some are missing, as they are after retention has removed them. */
 export type Journal = api.CallEvent[] & { readonly truncated: boolean };
 
+/** A call must match every field that is defined. The times bound its start. */
+export interface CallQuery {
+  number?: string;
+  agent_id?: string;
+  queue?: string;
+  interaction_id?: string;
+  from_time?: Date | string;
+  to_time?: Date | string;
+  /** The most calls of one request, from 1 to 1,000. The default is 100. */
+  limit?: number;
+}
+
 export interface ClientOptions {
   /** The URLs of gateways. List several, or one of a load balancer, so that the client can fail over. */
   urls: readonly string[];
@@ -109,6 +121,20 @@ export class CallswitchClient {
     return this.sendRequest("GET", path, undefined, { attemptTimeoutMs: SNAPSHOT_ATTEMPT_TIMEOUT_MS, ...options });
   }
 
+  /** Yields the retained calls that match `query`, newest first, and requests each page when it is needed. */
+  async *findCalls(query: CallQuery = {}, options?: RequestOptions): AsyncGenerator<api.CallSummary> {
+    let after: string | undefined;
+    do {
+      const path = appendQuery("/v1/calls", { ...query, after });
+      const page: api.CallPage = await this.sendRequest("GET", path, undefined, {
+        attemptTimeoutMs: SNAPSHOT_ATTEMPT_TIMEOUT_MS,
+        ...options,
+      });
+      yield* page.calls;
+      after = page.next_after;
+    } while (after !== undefined);
+  }
+
   getCluster(options?: RequestOptions): Promise<api.ClusterStatus> {
     return this.sendRequest("GET", "/v1/cluster", undefined, options);
   }
@@ -158,12 +184,15 @@ export class CallswitchClient {
     );
   }
 
-  /** Passes each matching event to `handler`, with no stored cursor. `afterOffset` overrides `start`. */
+  /** Passes each matching event to `handler`, with no stored cursor. `afterOffset` overrides `afterTime`, which overrides `start`. */
   consumeEvents(
     handler: EventHandler,
-    options: ConsumerOptions & { filter?: api.Filter; start?: api.StartPosition } = {},
+    options: ConsumerOptions & { filter?: api.Filter; start?: api.StartPosition; afterTime?: Date | string } = {},
   ): EventConsumer {
-    const path = appendQuery(appendFilter("/v1/events", options.filter ?? {}), { start: options.start });
+    const path = appendQuery(appendFilter("/v1/events", options.filter ?? {}), {
+      start: options.start,
+      after_time: options.afterTime,
+    });
     return this.#startConsumer(path, handler, options);
   }
 

@@ -1,4 +1,4 @@
-export { CallswitchClient, type ClientOptions, generateRequestId, type Journal } from "./client.js";
+export { type CallQuery, CallswitchClient, type ClientOptions, generateRequestId, type Journal } from "./client.js";
 export type { EventHandler } from "./consumer/dispatcher.js";
 export type { ConsumerOptions, EventConsumer } from "./consumer/event-consumer.js";
 export { consumeWithTickets, type TicketConsumerOptions } from "./consumer/tickets.js";

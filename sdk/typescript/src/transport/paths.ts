@@ -7,9 +7,11 @@ export function formatResourcePath(collection: "calls" | "subscriptions", id: st
 }
 
 /** Appends the defined `parameters` to `path`, which may already have a query. */
-export function appendQuery(path: string, parameters: Record<string, string | number | undefined>): string {
+export function appendQuery(path: string, parameters: Record<string, string | number | Date | undefined>): string {
   const query = Object.entries(parameters)
-    .flatMap(([name, value]) => (value === undefined ? [] : `${name}=${encodeURIComponent(value)}`))
+    .flatMap(([name, value]) =>
+      value === undefined ? [] : `${name}=${encodeURIComponent(value instanceof Date ? value.toISOString() : value)}`,
+    )
     .join("&");
   return query === "" ? path : `${path}${path.includes("?") ? "&" : "?"}${query}`;
 }

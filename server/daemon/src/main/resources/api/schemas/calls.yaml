@@ -103,6 +103,57 @@ Snapshot:
     offset: {$ref: '#/components/schemas/Offset'}
     call_count: {$ref: '#/components/schemas/Count'}
     calls: {type: array, items: {$ref: '#/components/schemas/Call'}}
+Ending:
+  description: How a call or a leg ended. The fields from `cause` on are those of its hangup.
+  type: object
+  properties:
+    ended_at: {$ref: '#/components/schemas/Time'}
+    end_reason: {type: string, description: The `reason` of the closing event.}
+    cause: {$ref: '#/components/schemas/CauseCode'}
+    cause_name: {$ref: '#/components/schemas/CauseName'}
+    hung_up_by: {type: string, enum: [phone, application, switch]}
+    estimated: {type: boolean}
+LegSummary:
+  allOf:
+    - $ref: '#/components/schemas/Ending'
+    - type: object
+      required: [leg_id, direction, to, created_at]
+      properties:
+        leg_id: {$ref: '#/components/schemas/Name'}
+        direction: {type: string, enum: [inbound, outbound]}
+        from: {$ref: '#/components/schemas/Name'}
+        to: {$ref: '#/components/schemas/Name'}
+        agent_id: {$ref: '#/components/schemas/Name'}
+        created_at: {$ref: '#/components/schemas/Time'}
+        answered_at: {$ref: '#/components/schemas/Time'}
+CallSummary:
+  allOf:
+    - $ref: '#/components/schemas/Ending'
+    - type: object
+      required: [call_id, status, interaction_id, agent_ids, queues, predecessors, successors, truncated, legs]
+      properties:
+        call_id: {$ref: '#/components/schemas/Name'}
+        status: {type: string, enum: [active, ended, superseded]}
+        interaction_id: {$ref: '#/components/schemas/Name'}
+        conference_id: {$ref: '#/components/schemas/Name'}
+        caller: {$ref: '#/components/schemas/Name'}
+        from: {$ref: '#/components/schemas/Name'}
+        to: {$ref: '#/components/schemas/Name'}
+        agent_ids: {$ref: '#/components/schemas/Names'}
+        queues: {$ref: '#/components/schemas/Names'}
+        started_at: {$ref: '#/components/schemas/Time'}
+        start_reason: {type: string, description: The `reason` of the first event.}
+        predecessors: {$ref: '#/components/schemas/Names'}
+        successors: {$ref: '#/components/schemas/Names'}
+        truncated: {type: boolean, description: 'Whether events are missing, or a list was cut at 256 elements.'}
+        legs: {type: array, items: {$ref: '#/components/schemas/LegSummary'}}
+CallPage:
+  type: object
+  required: [calls, has_more]
+  properties:
+    calls: {type: array, items: {$ref: '#/components/schemas/CallSummary'}}
+    has_more: {type: boolean}
+    next_after: {type: string, description: The `after` of the next page.}
 JournalPage:
   type: object
   required: [events, has_more, truncated, successors]

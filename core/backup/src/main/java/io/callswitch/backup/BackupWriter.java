@@ -45,7 +45,7 @@ public final class BackupWriter {
         this.cluster = cluster;
     }
 
-    /** Runs once. {@code progressListener} gets the number of remaining events after each file. */
+    /** Runs once. {@code progressListener} gets the number of remaining events between two files. */
     public Summary writeBackup(LongConsumer progressListener) {
         EventChunk bounds = parseChunk(cluster.readEvents(MAX_OFFSET));
         adoptOrigin(bounds.getOrigin());
@@ -126,7 +126,9 @@ public final class BackupWriter {
         long offset = directory.findCoveredOffset(afterOffset);
         while (offset < endOffset) {
             offset = directory.findCoveredOffset(copyFile(offset, endOffset));
-            progressListener.accept(Math.max(0, endOffset - offset));
+            if (offset < endOffset) {
+                progressListener.accept(endOffset - offset);
+            }
         }
     }
 

@@ -12,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 /** Operates a cluster, with a token that has the scope {@code admin}. Each result is the response's JSON. */
 public final class Administration {
     private static final Duration DRAIN_DURATION = Duration.ofSeconds(60);
+    private static final Duration BACKUP_READ_DURATION = Duration.ofSeconds(10);
 
     private final CallswitchClient client;
     private final Requests requests;
@@ -71,6 +72,26 @@ public final class Administration {
 
     public CompletableFuture<JsonNode> revokeToken(String tokenId) {
         return client.sendRequest("DELETE", Paths.formatResource("tokens", tokenId), null);
+    }
+
+    /** Reads the next events for {@code callswitch backup}. Only the cluster's own release can decode them. */
+    public CompletableFuture<byte[]> readBackupEvents(long afterOffset) {
+        return readBackupData("/v1/backup/events?after_offset=" + afterOffset);
+    }
+
+    /** Reads the rest of a backup, as in {@link #readBackupEvents}. */
+    public CompletableFuture<byte[]> readBackupState() {
+        return readBackupData("/v1/backup/state");
+    }
+
+    private CompletableFuture<byte[]> readBackupData(String path) {
+        return requests.sendHttp(
+                        settings.gateways(),
+                        settings.policy().withExpectedDuration(BACKUP_READ_DURATION),
+                        HttpMethod.GET,
+                        path,
+                        null)
+                .thenApply(JsonNode::binaryValue);
     }
 
     private static String formatNodePath(String nodeId) {

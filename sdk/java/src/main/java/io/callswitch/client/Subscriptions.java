@@ -4,6 +4,7 @@ import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
 import io.callswitch.client.transport.Paths;
 import io.netty.handler.codec.http.QueryStringEncoder;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -36,6 +37,12 @@ public final class Subscriptions {
     /** Moves the cursor to {@code offset}, which supersedes the connected consumer. */
     public CompletableFuture<Subscription> seekSubscription(String name, long offset) {
         return client.sendGatewayRequest("POST", formatPath(name) + "/seek", Map.of("offset", offset))
+                .thenApply(Subscription::new);
+    }
+
+    /** Moves the cursor to just before the first event after {@code time}, which supersedes the connected consumer. */
+    public CompletableFuture<Subscription> seekSubscription(String name, Instant time) {
+        return client.sendGatewayRequest("POST", formatPath(name) + "/seek", Map.of("time", time.toString()))
                 .thenApply(Subscription::new);
     }
 

@@ -5,6 +5,7 @@ import io.callswitch.cli.application.JournalCommand;
 import io.callswitch.cli.application.TailCommand;
 import io.callswitch.cli.cluster.AddNodeCommand;
 import io.callswitch.cli.cluster.AddTrunkCommand;
+import io.callswitch.cli.cluster.BackupCommand;
 import io.callswitch.cli.cluster.ConfigCommand;
 import io.callswitch.cli.cluster.DrainCommand;
 import io.callswitch.cli.cluster.InitCommand;
@@ -13,6 +14,7 @@ import io.callswitch.cli.cluster.PhonesCommand;
 import io.callswitch.cli.cluster.RecoverCommand;
 import io.callswitch.cli.cluster.RemoveNodeCommand;
 import io.callswitch.cli.cluster.RenewCertificatesCommand;
+import io.callswitch.cli.cluster.RestoreCommand;
 import io.callswitch.cli.cluster.StatusCommand;
 import io.callswitch.cli.cluster.TokenCommand;
 import io.callswitch.cli.cluster.UndrainCommand;
@@ -52,6 +54,8 @@ import picocli.CommandLine.Command;
             AddTrunkCommand.class,
             RenewCertificatesCommand.class,
             RecoverCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             TokenCommand.class,
             CallCommand.class,
             TailCommand.class,

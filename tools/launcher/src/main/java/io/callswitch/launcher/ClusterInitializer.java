@@ -1,6 +1,7 @@
 package io.callswitch.launcher;
 
 import io.callswitch.assembly.Genesis;
+import io.callswitch.backup.RestoredCluster;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
@@ -43,8 +44,19 @@ public final class ClusterInitializer {
         return cluster;
     }
 
+    /** Like {@link #initialize}, for a cluster with the content of a backup. */
+    public static void restore(ClusterPlan plan, Path root, RestoredCluster restored) {
+        var directory = new ClusterDirectory(root);
+        createFiles(plan, directory, restored).write(directory.getClusterFile());
+    }
+
     /** Creates everything except {@code cluster.json}. */
     static ClusterFile createFiles(ClusterPlan plan, ClusterDirectory directory) {
+        return createFiles(plan, directory, /* restored= */ null);
+    }
+
+    private static ClusterFile createFiles(
+            ClusterPlan plan, ClusterDirectory directory, @Nullable RestoredCluster restored) {
         boolean tls = plan.tls() instanceof TlsPlan.Generated || plan.tls() instanceof TlsPlan.Provided;
         requireAbsent(directory.getClusterFile());
         for (NodePlan node : plan.nodes()) {
@@ -75,7 +87,7 @@ public final class ClusterInitializer {
         }
         List<ClusterNode> members =
                 plan.nodes().stream().map(node -> node.toClusterNode(tls)).toList();
-        writeGenesis(directory, members, plan.shardCount(), cluster.token());
+        writeGenesis(directory, members, plan.shardCount(), cluster.token(), restored);
         cluster.write(directory.getBackupClusterFile());
         return ClusterFile.read(directory.getBackupClusterFile());
     }
@@ -143,16 +155,23 @@ public final class ClusterInitializer {
     }
 
     private static void writeGenesis(
-            ClusterDirectory directory, List<ClusterNode> members, int shardCount, String token) {
+            ClusterDirectory directory,
+            List<ClusterNode> members,
+            int shardCount,
+            String token,
+            @Nullable RestoredCluster restored) {
         long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
         TokenRecord tokenRecord =
                 TokenRegistry.createRecord(token, OPERATOR_APPLICATION, Principal.ALL_SCOPES, nowMicros);
-        var genesis = new Genesis(members, shardCount, List.of(tokenRecord), new SecureRandom());
-        for (ClusterNode member : members) {
+        var genesis = restored == null
+                ? new Genesis(members, shardCount, List.of(tokenRecord), new SecureRandom())
+                : new Genesis(members, restored, List.of(tokenRecord), new SecureRandom());
+        // A restore writes all events once for each replica of the feed.
+        members.parallelStream().forEach(member -> {
             try (FileDisk disk = FileDisk.open(directory.getDataDirectory(member.getId()))) {
                 genesis.writeNode(member.getId(), disk, StorageSettings.createDefault());
             }
-        }
+        });
     }
 
     private static ObjectNode createSharedConfig(ClusterPlan plan, ClusterFile cluster) {

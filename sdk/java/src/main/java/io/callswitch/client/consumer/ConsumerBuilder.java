@@ -3,6 +3,7 @@ package io.callswitch.client.consumer;
 import io.callswitch.client.model.Filter;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public final class ConsumerBuilder {
     private final Filter filter;
     private long afterOffset = EventConsumer.UNKNOWN_OFFSET;
     private StreamTransport transport = StreamTransport.WEBSOCKET;
+    private @Nullable Instant afterTime;
     private boolean startsAtEarliest;
     private boolean usesCompression;
     private Duration ackInterval = Duration.ofSeconds(1);
@@ -34,6 +36,12 @@ public final class ConsumerBuilder {
             throw new IllegalArgumentException("offset must not be negative, but is " + offset);
         }
         this.afterOffset = offset;
+        return this;
+    }
+
+    /** Starts at the first event after {@code time}, unless {@link #afterOffset} is set. To go before a subscription's cursor, seek. */
+    public ConsumerBuilder afterTime(Instant time) {
+        afterTime = time;
         return this;
     }
 
@@ -113,6 +121,7 @@ public final class ConsumerBuilder {
                         subscriptionName,
                         filter,
                         afterOffset,
+                        afterTime,
                         startsAtEarliest,
                         transport,
                         usesCompression,

@@ -3,6 +3,7 @@ package io.callswitch.client.consumer;
 import io.callswitch.client.model.Filter;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ record ConsumerOptions(
         @Nullable String subscriptionName,
         Filter filter,
         long afterOffset,
+        @Nullable Instant afterTime,
         boolean startsAtEarliest,
         StreamTransport transport,
         boolean usesCompression,

@@ -295,6 +295,8 @@ final class ResumingStream implements MessageConnection.Listener {
         QueryStringEncoder query = Paths.createQuery(path, options.filter());
         if (connectionOffset != EventConsumer.UNKNOWN_OFFSET) {
             query.addParam("after_offset", Long.toString(connectionOffset));
+        } else if (options.afterTime() != null) {
+            query.addParam("after_time", options.afterTime().toString());
         } else if (options.startsAtEarliest()) {
             query.addParam("start", "earliest");
         }

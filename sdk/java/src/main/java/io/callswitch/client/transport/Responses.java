@@ -12,17 +12,22 @@ import io.netty.handler.codec.http.HttpResponse;
 import java.security.cert.CertificateException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BinaryNode;
 import tools.jackson.databind.node.StringNode;
 
 /** Converts responses and connection failures to results. */
 public final class Responses {
     private Responses() {}
 
-    /** Returns a JSON body as a tree, and any other body as a string node. */
+    /** Returns a JSON body as a tree, a binary body as a binary node, and any other body as a string node. */
     public static JsonNode parseBody(HttpResponse response, ByteBuf body) {
-        boolean isJson =
-                response.headers().get(HttpHeaderNames.CONTENT_TYPE, "").contains("json");
-        return isJson ? Json.MAPPER.readTree(ByteBufUtil.getBytes(body)) : StringNode.valueOf(body.toString(UTF_8));
+        String contentType = response.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+        if (contentType.equals("application/octet-stream")) {
+            return BinaryNode.valueOf(ByteBufUtil.getBytes(body));
+        }
+        return contentType.contains("json")
+                ? Json.MAPPER.readTree(ByteBufUtil.getBytes(body))
+                : StringNode.valueOf(body.toString(UTF_8));
     }
 
     /** Describes a failed connection. {@link CertificateFailures} decides whether to retry after an untrusted certificate. */

@@ -3,8 +3,12 @@ package io.callswitch.server.gateway;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.server.http.Exchange;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
@@ -30,6 +34,20 @@ final class Inputs {
             throw createInvalidRequest("\"" + name + "\" must be an integer " + range + ".");
         }
         return value;
+    }
+
+    static OptionalLong parseQueryTime(Exchange exchange, String name) {
+        String text = exchange.getQueryParameter(name);
+        // In a query string, the unescaped plus sign of a time zone is a space.
+        return text == null ? OptionalLong.empty() : OptionalLong.of(parseTimeMicros(name, text.replace(' ', '+')));
+    }
+
+    static long parseTimeMicros(String name, String text) {
+        try {
+            return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, Instant.parse(text)));
+        } catch (DateTimeParseException _) {
+            throw createInvalidRequest("\"" + name + "\" must be an RFC 3339 time, such as 2027-01-08T09:00:00Z.");
+        }
     }
 
     static long readNonNegativeInteger(String name, JsonNode value) {

@@ -8,6 +8,7 @@ import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,12 @@ public final class TailCommand implements Runnable {
             paramLabel = "N",
             description = "Start after this offset. Default: now, or the subscription's cursor.")
     private @Nullable Long afterOffset;
+
+    @Option(
+            names = "--after-time",
+            paramLabel = "TIME",
+            description = "Start at the first event after this time, such as 2027-01-08T09:00:00Z.")
+    private @Nullable Instant afterTime;
 
     @Option(
             names = "--start",
@@ -100,6 +107,9 @@ public final class TailCommand implements Runnable {
                     .createSubscription(subscriptionName, filter, start)
                     .join();
             builder = client.consumeSubscription(subscriptionName);
+        }
+        if (afterTime != null) {
+            builder.afterTime(afterTime);
         }
         return afterOffset == null ? builder : builder.afterOffset(afterOffset);
     }

@@ -5,13 +5,9 @@ import io.callswitch.launcher.ClusterInitializer;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.NodePlan;
 import java.io.PrintWriter;
-import java.util.ArrayList;
-import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Creates a cluster for given hosts. */
@@ -25,40 +21,20 @@ public final class InitCommand implements Runnable {
     @Spec
     private CommandSpec spec;
 
-    @Option(
-            names = "--switch-hosts",
-            required = true,
-            split = ",",
-            paramLabel = "HOST",
-            description = "The hosts of the switch nodes.")
-    private List<String> switchHosts;
-
-    @Option(
-            names = "--gateway-hosts",
-            required = true,
-            split = ",",
-            paramLabel = "HOST",
-            description = "The hosts of the gateways.")
-    private List<String> gatewayHosts;
-
-    @Option(
-            names = "--sequencer-hosts",
-            split = ",",
-            paramLabel = "HOST",
-            showDefaultValue = Visibility.NEVER,
-            description = "The hosts of the sequencers, if not those of the first three gateways.")
-    private List<String> sequencerHosts = new ArrayList<>();
+    @Mixin
+    private HostOptions hosts;
 
     @Mixin
     private PlanOptions options;
 
     @Override
     public void run() {
-        ClusterPlan plan = options.applyTo(ClusterPlan.createForHosts(
-                stripAll(switchHosts), stripAll(gatewayHosts), stripAll(sequencerHosts), options.basePort));
+        ClusterPlan plan = options.applyTo(hosts.createPlan(options.basePort));
         ClusterInitializer.initialize(plan, options.directory);
-        PrintWriter out = spec.commandLine().getOut();
-        var directory = new ClusterDirectory(options.directory);
+        printStartInstructions(spec.commandLine().getOut(), plan, new ClusterDirectory(options.directory));
+    }
+
+    static void printStartInstructions(PrintWriter out, ClusterPlan plan, ClusterDirectory directory) {
         out.println("Copy each node's directory from " + directory.root() + " to its host, and start the node there:");
         for (NodePlan node : plan.nodes()) {
             out.printf(
@@ -68,9 +44,5 @@ public final class InitCommand implements Runnable {
         out.println("For simulated phones, on any host: callswitch phones --config "
                 + directory.root().relativize(directory.getPhonesConfigFile()));
         out.println("The administrator's token is in " + directory.getClusterFile());
-    }
-
-    private static List<String> stripAll(List<String> hosts) {
-        return hosts.stream().map(String::strip).toList();
     }
 }

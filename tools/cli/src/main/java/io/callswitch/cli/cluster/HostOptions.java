@@ -1,0 +1,43 @@
+package io.callswitch.cli.cluster;
+
+import io.callswitch.launcher.ClusterPlan;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The hosts of a new cluster, for {@code init} and {@code restore}. */
+final class HostOptions {
+    @Option(
+            names = "--switch-hosts",
+            required = true,
+            split = ",",
+            paramLabel = "HOST",
+            description = "The hosts of the switch nodes.")
+    private List<String> switchHosts;
+
+    @Option(
+            names = "--gateway-hosts",
+            required = true,
+            split = ",",
+            paramLabel = "HOST",
+            description = "The hosts of the gateways.")
+    private List<String> gatewayHosts;
+
+    @Option(
+            names = "--sequencer-hosts",
+            split = ",",
+            paramLabel = "HOST",
+            showDefaultValue = Visibility.NEVER,
+            description = "The hosts of the sequencers, if not those of the first three gateways.")
+    private List<String> sequencerHosts = new ArrayList<>();
+
+    ClusterPlan createPlan(int basePort) {
+        return ClusterPlan.createForHosts(
+                stripAll(switchHosts), stripAll(gatewayHosts), stripAll(sequencerHosts), basePort);
+    }
+
+    private static List<String> stripAll(List<String> hosts) {
+        return hosts.stream().map(String::strip).toList();
+    }
+}
