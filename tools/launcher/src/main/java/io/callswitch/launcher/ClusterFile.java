@@ -8,7 +8,10 @@ import io.callswitch.transport.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -105,12 +108,15 @@ public record ClusterFile(
         return getNodesWithRole(role).stream().map(Node::getUri).toList();
     }
 
-    /** Returns a context that trusts the cluster's certificate authority, or the JDK's if the cluster has none. */
+    /** Returns a context that trusts the cluster's certificate authorities, or the JDK's if the cluster has none. */
     public SSLContext createSslContext() {
         try {
             SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
             if (tls != null) {
-                builder.trustManager(tls.caCertificate().toFile());
+                Path httpsAuthorityFile = tls.caCertificate().resolveSibling("https-ca.pem");
+                String authorities = PrivateFiles.readFile(tls.caCertificate()) + "\n"
+                        + (Files.exists(httpsAuthorityFile) ? PrivateFiles.readFile(httpsAuthorityFile) : "");
+                builder.trustManager(new ByteArrayInputStream(authorities.getBytes(StandardCharsets.UTF_8)));
             }
             return ((JdkSslContext) builder.build()).context();
         } catch (SSLException | IllegalArgumentException exception) {
