@@ -2,6 +2,8 @@
 extends: steady
 # The servers get few cores, so that the generator can offer a multiple of their capacity.
 server_cores: 4
+# The capacity would otherwise still rise during the surge, as the servers compile their code.
+warm_up_seconds: 40
 retries: {call_attempts: 1}
 flows:
   short_call:

@@ -7,6 +7,7 @@ import io.callswitch.feed.Subscriptions;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,6 +70,11 @@ public final class Gateway {
             }
         }
         return offset;
+    }
+
+    /** Returns the ages of events when they are sent to the live streams. */
+    public LatencyHistogram getDeliveryLatency() {
+        return metrics.latency;
     }
 
     public CallQueries getQueries() {

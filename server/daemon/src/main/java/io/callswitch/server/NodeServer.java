@@ -30,6 +30,8 @@ import io.callswitch.server.http.Router;
 import io.callswitch.server.monitoring.HealthRoutes;
 import io.callswitch.server.monitoring.MetricsRoute;
 import io.callswitch.server.monitoring.PrometheusMetrics;
+import io.callswitch.shard.admission.Admission;
+import io.callswitch.shard.admission.LoadMonitor;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.peer.NetworkSettings;
@@ -60,6 +62,7 @@ final class NodeServer implements AutoCloseable {
     private final LatencyHistogram commandLatency = new LatencyHistogram();
     private final FileDisk disk;
     private final PeerNetwork network;
+    private final Environment environment;
     private final Node node;
     private volatile boolean warm;
     private volatile boolean closing;
@@ -94,7 +97,7 @@ final class NodeServer implements AutoCloseable {
                 credentials.getPeerCredentials(),
                 NetworkSettings.createDefault(),
                 config.peer().dialAddresses());
-        var environment = new Environment(config.nodeId(), core, network, disk, metrics);
+        environment = new Environment(config.nodeId(), core, network, disk, metrics);
         node = core.callAndWait(() -> {
             network.registerMetrics(metrics);
             credentials.registerMetrics(metrics);
@@ -180,7 +183,13 @@ final class NodeServer implements AutoCloseable {
     private Router createRouter(AccessControl access) {
         var router = new Router();
         Controller controller = node.getController();
-        new CommandRoutes(core, node.getCallRequests(), access.quotas(), commandLatency).register(router);
+        new CommandRoutes(
+                        core,
+                        node.getCallRequests(),
+                        core.callAndWait(this::createAdmission),
+                        access.quotas(),
+                        commandLatency)
+                .register(router);
         new ShardRoutes(core, config.nodeId(), controller, node.getReplication()).register(router);
         Gateway gateway = node.getGateway();
         if (gateway != null) {
@@ -197,6 +206,19 @@ final class NodeServer implements AutoCloseable {
         new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);
         ApiDocumentRoutes.register(router);
         return router;
+    }
+
+    private Admission createAdmission() {
+        var monitor = new LoadMonitor(
+                core::getMonotonicMicros,
+                core.getInputBacklog()::takeLongestMicros,
+                config.internal().shard().overload());
+        monitor.addStage(commandLatency);
+        Gateway gateway = node.getGateway();
+        if (gateway != null) {
+            monitor.addStage(gateway.getDeliveryLatency());
+        }
+        return new Admission(environment, node.getController(), monitor);
     }
 
     private void registerMetrics(HttpServer server) {

@@ -38,6 +38,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private final RoundClock roundClock;
     private final RoundPacer pacer;
     private final RoundBarrier barrier;
+    private final InputBacklog inputBacklog = new InputBacklog();
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
@@ -102,6 +103,10 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     public RoundBarrier getRoundBarrier() {
         return barrier;
+    }
+
+    public InputBacklog getInputBacklog() {
+        return inputBacklog;
     }
 
     public EventLoop getEventLoop() {
@@ -239,6 +244,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
                 }
             }
         });
+        channel.pipeline().addFirst(inputBacklog.createHandler());
     }
 
     /** Runs {@code task} once, after all end-of-cycle tasks of the current cycle. */

@@ -4,6 +4,7 @@ import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.json.CommandJson;
 import io.callswitch.calls.json.RequestObject;
 import io.callswitch.calls.json.SignalJson;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
@@ -14,6 +15,7 @@ import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.shard.CallRequests;
 import io.callswitch.shard.CallView;
+import io.callswitch.shard.admission.Admission;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,13 +25,24 @@ import org.jspecify.annotations.Nullable;
  * The call operations in JSON, for both transports. Each method parses and authorizes on the calling thread, where it
  * may throw a {@link io.callswitch.protocol.ProblemException}, and replies on the core thread.
  */
-record CallApi(Scheduler core, CallRequests requests, LatencyHistogram commandLatency, CallReadLimiter readLimiter) {
+record CallApi(
+        Scheduler core,
+        CallRequests requests,
+        Admission admission,
+        LatencyHistogram commandLatency,
+        CallReadLimiter readLimiter) {
     void createCall(
             Principal principal, RequestObject body, @Nullable String idempotencyKey, Consumer<Result<byte[]>> reply) {
         boolean incoming = "incoming".equals(body.getValue("type").stringValue(""));
         principal.requireScope(incoming ? Scope.TRUNK : Scope.COMMANDS);
+        long startMicros = getMonotonicMicros();
+        Problem refusal = admission.admitCall(principal.application(), startMicros);
+        if (refusal != null) {
+            reply.accept(new Result.Failure<>(refusal));
+            return;
+        }
         Command command = CommandJson.parseCreation(body, idempotencyKey);
-        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, reply);
+        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
         core.executeInline(() -> requests.createCall(principal.application(), command, renderer));
     }
 
@@ -41,7 +54,13 @@ record CallApi(Scheduler core, CallRequests requests, LatencyHistogram commandLa
             Consumer<Result<byte[]>> reply) {
         principal.requireScope(Scope.COMMANDS);
         Command command = CommandJson.parseCommand(body, idempotencyKey);
-        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, reply);
+        long startMicros = getMonotonicMicros();
+        Problem refusal = admission.admitCommand(principal.application(), command.getType(), startMicros);
+        if (refusal != null) {
+            reply.accept(new Result.Failure<>(refusal));
+            return;
+        }
+        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
         core.executeInline(() -> requests.sendCommand(principal.application(), callId, command, renderer));
     }
 
@@ -60,12 +79,17 @@ record CallApi(Scheduler core, CallRequests requests, LatencyHistogram commandLa
                 result -> reply.accept(result.map(CallApi::renderCall))));
     }
 
-    private Consumer<Result<CommandResult>> createTimedRenderer(Command command, Consumer<Result<byte[]>> reply) {
-        long startNanos = System.nanoTime();
+    private Consumer<Result<CommandResult>> createTimedRenderer(
+            Command command, long startMicros, Consumer<Result<byte[]>> reply) {
+
         return result -> {
-            commandLatency.recordDuration(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos), 1);
+            commandLatency.recordDuration(getMonotonicMicros() - startMicros, 1);
             reply.accept(result.map(value -> CommandJson.renderResult(command.getRequestId(), value)));
         };
+    }
+
+    private static long getMonotonicMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
     }
 
     private static byte[] renderCall(CallView view) {

@@ -10,6 +10,7 @@ import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Router;
 import io.callswitch.shard.CallRequests;
+import io.callswitch.shard.admission.Admission;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 
@@ -21,8 +22,12 @@ public final class CommandRoutes {
     private final ApplicationQuotas quotas;
 
     public CommandRoutes(
-            Scheduler core, CallRequests requests, ApplicationQuotas quotas, LatencyHistogram commandLatency) {
-        this.api = new CallApi(core, requests, commandLatency, new CallReadLimiter(core));
+            Scheduler core,
+            CallRequests requests,
+            Admission admission,
+            ApplicationQuotas quotas,
+            LatencyHistogram commandLatency) {
+        this.api = new CallApi(core, requests, admission, commandLatency, new CallReadLimiter(core));
         this.quotas = quotas;
     }
 

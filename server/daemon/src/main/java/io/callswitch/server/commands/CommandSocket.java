@@ -41,6 +41,8 @@ final class CommandSocket implements StreamListener {
     private final CycleEndTask sendTask;
     private final StreamConnection connection;
     private @Nullable ByteBuf replies;
+    private @Nullable Problem lastProblem;
+    private byte[] lastProblemJson = {};
     private int pendingMessageCount;
     private long pendingBytes;
 
@@ -98,11 +100,17 @@ final class CommandSocket implements StreamListener {
         switch (result) {
             case Result.Success<byte[]>(byte[] body) -> writeReply(idJson, 200, body);
             case Result.Failure<byte[]>(Problem problem) ->
-                writeReply(
-                        idJson,
-                        problem.code().getStatus(),
-                        Json.write(generator -> ProblemJson.write(generator, problem)));
+                writeReply(idJson, problem.code().getStatus(), renderProblem(problem));
         }
+    }
+
+    /** An overloaded node refuses most messages with the same problem. */
+    private byte[] renderProblem(Problem problem) {
+        if (!problem.equals(lastProblem)) {
+            lastProblem = problem;
+            lastProblemJson = Json.write(generator -> ProblemJson.write(generator, problem));
+        }
+        return lastProblemJson;
     }
 
     private void writeReply(String idJson, int status, byte[] body) {

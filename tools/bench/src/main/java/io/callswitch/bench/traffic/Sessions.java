@@ -127,7 +127,7 @@ final class Sessions {
     private void startSession(Flow flow, long micros) {
         double meanSeconds = conversationSecondsByPhase[plan.findPhaseIndex((micros - warmUpStartMicros) / 1e6)];
         var session = new Session(flow);
-        runner.runSteps(flow.setup(), session.variables, micros, succeeded -> {
+        runner.runArrival(flow.setup(), session.variables, micros, succeeded -> {
             if (succeeded && flow.hasConversation()) {
                 session.continueConversation(true);
                 session.scheduleTeardown(timers.getMicros() + RunClock.toMicros(values.drawDuration(meanSeconds)));

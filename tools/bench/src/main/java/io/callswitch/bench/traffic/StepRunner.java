@@ -33,11 +33,19 @@ record StepRunner(
         new Execution(steps, variables, startMicros, completion).scheduleStep(startMicros);
     }
 
+    /** Like {@link #runSteps}, for a new caller, who may give up if the first step is refused. */
+    void runArrival(List<Step> steps, Variables variables, long startMicros, Completion completion) {
+        var execution = new Execution(steps, variables, startMicros, completion);
+        execution.mayGiveUp = true;
+        execution.scheduleStep(startMicros);
+    }
+
     private final class Execution {
         private final List<Step> steps;
         private final Variables variables;
         private final Completion completion;
         private int index;
+        private boolean mayGiveUp;
         private int refusalCount;
         private long scheduledMicros;
 
@@ -97,7 +105,7 @@ record StepRunner(
             if (clock.isMeasured(scheduledMicros)) {
                 statistics.recordRefusal(scheduledMicros, clock.getMicros());
             }
-            if (index == 0 && ++refusalCount >= commands.getCallAttempts()) {
+            if (mayGiveUp && index == 0 && ++refusalCount >= commands.getCallAttempts()) {
                 completion.onFinished(false);
                 return;
             }

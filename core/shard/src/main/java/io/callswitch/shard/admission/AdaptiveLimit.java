@@ -1,0 +1,179 @@
+package io.callswitch.shard.admission;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the rate of one application's new calls, or of its other commands, at one node. There is no limit until the
+ * cluster is congested. The limit then falls while the congestion grows and rises while there is none, but never goes
+ * below a floor that follows the application's usual rate. Rates are per second. Thread-safe.
+ */
+final class AdaptiveLimit {
+    private static final double RECENT_SECONDS = 0.5;
+    private static final double USUAL_SECONDS = 10;
+    private static final double DECREASE_PER_SECOND = 1;
+    private static final double INCREASE_PER_SECOND = 0.08;
+    /** A failover, or the handoff of a slow node's work, ends within this time. */
+    private static final double TRANSIENT_SECONDS = 3;
+    /** A rate of this many times the usual one is a surge. The failure of another node causes a smaller rise. */
+    private static final double SURGE_FACTOR = 2;
+
+    private static final double MIN_USUAL_FRACTION = 0.25;
+
+    private final Kind kind;
+    private int offeredCount;
+    private int refusedCount;
+    private double offeredRate;
+    private double admittedRate;
+    private double usualRate;
+    private @Nullable Episode episode;
+
+    /** The requests that a limit applies to. */
+    enum Kind {
+        NEW_CALL(20, 1.1),
+        COMMAND(500, SURGE_FACTOR);
+
+        private final double minRate;
+        private final double usualRateFactor;
+
+        Kind(double minRate, double usualRateFactor) {
+            this.minRate = minRate;
+            this.usualRateFactor = usualRateFactor;
+        }
+    }
+
+    /**
+     * The cluster's state for one kind of request.
+     *
+     * @param excess from 0, for no congestion, to 1, at which only the floor is admitted
+     * @param severe whether the floor must fall below the usual rate
+     * @param highestRate the highest rate that any node admits for one application
+     */
+    record Congestion(double excess, boolean severe, double highestRate) {
+        static final Congestion NONE = new Congestion(0, false, 0);
+    }
+
+    AdaptiveLimit(Kind kind) {
+        this.kind = kind;
+    }
+
+    synchronized boolean tryAdmit(double excess, long nowMicros) {
+        offeredCount++;
+        if (episode == null || episode.tryTakeToken(excess, nowMicros)) {
+            return true;
+        }
+        refusedCount++;
+        return false;
+    }
+
+    /** Ends an interval of {@code seconds}. */
+    synchronized void updateLimit(double seconds, Congestion congestion) {
+        double latestRate = (offeredCount - refusedCount) / seconds;
+        offeredRate = smoothRate(offeredRate, offeredCount / seconds, seconds / RECENT_SECONDS);
+        admittedRate = smoothRate(admittedRate, latestRate, seconds / RECENT_SECONDS);
+        if (episode == null && congestion.excess() > 0) {
+            // The calls that were just admitted have yet to cause most of their work.
+            episode = new Episode(latestRate / 2);
+        }
+        if (episode == null || episode.isUsualTraffic(congestion)) {
+            usualRate = smoothRate(usualRate, latestRate, seconds / USUAL_SECONDS);
+        }
+        if (episode != null && !episode.advanceTime(seconds, congestion)) {
+            episode = null;
+        }
+        offeredCount = 0;
+        refusedCount = 0;
+    }
+
+    synchronized double getAdmittedRate() {
+        return admittedRate;
+    }
+
+    synchronized boolean isSurging() {
+        return offeredRate > SURGE_FACTOR * usualRate + kind.minRate;
+    }
+
+    synchronized boolean isLimiting() {
+        return episode != null;
+    }
+
+    synchronized boolean isUnused() {
+        return episode == null && usualRate < 0.01;
+    }
+
+    private static double smoothRate(double average, double sample, double weight) {
+        return average + Math.min(1, weight) * (sample - average);
+    }
+
+    /** The limit from the start of a congestion until nothing has been refused for a while. */
+    private final class Episode {
+        private final double maxTokens = Math.max(10 * kind.minRate, usualRate);
+        private double tokens = maxTokens;
+        private long refillMicros;
+        private double limitRate;
+        private double floorRate;
+        private double usualFraction = 1;
+        private double previousExcess;
+        private double ageSeconds;
+        private double congestedSeconds;
+        private double uncongestedSeconds;
+        private double secondsSinceRefusal;
+
+        Episode(double limitRate) {
+            this.limitRate = limitRate;
+        }
+
+        boolean tryTakeToken(double excess, long nowMicros) {
+            double rate = Math.max(floorRate, limitRate * (1 - excess));
+            if (tokens < maxTokens) {
+                tokens = Math.min(maxTokens, tokens + rate * (double) (nowMicros - refillMicros) / 1e6);
+            }
+            refillMicros = nowMicros;
+            if (tokens < 1) {
+                return false;
+            }
+            tokens--;
+            return true;
+        }
+
+        /** If refusals do not end a mild congestion, it has another cause, and the floor must be able to follow the demand. */
+        boolean isUsualTraffic(Congestion congestion) {
+            return refusedCount == 0
+                    ? !isSurging()
+                    : kind == Kind.NEW_CALL && congestedSeconds > TRANSIENT_SECONDS && !congestion.severe();
+        }
+
+        /** Returns false once the limit is no longer needed. */
+        boolean advanceTime(double seconds, Congestion congestion) {
+            boolean congested = congestion.excess() > 0;
+            ageSeconds += seconds;
+            congestedSeconds = congested ? congestedSeconds + seconds : 0;
+            uncongestedSeconds = congested ? 0 : uncongestedSeconds + seconds;
+            secondsSinceRefusal = refusedCount > 0 ? 0 : secondsSinceRefusal + seconds;
+            updateFloor(seconds, congestion);
+            if (congested && congestion.excess() >= previousExcess) {
+                limitRate *= Math.exp(-DECREASE_PER_SECOND * congestion.excess() * seconds);
+            } else if (!congested && refusedCount > 0) {
+                // Equal increases and proportional decreases make the limits of all applications converge.
+                limitRate += Math.max(limitRate, congestion.highestRate())
+                        * INCREASE_PER_SECOND
+                        * (1 + uncongestedSeconds * uncongestedSeconds)
+                        * seconds;
+            }
+            limitRate = Math.max(limitRate, floorRate);
+            previousExcess = congestion.excess();
+            return Math.min(uncongestedSeconds, secondsSinceRefusal) < TRANSIENT_SECONDS;
+        }
+
+        private void updateFloor(double seconds, Congestion congestion) {
+            boolean lasting = ageSeconds > TRANSIENT_SECONDS;
+            double increase = congestion.excess() > 0 ? 0 : INCREASE_PER_SECOND * (1 + uncongestedSeconds);
+double change = lasting && congestion.severe() ? -DECREASE_PER_SECOND / 2 : increase;
+            usualFraction = Math.clamp(usualFraction + change * seconds, MIN_USUAL_FRACTION, 1);
+            floorRate = kind.minRate + usualRate * (lasting ? kind.usualRateFactor * usualFraction : SURGE_FACTOR);
+            // An application that asks for much less than another one gets is not refused.
+            if (offeredRate < congestion.highestRate() / 2) {
+                floorRate = Math.max(floorRate, congestion.highestRate());
+            }
+        }
+    }
+}

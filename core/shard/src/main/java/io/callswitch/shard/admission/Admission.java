@@ -1,0 +1,179 @@
+package io.callswitch.shard.admission;
+
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Health;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Metrics;
+import io.callswitch.shard.admission.AdaptiveLimit.Congestion;
+import io.callswitch.shard.admission.AdaptiveLimit.Kind;
+import io.callswitch.shard.proto.LoadReport;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which requests enter at this node while any node is congested. New calls are limited first, and other
+ * commands only if one application's surge of them keeps the delay severe. An uncongested cluster sends no message.
+ */
+public final class Admission {
+    static final Channel<LoadReport> CHANNEL = new Channel<>(Channel.Id.ADMISSION, LoadReport.parser());
+
+    private static final long TICK_MICROS = 100_000;
+    private static final long REPORT_LIFETIME_MICROS = 5 * TICK_MICROS;
+    /** By then, refusing new calls would have ended the congestion if they were its cause. */
+    private static final long COMMAND_LIMIT_DELAY_MICROS = 1_500_000;
+    /** A new process knows no usual rate, and would take the backlog of a restart for a surge. */
+    private static final long STARTUP_MICROS = 20_000_000;
+
+    private static final Problem CALL_REFUSAL = Problem.createOverload(
+            "The cluster is overloaded, and refuses some new calls to keep serving the live ones.");
+    private static final Problem COMMAND_REFUSAL = Problem.createOverload(
+            "The cluster is overloaded, and this application sends more than its share of commands.");
+
+    private final Environment environment;
+    private final ClusterView cluster;
+    private final LoadMonitor monitor;
+    private final Limits callLimits = new Limits(Kind.NEW_CALL, CALL_REFUSAL);
+    private final Limits commandLimits = new Limits(Kind.COMMAND, COMMAND_REFUSAL);
+    private final Map<String, ReceivedReport> reportsByNodeId = new TreeMap<>();
+    private long tickMicros;
+    private long commandLimitStartMicros;
+    private long previousRefusalCount;
+    private boolean reporting;
+
+    private record ReceivedReport(LoadReport report, long expiryMicros) {}
+
+    public Admission(Environment environment, ClusterView cluster, LoadMonitor monitor) {
+        this.environment = environment;
+        this.cluster = cluster;
+        this.monitor = monitor;
+        tickMicros = environment.scheduler().getMonotonicMicros();
+        commandLimitStartMicros = tickMicros + STARTUP_MICROS;
+        environment.network().registerReceiver(CHANNEL, this::handleReport);
+        environment.scheduler().scheduleRepeating(TICK_MICROS, this::runTick);
+        Metrics metrics = environment.metrics();
+        metrics.registerCounter(
+                "call_requests_shed", "Requests that were refused because of overload.", this::countRefusals);
+        metrics.registerCounter(
+                "new_calls_shed", "New calls that were refused because of overload.", callLimits.refusalCount::sum);
+        metrics.registerGauge(
+                "queueing_delay_seconds",
+                "How much longer than usual requests or events wait at this node.",
+                () -> (double) monitor.getDelayMicros() / 1e6);
+    }
+
+    /** Counts a new call at the monotonic time {@code nowMicros}, and returns its refusal or null. Thread-safe. */
+    public @Nullable Problem admitCall(String application, long nowMicros) {
+        return callLimits.admitRequest(application, nowMicros);
+    }
+
+    /** The same as {@link #admitCall} for a command to a live call. A hangup lowers the load, so it is never refused. */
+    public @Nullable Problem admitCommand(String application, Command.Type type, long nowMicros) {
+        return type == Command.Type.HANGUP ? null : commandLimits.admitRequest(application, nowMicros);
+    }
+
+    private long countRefusals() {
+        return callLimits.refusalCount.sum() + commandLimits.refusalCount.sum();
+    }
+
+    private void runTick() {
+        long intervalMicros = Math.max(1, environment.scheduler().getMonotonicMicros() - tickMicros);
+        tickMicros += intervalMicros;
+        monitor.sampleLoad(intervalMicros);
+        // The placement policy moves the work off a node that is slower than the others, so its delay is no overload.
+        boolean congested = monitor.getDelayFactor() > 1 && cluster.getHealth(environment.nodeId()) != Health.DEGRADED;
+        LoadReport report = LoadReport.newBuilder()
+                .setDelayFactor(congested ? monitor.getDelayFactor() : 0)
+                .setSevere(congested && monitor.isSevere())
+                .setCommandSurge(commandLimits.byApplication.values().stream().anyMatch(AdaptiveLimit::isSurging))
+                .setHighestCallRate(callLimits.findHighestRate())
+                .setHighestCommandRate(commandLimits.findHighestRate())
+                .build();
+        handleReport(environment.nodeId(), report);
+        boolean wasReporting = reporting;
+        reporting = congested
+                || countRefusals() > previousRefusalCount
+                || (report.getCommandSurge() && callLimits.congestion.excess() > 0);
+        previousRefusalCount = countRefusals();
+        if (reporting || wasReporting) {
+            cluster.getNodes().stream()
+                    .filter(node -> !node.getId().equals(environment.nodeId()))
+                    .forEach(node -> environment.network().send(node.getId(), CHANNEL, report));
+        }
+        callLimits.updateLimits((double) intervalMicros / 1e6);
+        commandLimits.updateLimits((double) intervalMicros / 1e6);
+    }
+
+    private void handleReport(String senderId, LoadReport report) {
+        long nowMicros = environment.scheduler().getMonotonicMicros();
+        reportsByNodeId.put(senderId, new ReceivedReport(report, nowMicros + REPORT_LIFETIME_MICROS));
+        reportsByNodeId.values().removeIf(received -> received.expiryMicros() <= nowMicros);
+        LoadReport.Builder worst = LoadReport.newBuilder();
+        reportsByNodeId.values().forEach(received -> mergeReport(worst, received.report()));
+        double excess = Math.clamp(worst.getDelayFactor() - 1, 0, 1);
+        if (!worst.getSevere()) {
+            commandLimitStartMicros = Math.max(commandLimitStartMicros, nowMicros + COMMAND_LIMIT_DELAY_MICROS);
+        }
+        boolean limitsCommands =
+                worst.getCommandSurge() && (nowMicros >= commandLimitStartMicros || commandLimits.isLimiting());
+        callLimits.congestion =
+                new Congestion(excess, worst.getSevere() && !worst.getCommandSurge(), worst.getHighestCallRate());
+        commandLimits.congestion = new Congestion(limitsCommands ? excess : 0, false, worst.getHighestCommandRate());
+    }
+
+    private static void mergeReport(LoadReport.Builder worst, LoadReport report) {
+        worst.setDelayFactor(Math.max(worst.getDelayFactor(), report.getDelayFactor()))
+                .setSevere(worst.getSevere() || report.getSevere())
+                .setCommandSurge(worst.getCommandSurge() || report.getCommandSurge())
+                .setHighestCallRate(Math.max(worst.getHighestCallRate(), report.getHighestCallRate()))
+                .setHighestCommandRate(Math.max(worst.getHighestCommandRate(), report.getHighestCommandRate()));
+    }
+
+    /** Every application's limit on one kind of request. */
+    private static final class Limits {
+        private final Kind kind;
+        private final Problem refusal;
+        private final Map<String, AdaptiveLimit> byApplication = new ConcurrentHashMap<>();
+        private final LongAdder refusalCount = new LongAdder();
+        private volatile Congestion congestion = Congestion.NONE;
+
+        Limits(Kind kind, Problem refusal) {
+            this.kind = kind;
+            this.refusal = refusal;
+        }
+
+        @Nullable
+        Problem admitRequest(String application, long nowMicros) {
+            AdaptiveLimit limit = byApplication.get(application);
+            if (limit == null) {
+                limit = byApplication.computeIfAbsent(application, _ -> new AdaptiveLimit(kind));
+            }
+            if (limit.tryAdmit(congestion.excess(), nowMicros)) {
+                return null;
+            }
+            refusalCount.increment();
+            return refusal;
+        }
+
+        boolean isLimiting() {
+            return byApplication.values().stream().anyMatch(AdaptiveLimit::isLimiting);
+        }
+
+        double findHighestRate() {
+            return byApplication.values().stream()
+                    .mapToDouble(AdaptiveLimit::getAdmittedRate)
+                    .max()
+                    .orElse(0);
+        }
+
+        void updateLimits(double seconds) {
+            byApplication.values().forEach(limit -> limit.updateLimit(seconds, congestion));
+            byApplication.values().removeIf(AdaptiveLimit::isUnused);
+        }
+    }
+}

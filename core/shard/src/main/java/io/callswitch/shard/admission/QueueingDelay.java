@@ -1,0 +1,45 @@
+package io.callswitch.shard.admission;
+
+import io.callswitch.runtime.LatencyHistogram;
+
+/** How far the mean of a histogram's new latencies is above its lowest recent mean. Distance and clock skew cancel out. */
+final class QueueingDelay {
+    private static final int MIN_LATENCY_COUNT = 20;
+    private static final int SAMPLES_PER_WINDOW = 600;
+
+    private final LatencyHistogram histogram;
+    private long previousCount;
+    private double previousSumSeconds;
+    private int sampleCount;
+    private long meanCount;
+    private long windowMinMicros = Long.MAX_VALUE;
+    private long previousWindowMinMicros = Long.MAX_VALUE;
+
+    QueueingDelay(LatencyHistogram histogram) {
+        this.histogram = histogram;
+    }
+
+    /** Returns how many samples have had enough latencies for a mean. */
+    long getMeanCount() {
+        return meanCount;
+    }
+
+    /** Returns the delay since the previous call, or 0 if there were too few latencies for a mean. */
+    long sampleDelayMicros() {
+        long count = histogram.getTotalCount() - previousCount;
+        double sumSeconds = histogram.getSumSeconds() - previousSumSeconds;
+        previousCount += count;
+        previousSumSeconds += sumSeconds;
+        if (++sampleCount % SAMPLES_PER_WINDOW == 0) {
+            previousWindowMinMicros = windowMinMicros;
+            windowMinMicros = Long.MAX_VALUE;
+        }
+        if (count < MIN_LATENCY_COUNT) {
+            return 0;
+        }
+        meanCount++;
+        long meanMicros = (long) (sumSeconds * 1e6 / (double) count);
+        windowMinMicros = Math.min(windowMinMicros, meanMicros);
+        return meanMicros - Math.min(windowMinMicros, previousWindowMinMicros);
+    }
+}

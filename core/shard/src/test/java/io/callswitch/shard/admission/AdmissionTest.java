@@ -1,0 +1,120 @@
+package io.callswitch.shard.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.protocol.Health;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.shard.admission.QueueingCluster.Source;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdmissionTest {
+    private final QueueingCluster cluster = new QueueingCluster();
+    private final Source calls = cluster.addCalls("trunk", 0, 300);
+    private final Source commands = cluster.addCommands("router", 0, Command.Type.HOLD, 15_000);
+
+    @BeforeEach
+    void runUsualLoad() {
+        cluster.runSeconds(40);
+    }
+
+    @Test
+    void admitsSurgeWithinCapacityWithNoMessage() {
+        calls.rate = 3_000;
+        cluster.runSeconds(10);
+
+        assertThat(calls.refusedCount).isZero();
+        assertThat(cluster.messageCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6_000, 15_000})
+    void refusesOnlyNewCallsAndKeepsThroughputDuringSurge(int callRate) {
+        calls.rate = callRate;
+        cluster.runSeconds(5);
+        assertThat(cluster.maxDelayMillis).isLessThan(500);
+
+        for (int window = 0; window < 12; window++) {
+            assertThat(commands.refusedCount).isZero();
+            cluster.runSeconds(3);
+            assertThat(cluster.maxDelayMillis).isLessThan(150);
+            assertThat(cluster.servedCount).isGreaterThan(3L * cluster.actionsPerSecond * 85 / 100);
+        }
+
+        calls.rate = 300;
+        cluster.runSeconds(1);
+        cluster.runSeconds(5);
+        assertThat(calls.refusedCount).isZero();
+    }
+
+    @Test
+    void sharesCapacityBetweenApplicationsAtDifferentNodes() {
+        Source first = cluster.addCalls("dialer", 1, 12_000);
+        cluster.runSeconds(10);
+        Source second = cluster.addCalls("survey", 2, 4_000);
+        Source light = cluster.addCalls("callback", 0, 200);
+        cluster.runSeconds(20);
+        cluster.runSeconds(10);
+
+        assertThat(calls.refusedCount + light.refusedCount).isZero();
+        assertThat((double) first.admittedCount / (double) second.admittedCount).isBetween(0.67, 1.5);
+    }
+
+    @Test
+    void refusesOnlyTheApplicationThatFloodsAnotherNodeWithCommands() {
+        Source flood = cluster.addCommands("crm", 1, Command.Type.SET_ATTRIBUTES, 60_000);
+        Source hangups = cluster.addCommands("crm", 1, Command.Type.HANGUP, 100);
+        cluster.runSeconds(10);
+        assertThat(calls.refusedCount + commands.refusedCount + hangups.refusedCount)
+                .isZero();
+        cluster.runSeconds(30);
+
+        assertThat(calls.refusedCount + commands.refusedCount + hangups.refusedCount)
+                .isZero();
+        assertThat(flood.admittedCount).isGreaterThan(30 * 25_000);
+        assertThat(cluster.maxDelayMillis).isLessThan(150);
+    }
+
+    @Test
+    void refusesNothingAfterFailover() {
+        cluster.actionsPerSecond = 0;
+        cluster.runSeconds(2);
+        cluster.actionsPerSecond = 50_000;
+        calls.rate = 450;
+        cluster.runSeconds(10);
+
+        assertThat(cluster.maxDelayMillis).isGreaterThan(500);
+        assertThat(calls.refusedCount + commands.refusedCount).isZero();
+    }
+
+    @Test
+    void refusesUsualCallsWhenCapacityFalls() {
+        cluster.actionsPerSecond = 17_000;
+        cluster.runSeconds(20);
+        cluster.runSeconds(30);
+
+        assertThat(calls.refusedCount).isPositive();
+        assertThat(commands.refusedCount).isZero();
+        assertThat(cluster.maxDelayMillis).isLessThan(200);
+    }
+
+    @Test
+    void ignoresDelayOfDegradedNode() {
+        cluster.health = Health.DEGRADED;
+        cluster.baseLatencyMillis = 2_000;
+        calls.rate = 3_000;
+        cluster.runSeconds(10);
+
+        assertThat(calls.refusedCount).isZero();
+    }
+
+    @Test
+    void admitsUsualCallsWhileLinksAreSlow() {
+        cluster.baseLatencyMillis = 300;
+        cluster.runSeconds(60);
+
+        assertThat(calls.refusedCount + commands.refusedCount).isZero();
+    }
+}

@@ -1,0 +1,157 @@
+package io.callswitch.shard.admission;
+
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Health;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.runtime.LatencyHistogram;
+import io.callswitch.shard.ShardSettings;
+import io.callswitch.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Three nodes that admit requests into one queue, which serves a fixed number of actions each millisecond. */
+final class QueueingCluster implements ClusterView {
+    /** The times of a call's actions after its creation. */
+    private static final int[] ACTION_DELAYS_MILLIS = {0, 20, 40, 240, 250, 300, 500, 1000, 1500, 2500};
+
+    private static final List<String> NODE_IDS = List.of("a", "b", "c");
+
+    int actionsPerSecond = 50_000;
+    int baseLatencyMillis = 10;
+    Health health = Health.HEALTHY;
+    long messageCount;
+
+    /** The figures of the latest {@link #runSeconds}. */
+    long servedCount;
+
+    double maxDelayMillis;
+
+    private final Simulation simulation = new Simulation(1);
+    private final LatencyHistogram latencies = new LatencyHistogram();
+    private final List<Admission> nodes = new ArrayList<>();
+    private final List<Source> sources = new ArrayList<>();
+    private final int[] arrivalsByMillisecond = new int[4096];
+    private int nowMillis;
+    private long queuedCount;
+    private long busyMicros;
+
+    /** One application's new calls or commands at one node. */
+    final class Source {
+        int rate;
+        long admittedCount;
+        long refusedCount;
+        private final BooleanSupplier admitter;
+        private final int actionCount;
+
+        private Source(int rate, int actionCount, BooleanSupplier admitter) {
+            this.rate = rate;
+            this.actionCount = actionCount;
+            this.admitter = admitter;
+            sources.add(this);
+        }
+
+        private void sendRequests() {
+            for (double millis = drawIntervalMillis(); millis < 1; millis += drawIntervalMillis()) {
+                if (!admitter.getAsBoolean()) {
+                    refusedCount++;
+                    continue;
+                }
+                admittedCount++;
+                for (int index = 0; index < actionCount; index++) {
+                    arrivalsByMillisecond[(nowMillis + ACTION_DELAYS_MILLIS[index]) % arrivalsByMillisecond.length]++;
+                }
+            }
+        }
+
+        private double drawIntervalMillis() {
+            return simulation.getRandom().nextExponential() * 1000 / rate;
+        }
+    }
+
+    QueueingCluster() { simulation.getNetwork().addInterceptor(_ -> { messageCount++; return true; });
+        for (String nodeId : NODE_IDS) {
+            nodes.add(simulation.addMachine(nodeId).start(environment -> {
+                NODE_IDS.forEach(peerId -> environment.network().addPeer(peerId, peerId));
+                var monitor = new LoadMonitor(
+                        () -> busyMicros, () -> 0, ShardSettings.createDefault().overload());
+                if (nodeId.equals(NODE_IDS.getLast())) {
+                    monitor.addStage(latencies);
+                }
+                return new Admission(environment, this, monitor);
+            }));
+        }
+    }
+
+    Source addCalls(String application, int nodeIndex, int rate) {
+        return new Source(
+                rate,
+                ACTION_DELAYS_MILLIS.length,
+                () -> nodes.get(nodeIndex).admitCall(application, simulation.getNowMicros()) == null);
+    }
+
+    Source addCommands(String application, int nodeIndex, Command.Type type, int rate) {
+        return new Source(
+                rate, 1, () -> nodes.get(nodeIndex).admitCommand(application, type, simulation.getNowMicros()) == null);
+    }
+
+    void runSeconds(int seconds) {
+        servedCount = 0;
+        maxDelayMillis = 0;
+        for (Source source : sources) {
+            source.admittedCount = 0;
+            source.refusedCount = 0;
+        }
+        for (int endMillis = nowMillis + seconds * 1000; nowMillis < endMillis; nowMillis++) {
+            sources.forEach(Source::sendRequests);
+            serveQueue();
+            simulation.runFor(1000);
+        }
+    }
+
+    private void serveQueue() {
+        int slot = nowMillis % arrivalsByMillisecond.length;
+        queuedCount += arrivalsByMillisecond[slot];
+        arrivalsByMillisecond[slot] = 0;
+        int count = (int) Math.min(queuedCount, actionsPerSecond / 1000);
+        if (count > 0) {
+            double delayMillis = (double) queuedCount * 1000 / actionsPerSecond;
+            latencies.recordDuration((long) ((baseLatencyMillis + delayMillis) * 1000), count);
+            maxDelayMillis = Math.max(maxDelayMillis, delayMillis);
+            busyMicros += count * 1_000_000L / actionsPerSecond;
+            queuedCount -= count;
+            servedCount += count;
+        }
+    }
+
+    @Override
+    public List<ClusterNode> getNodes() {
+        return NODE_IDS.stream()
+                .map(id -> ClusterNode.newBuilder().setId(id).build())
+                .toList();
+    }
+
+    @Override
+    public Health getHealth(String nodeId) {
+        return health;
+    }
+
+    @Override
+    public int getShardCount() {
+        return 1;
+    }
+
+    @Override
+    public boolean isOnline() {
+        return true;
+    }
+
+    @Override
+    public boolean isDraining() {
+        return false;
+    }
+
+    @Override
+    public void addChangeListener(Runnable listener) {}
+}
