@@ -1,4 +1,4 @@
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { closeSync, existsSync, mkdtempSync, openSync, readFileSync, rmSync } from "node:fs";
 import type { Server } from "node:net";
@@ -19,6 +19,8 @@ export interface ClusterOptions {
   gatewayCount?: number;
   /** Keys of `node.yaml` for every node, such as `{"http.cors_origins": ["*"]}`. */
   settings?: Record<string, unknown>;
+  /** Creates the cluster with `./callswitch restore` from this backup. */
+  backupDirectory?: string;
 }
 
 /** A node of `cluster.json`. */
@@ -69,8 +71,21 @@ export class TestCluster {
 
   async launchNodes(
     basePort: number,
-    { switchCount = 3, gatewayCount = 3, settings = {} }: ClusterOptions,
+    { switchCount = 3, gatewayCount = 3, settings = {}, backupDirectory }: ClusterOptions,
   ): Promise<void> {
+    if (backupDirectory) {
+      const listHosts = (count: number) => Array<string>(count).fill("127.0.0.1").join(",");
+      execFileSync(join(ROOT_DIRECTORY, "callswitch"), [
+        "restore",
+        backupDirectory,
+        `--switch-hosts=${listHosts(switchCount)}`,
+        `--gateway-hosts=${listHosts(gatewayCount)}`,
+        `--base-port=${basePort}`,
+        `--data-dir=${this.directory}`,
+      ]);
+      // Its next appearance means that the cluster is ready.
+      rmSync(join(this.directory, "cluster.json"));
+    }
     const logFile = `${this.directory}.log`;
     const launcher = this.#spawnProcess(logFile, [
       join(ROOT_DIRECTORY, "callswitch"),

@@ -142,6 +142,33 @@ test("finds a call, and shows its attributes as text, its lineage and its live t
   await getPanel("State").getByText("superseded").waitFor();
 });
 
+test("finds ended calls by a punctuated number and by time, in pages", async () => {
+  await runConcurrently(51, async () => {
+    const { call_id } = await client.createCall({
+      type: "incoming",
+      trunk: "manual",
+      from: "+14155550142",
+      to: "100",
+      queue: MARKUP,
+    });
+    await client.sendCommand(call_id, { type: "hangup", cause: 17 });
+  });
+  await openView("History");
+  await page.getByLabel("Number").fill("1 (415) 555-0142");
+  await getButton("Search").click();
+  await getPanel("Call history").getByText("user busy, by application").nth(49).waitFor();
+  assert.equal(await getRow(MARKUP).count(), 50);
+  await page.locator('a[href*="number="]', { hasText: "Older calls" }).click();
+  await page.getByText("No older call matches.").waitFor();
+  assert.equal(await getRow("+14155550142").count(), 1);
+
+  await page.getByLabel("Started before").fill("2020-01-01T00:00");
+  await getButton("Search").click();
+  await page.getByText("No call matches.").waitFor();
+  await page.goBack();
+  await getRow("+14155550142").waitFor();
+});
+
 test("loads a long journal in steps", async () => {
   const { call_id } = await client.createCall({ type: "originate", trunk: "manual", to: "100" });
   await runConcurrently(2100, (step) => client.sendCommand(call_id, { type: "set_attributes", attributes: { step } }));

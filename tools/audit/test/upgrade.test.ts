@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Application } from "./support/application.js";
 import { EXPECTED_NAME, getArchivePath, readJsonFile, runWithFixture } from "./upgrade/fixture.js";
 import { observeCluster } from "./upgrade/observation.js";
 
@@ -17,5 +18,14 @@ function listDifferences(actual: unknown, expected: unknown, path: string): stri
 test("a cluster that crashed under release 0.1.0 opens with all the state that 0.1.0 reads from it", () =>
   runWithFixture(getArchivePath("0.1.0"), async (fixture) => {
     const expected = readJsonFile(fixture.cluster, EXPECTED_NAME);
-    assert.deepEqual(listDifferences(await observeCluster(fixture), expected, "observation").slice(0, 40), []);
+    const observation = await observeCluster(fixture);
+    assert.deepEqual(listDifferences(observation, expected, "observation").slice(0, 40), []);
+
+    const { calls } = await new Application(fixture.cluster).requireSuccess<{
+      calls: { call_id: string; interaction_id: string }[];
+    }>("GET", "/v1/calls?limit=1000");
+    assert.deepEqual(
+      new Set(calls.filter((call) => call.interaction_id.startsWith("fixture-")).map((call) => call.call_id)),
+      new Set(observation.allEvents.map((event) => event.call_id)),
+    );
   }));

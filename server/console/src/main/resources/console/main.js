@@ -1,6 +1,7 @@
 import { ApiError, deleteToken, describeError, hasToken } from "./api.js";
 import { createCallView } from "./call-view.js";
 import { createClusterView } from "./cluster-view.js";
+import { createHistoryView } from "./history-view.js";
 import { createSearchView } from "./search-view.js";
 import { renderSignIn } from "./sign-in.js";
 import { StalenessIndicator } from "./staleness.js";
@@ -44,6 +45,7 @@ function showCurrentView() {
  */
 function selectView(path, query) {
   if (path === "#/subscriptions") return createSubscriptionsView();
+  if (path === "#/history") return createHistoryView(query);
   if (path !== "#/calls") return clusterView;
   const callId = query.get("id");
   return callId ? createCallView(callId) : createSearchView(query.get("search") ?? "");

@@ -16,6 +16,34 @@ tags:
   - {name: node, description: One node's health and API descriptions.}
 paths:
   /v1/calls:
+    get:
+      operationId: findCalls
+      summary: Search the retained calls, live or closed
+      tags: [events]
+      security: [{token: [events]}, {ticket: []}]
+      parameters:
+        - name: number
+          in: query
+          description: Any number of the call or of its legs. Punctuation and a leading plus sign are ignored.
+          schema: {$ref: '#/components/schemas/Name'}
+        - {name: agent_id, in: query, schema: {$ref: '#/components/schemas/Name'}}
+        - {name: queue, in: query, schema: {$ref: '#/components/schemas/Name'}}
+        - {name: interaction_id, in: query, schema: {$ref: '#/components/schemas/Name'}}
+        - name: from_time
+          in: query
+          description: Only calls that started at or after this time.
+          schema: {$ref: '#/components/schemas/Time'}
+        - name: to_time
+          in: query
+          description: Only calls that started before this time.
+          schema: {$ref: '#/components/schemas/Time'}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: '#/components/parameters/after'
+      responses:
+        '200':
+          description: One page of calls, newest first. It may be short although `has_more` is true.
+          content: {application/json: {schema: {$ref: '#/components/schemas/CallPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
     post:
       operationId: createCall
       summary: Start a call
@@ -124,6 +152,7 @@ paths:
       security: [{token: [events]}, {ticket: []}]
       parameters:
         - $ref: '#/components/parameters/after_offset'
+        - $ref: '#/components/parameters/after_time'
         - $ref: '#/components/parameters/last_event_id'
         - $ref: '#/components/parameters/heartbeat_ms'
         - $ref: '#/components/parameters/format'
@@ -231,6 +260,7 @@ paths:
       security: [{token: [events]}, {ticket: []}]
       parameters:
         - $ref: '#/components/parameters/after_offset'
+        - $ref: '#/components/parameters/after_time'
         - $ref: '#/components/parameters/last_event_id'
         - $ref: '#/components/parameters/heartbeat_ms'
         - $ref: '#/components/parameters/format'
@@ -380,6 +410,32 @@ paths:
         '200':
           description: The nodes that have opened their copies. A copy that is known to be outdated is 409.
           content: {application/json: {schema: {$ref: '#/components/schemas/MovedNodes'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/backup/events:
+    get:
+      operationId: readBackupEvents
+      summary: Read the next events of a backup
+      description: Only gateways serve this, for `callswitch backup`. The body's format is internal to a release.
+      tags: [administration]
+      security: [{token: [admin]}]
+      parameters:
+        - {name: after_offset, in: query, schema: {$ref: '#/components/schemas/Offset'}}
+      responses:
+        '200':
+          description: One binary message.
+          content: {application/octet-stream: {schema: {type: string}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/backup/state:
+    get:
+      operationId: readBackupState
+      summary: Read a backup's subscriptions, tokens, settings and live calls
+      description: Only gateways serve this, for `callswitch backup`. The body's format is internal to a release.
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: One binary message.
+          content: {application/octet-stream: {schema: {type: string}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/settings:
     get:
@@ -570,6 +626,11 @@ components:
       in: query
       description: Start after this offset. The default is a subscription's cursor, or else the newest offset.
       schema: {$ref: '#/components/schemas/Offset'}
+    after_time:
+      name: after_time
+      in: query
+      description: With no offset, start at the first event after this time.
+      schema: {$ref: '#/components/schemas/Time'}
     start:
       name: start
       in: query

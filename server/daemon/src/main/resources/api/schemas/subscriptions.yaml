@@ -76,11 +76,18 @@ BoundarySeek:
   required: [start]
   properties:
     start: {$ref: '#/components/schemas/StartPosition'}
+TimeSeek:
+  description: Moves the cursor to just before the first event after `time`.
+  type: object
+  required: [time]
+  properties:
+    time: {$ref: '#/components/schemas/Time'}
 Seek:
   description: The new cursor.
   oneOf:
     - $ref: '#/components/schemas/OffsetSeek'
     - $ref: '#/components/schemas/BoundarySeek'
+    - $ref: '#/components/schemas/TimeSeek'
 AcknowledgmentFields:
   type: object
   required: [consumer_epoch]

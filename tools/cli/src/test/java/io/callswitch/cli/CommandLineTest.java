@@ -112,6 +112,32 @@ class CommandLineTest {
     }
 
     @Test
+    void findsCallsAndReplaysFromTheTimeOfOne() {
+        var callIds = Stream.generate(() -> runJsonCommand("call", "originate", "to=+1555010099", "trunk=manual")
+                        .get("call_id")
+                        .asString())
+                .limit(2)
+                .toList();
+        runJsonCommand("call", "hangup", callIds.getFirst(), "cause:=17");
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(runCommand("calls", "--number", "1 (555) 010-099")
+                                .output())
+                        .hasLineCount(3)
+                        .containsSubsequence(callIds.getLast(), "active", callIds.getFirst(), "ended", "hangup", "17"));
+        var newest = runCommand("calls", "--number=1555010099", "--limit=1", "--json");
+        assertThat(newest.errors()).contains("More calls");
+        var time = newest.parseJson().get("started_at").asString();
+        assertThat(runJsonCommand("calls", "--number=1555010099", "--to-time", time)
+                        .get("call_id")
+                        .asString())
+                .isEqualTo(callIds.getFirst());
+        assertThat(runCommand("tail", "--after-time", time, "--call-ids", callIds.getFirst(), "--count=1")
+                        .output())
+                .contains("leg.hangup");
+    }
+
+    @Test
     void drainsAndUndrainsNode() {
         runJsonCommand("drain", "switch-2");
         assertThat(getNodeStatus("switch-2").get("owned_shard_count").asInt()).isZero();

@@ -25,12 +25,12 @@ public final class SegmentImporter {
         log.appendEvents(List.of(batch));
     }
 
-    /** Makes the store durable and closes its files. It must end at {@code expectedEndOffset}. */
+    /** Makes the store durable and closes its files. It must end at {@code expectedEndOffset}, with no live call. */
     public void finishImport(long expectedEndOffset) {
         if (log.getLastOffset() != expectedEndOffset) {
             throw new IllegalStateException(
                     "The imported events end at offset " + log.getLastOffset() + ", expected " + expectedEndOffset);
         }
-        log.syncAndClose();
+        log.closeWithoutCalls();
     }
 }

@@ -205,7 +205,14 @@ public final class SegmentLog {
                 directory::quarantineSegment);
     }
 
-    void syncAndClose() {
+    /** Also records that no call is live at the end, which spares the first start a replay of every event. */
+    void closeWithoutCalls() {
+        if (getLastOffset() >= run.getActive().getFirstOffset()) {
+            run.startNextSegment();
+        }
+        if (getLastOffset() > 0) {
+            checkpoints.installEmptyIfAbsent(getLastOffset() + 1);
+        }
         run.getActive().syncAndClose();
     }
 

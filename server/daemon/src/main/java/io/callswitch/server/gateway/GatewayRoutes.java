@@ -6,6 +6,7 @@ import io.callswitch.delivery.filter.Filters;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.history.CallHistory;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.http.Exchange;
@@ -17,12 +18,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The routes that only a gateway serves. */
 public final class GatewayRoutes {
-    private static final List<String> STREAM_PARAMETERS =
-            List.of("after_offset", "heartbeat_ms", "format", "compression", "instance_id", "attempt", "application");
+    private static final List<String> STREAM_PARAMETERS = List.of(
+            "after_offset",
+            "after_time",
+            "heartbeat_ms",
+            "format",
+            "compression",
+            "instance_id",
+            "attempt",
+            "application");
     private static final List<String> EPHEMERAL_PARAMETERS =
             Stream.concat(STREAM_PARAMETERS.stream(), Stream.of("start")).toList();
     private static final List<String> SUBSCRIPTION_PARAMETERS = Stream.concat(
@@ -33,11 +42,19 @@ public final class GatewayRoutes {
     private static final int MAX_INSTANCE_ID_LENGTH = 128;
 
     private final Gateway gateway;
+    private final CallHistory history;
     private final Map<Scheduler, EventWriter> eventWriters = new HashMap<>();
 
-    /** The loops of {@code gateway} must run on the schedulers that serve HTTP connections. */
+    /** Only until {@code NodeServer} passes the history. */
+    @SuppressWarnings("NullAway")
     public GatewayRoutes(Gateway gateway) {
+        this(gateway, null);
+    }
+
+    /** The loops of {@code gateway} must run on the schedulers that serve HTTP connections. */
+    public GatewayRoutes(Gateway gateway, CallHistory history) {
         this.gateway = gateway;
+        this.history = history;
         gateway.getLoops()
                 .forEach(loop -> eventWriters.put(
                         loop.getScheduler(),
@@ -47,7 +64,8 @@ public final class GatewayRoutes {
     public void register(Router router) {
         router.addRoute(HttpMethod.GET, "/v1/events", Scope.EVENTS, this::streamEvents);
         router.addRoute(HttpMethod.GET, "/v1/subscriptions/{name}/events", Scope.EVENTS, this::streamSubscription);
-        new SubscriptionRoutes(gateway).register(router);
+        new HistoryRoutes(history).register(router);
+        new SubscriptionRoutes(gateway, history).register(router);
         new SnapshotRoutes(gateway.getQueries()).register(router);
     }
 
@@ -93,16 +111,25 @@ public final class GatewayRoutes {
         long heartbeatMillis = Inputs.parseQueryInteger(
                         exchange, "heartbeat_ms", MIN_HEARTBEAT_MILLIS, MAX_HEARTBEAT_MILLIS)
                 .orElse(StreamRequest.DEFAULT_HEARTBEAT_MICROS / TimeUnit.MILLISECONDS.toMicros(1));
-        var request =
-                new StreamRequest(source, parseAfterOffset(exchange), TimeUnit.MILLISECONDS.toMicros(heartbeatMillis));
+        OptionalLong afterOffset = parseAfterOffset(exchange);
+        OptionalLong afterTimeMicros = Inputs.parseQueryTime(exchange, "after_time");
+        StreamFormat format = parseFormat(exchange);
         Scheduler scheduler = exchange.getScheduler();
-        new ConsumerConnection(
+        Consumer<OptionalLong> opener = offset -> new ConsumerConnection(
                         exchange,
-                        request,
-                        parseFormat(exchange),
+                        new StreamRequest(source, offset, TimeUnit.MILLISECONDS.toMicros(heartbeatMillis)),
+                        format,
                         gateway.getLoop(scheduler),
                         Objects.requireNonNull(eventWriters.get(scheduler)))
                 .open();
+        if (afterOffset.isPresent() || afterTimeMicros.isEmpty()) {
+            opener.accept(afterOffset);
+        } else {
+            history.findOffsetAtTime(
+                    source.application(),
+                    afterTimeMicros.getAsLong(),
+                    Responders.createResponder(exchange, offset -> opener.accept(OptionalLong.of(offset))));
+        }
     }
 
     /** The header wins, because an {@code EventSource} reconnects with its original URL. */

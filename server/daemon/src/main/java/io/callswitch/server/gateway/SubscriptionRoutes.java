@@ -6,6 +6,7 @@ import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.history.CallHistory;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.server.http.Exchange;
@@ -18,12 +19,13 @@ import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** Creates, reads, acknowledges, moves and deletes subscriptions. */
-record SubscriptionRoutes(Gateway gateway, JsonArrayResponse.Factory responses) {
+record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayResponse.Factory responses) {
     private static final int MAX_PAGE_SIZE = 1000;
+    private static final List<String> SEEK_FIELDS = List.of("offset", "start", "time");
     private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._:@~-]{0,127}");
 
-    SubscriptionRoutes(Gateway gateway) {
-        this(gateway, new JsonArrayResponse.Factory());
+    SubscriptionRoutes(Gateway gateway, CallHistory history) {
+        this(gateway, history, new JsonArrayResponse.Factory());
     }
 
     void register(Router router) {
@@ -107,16 +109,24 @@ record SubscriptionRoutes(Gateway gateway, JsonArrayResponse.Factory responses) 
         SubscriptionKey key = parseManagedKey(exchange);
         exchange.startAudit();
         JsonNode body = exchange.readJsonObject();
-        Inputs.requireObject("A seek", body, List.of("offset", "start"));
-        if (body.hasNonNull("offset") == body.hasNonNull("start")) {
-            throw Inputs.createInvalidRequest("A seek must have either \"offset\" or \"start\".");
+        Inputs.requireObject("A seek", body, SEEK_FIELDS);
+        if (SEEK_FIELDS.stream().filter(body::hasNonNull).count() != 1) {
+            throw Inputs.createInvalidRequest("A seek must have exactly one of \"offset\", \"start\" and \"time\".");
         }
         if (body.hasNonNull("start")) {
             gateway.seekToBoundary(key, isEarliest(body), createResponder(exchange));
+        } else if (body.hasNonNull("time")) {
+            history.findOffsetAtTime(
+                    exchange.getPrincipal().application(),
+                    Inputs.parseTimeMicros("time", body.path("time").stringValue("")),
+                    Responders.createResponder(exchange, offset -> seekToOffset(exchange, key, offset)));
         } else {
-            long offset = Inputs.readNonNegativeInteger("offset", body.path("offset"));
-            gateway.callSubscriptions(subscriptions -> subscriptions.seek(key, offset, createResponder(exchange)));
+            seekToOffset(exchange, key, Inputs.readNonNegativeInteger("offset", body.path("offset")));
         }
+    }
+
+    private void seekToOffset(Exchange exchange, SubscriptionKey key, long offset) {
+        gateway.callSubscriptions(subscriptions -> subscriptions.seek(key, offset, createResponder(exchange)));
     }
 
     private void acknowledgeEvents(Exchange exchange) {

@@ -1,0 +1,108 @@
+/** @import { CallPage, CallSummary } from "@callswitch/sdk" */
+import { sendRequest } from "./api.js";
+import { renderCallLink, renderPanel, renderStatus, renderTable } from "./components.js";
+import { createElement, updateChildren } from "./dom.js";
+import { formatDuration } from "./format.js";
+
+const PAGE_SIZE = 50;
+const REFRESH_INTERVAL_MS = 10_000;
+
+const FIELDS = [
+  { name: "number", label: "Number", type: "search" },
+  { name: "agent_id", label: "Agent", type: "search" },
+  { name: "queue", label: "Queue", type: "search" },
+  { name: "interaction_id", label: "Interaction", type: "search" },
+  { name: "from_time", label: "Started from (UTC)", type: "datetime-local" },
+  { name: "to_time", label: "Started before (UTC)", type: "datetime-local" },
+];
+
+/** @type {import("./components.js").Column<CallSummary>[]} */
+const COLUMNS = [
+  { title: "Call", render: (call) => renderCallLink(call.call_id) },
+  { title: "Started (UTC)", render: (call) => call.started_at?.replace(/T(.*)\..*/, " $1") ?? "Expired" },
+  { title: "Duration", render: formatCallDuration, alignRight: true },
+  { title: "Status", render: (call) => renderStatus(call.status) },
+  { title: "End", render: formatEnd },
+  {
+    title: "Numbers",
+    render: (call) => renderList(call.legs.map((leg) => (leg.direction === "inbound" ? leg.from : leg.to))),
+  },
+  { title: "Agents", render: (call) => renderList(call.agent_ids) },
+  { title: "Queues", render: (call) => renderList(call.queues) },
+];
+
+/**
+ * The page's URL holds the search, so that it can be shared and the back button returns to it.
+ * @param {URLSearchParams} search
+ * @returns {import("./main.js").View}
+ */
+export function createHistoryView(search) {
+  const results = createElement("div");
+  /** @type {Record<string, string>} */
+  const query = { limit: String(PAGE_SIZE) };
+  for (const { name, type } of [...FIELDS, { name: "after", type: "hidden" }]) {
+    const value = search.get(name)?.trim();
+    if (value) query[name] = type === "datetime-local" ? `${value}:00Z` : value;
+  }
+
+  async function refreshContent() {
+    /** @type {CallPage} */
+    const { calls, next_after } = await sendRequest("GET", "/v1/calls", query);
+    const footer = createElement(
+      "p",
+      { class: "muted" },
+      calls.length === 0 ? "No call matches." : "No older call matches.",
+    );
+    if (next_after) {
+      const href = `#/history?${new URLSearchParams({ ...Object.fromEntries(search), after: next_after })}`;
+      footer.replaceChildren(createElement("a", { href }, "Older calls"));
+    }
+    updateChildren(results, renderTable(COLUMNS, calls), footer);
+  }
+
+  return {
+    element: createElement("div", { class: "stack" }, renderForm(search), renderPanel("Call history", results)),
+    refreshContent,
+    refreshIntervalMs: REFRESH_INTERVAL_MS,
+  };
+}
+
+/** @param {URLSearchParams} search */
+function renderForm(search) {
+  const labels = FIELDS.map(({ name, label, type }) =>
+    createElement(
+      "label",
+      {},
+      label,
+      createElement("input", { name, type, maxlength: 256, value: search.get(name) ?? "" }),
+    ),
+  );
+  const form = createElement("form", { class: "history-form" }, ...labels, createElement("button", {}, "Search"));
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    const inputs = [...form.querySelectorAll("input")].filter(({ value }) => value);
+    location.hash = `#/history?${new URLSearchParams(inputs.map(({ name, value }) => [name, value]))}`;
+  });
+  return form;
+}
+
+/** @param {(string | undefined)[]} values */
+function renderList(values) {
+  const text = [...new Set(values)].filter(Boolean).join(", ");
+  return createElement("span", { class: "history-list", title: text }, text);
+}
+
+/** @param {CallSummary} call */
+function formatCallDuration({ started_at, ended_at }) {
+  return started_at && ended_at
+    ? formatDuration(Math.max(0, Date.parse(ended_at) - Date.parse(started_at)) / 1000)
+    : "";
+}
+
+/** @param {CallSummary} call */
+function formatEnd({ end_reason, cause, cause_name, hung_up_by }) {
+  const isHangup = end_reason === "hangup" || end_reason === "peer_hangup";
+  return (
+    isHangup && hung_up_by ? `${cause_name ?? `cause ${cause}`}, by ${hung_up_by}` : (end_reason ?? "")
+  ).replaceAll("_", " ");
+}
