@@ -24,7 +24,7 @@ class SlowLeaderTest {
     @ParameterizedTest
     @ValueSource(longs = {60_000, 150_000, 300_000})
     void delaysNoCallOnceTheFeedHasMoved(long delayMicros) {
-        setSendDelay(getFeedLeaderId(), delayMicros);
+        cluster.setSendDelay(getFeedLeaderId(), delayMicros);
         createCalls(4);
 
         for (int count = 0; count < 100; count++) {
@@ -36,21 +36,26 @@ class SlowLeaderTest {
     }
 
     @Test
-    void keepsShardsWhereTheyArePlaced() {
-        List<String> placedOwnerIds = getOwnerIds();
-        setSendDelay("switch-3", 100_000);
-        createCalls(4);
-
-        assertThat(getOwnerIds()).isEqualTo(placedOwnerIds);
-    }
+    void returnsShardsLaterEachTimeThatTheyMakeTheirNodeSlow() {
+List<String> placedOwnerIds = cluster.getOwnerIds();
+for (int holdSeconds : List.of(15, 45)) {
+cluster.setSendDelay("switch-3", 100_000);
+createCalls(2);
+cluster.setSendDelay("switch-3", 100);
+cluster.simulation.runFor(holdSeconds * SECOND);
+assertThat(cluster.getOwnerIds()).doesNotContain("switch-3");
+cluster.simulation.runFor(6 * SECOND);
+assertThat(cluster.getOwnerIds()).isEqualTo(placedOwnerIds);
+}
+}
 
     @Test
     void keepsLeadershipAfterFiveSlowTicks() {
         String leaderId = getFeedLeaderId();
         long term = getFeedTerm();
-        setSendDelay(leaderId, 60_000);
+        cluster.setSendDelay(leaderId, 60_000);
         traffic.runActions(250);
-        setSendDelay(leaderId, 100);
+        cluster.setSendDelay(leaderId, 100);
         createCalls(4);
 
         assertThat(getFeedTerm()).isEqualTo(term);
@@ -60,7 +65,7 @@ class SlowLeaderTest {
     void movesLeadershipAfterRepeatedPausesButNotAfterOne() {
         String leaderId = getFeedLeaderId();
         long term = getFeedTerm();
-        setSendDelay(leaderId, 20_000);
+        cluster.setSendDelay(leaderId, 20_000);
         for (int pauseCount : List.of(1, 3)) {
             assertThat(getFeedTerm()).isEqualTo(term);
             for (int count = 0; count < pauseCount; count++) {
@@ -80,40 +85,27 @@ class SlowLeaderTest {
         assertThat(getFeedLeaderId()).isEqualTo("gateway-1");
         long term = getFeedTerm();
         cluster.simulation.getMachine("gateway-2").crash();
-        setSendDelay("gateway-3", 100_000);
+        cluster.setSendDelay("gateway-3", 100_000);
         createCalls(6);
 
         assertThat(getFeedTerm()).isEqualTo(term);
     }
 
     @Test
-    void movesLeadershipRarelyWhenEveryNodeIsSlow() {
-        List<String> placedOwnerIds = getOwnerIds();
-        nodeIds.forEach(nodeId -> setSendDelay(nodeId, 40_000));
-        createCalls(70);
-        long term = getFeedTerm();
-        createCalls(30);
-
-        assertThat(getFeedTerm() - term).isLessThanOrEqualTo(1);
-        assertThat(getOwnerIds()).isEqualTo(placedOwnerIds);
-    }
+    void movesNothingWhenEveryNodeIsSlow() {
+long leaderChangeCount = cluster.countLeaderChanges();
+for (int step = 0; step < 30; step++) {
+for (String nodeId : nodeIds) { cluster.setSendDelay(nodeId, step % 3 == 2 ? 100 : cluster.simulation.getRandom().nextLong(40_000, 120_000)); }
+createCalls(1);
+}
+assertThat(cluster.countLeaderChanges()).isEqualTo(leaderChangeCount);
+}
 
     private void createCalls(int durationSeconds) {
         for (int count = 0; count < 100 * durationSeconds; count++) {
             cluster.submitCommand("", traffic.createOriginate().build(), _ -> {});
             cluster.simulation.runFor(SECOND / 100);
         }
-    }
-
-    private void setSendDelay(String senderId, long delayMicros) {
-        LinkConditions conditions = LinkConditions.createDefault().withDelay(delayMicros, delayMicros);
-        nodeIds.forEach(receiverId -> cluster.simulation.getNetwork().setConditions(senderId, receiverId, conditions));
-    }
-
-    private List<String> getOwnerIds() {
-        return IntStream.range(0, TestCluster.SHARD_COUNT)
-                .mapToObj(cluster::getOwnerId)
-                .toList();
     }
 
     private String getFeedLeaderId() {

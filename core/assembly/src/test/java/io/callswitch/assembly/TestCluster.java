@@ -1,5 +1,6 @@
 package io.callswitch.assembly;
 
+import io.callswitch.testkit.LinkConditions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.LiveCall;
@@ -120,7 +121,22 @@ final class TestCluster {
         return Objects.requireNonNull(getEntryNode().getReplication().getLeaderId(shard));
     }
 
-    Feed getFeed(String nodeId) {
+    List<String> getOwnerIds() {
+return IntStream.range(0, SHARD_COUNT).mapToObj(this::getOwnerId).toList();
+}
+
+long countLeaderChanges() {
+Map<String, Double> totals = simulation.getCounterTotals();
+return (long) (totals.get("elections") + totals.get("leadership_transfers"));
+}
+
+/** Delays everything that {@code senderId} sends, to nodes and to the trunk. */
+void setSendDelay(String senderId, long delayMicros) {
+LinkConditions conditions = LinkConditions.createDefault().withDelay(delayMicros, delayMicros);
+simulation.getMachines().forEach(receiver -> simulation.getNetwork().setConditions(senderId, receiver.getId(), conditions));
+}
+
+Feed getFeed(String nodeId) {
         return Objects.requireNonNull(getNode(nodeId).getFeed());
     }
 

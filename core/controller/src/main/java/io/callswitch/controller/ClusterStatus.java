@@ -34,10 +34,9 @@ public record ClusterStatus(
     static ClusterStatus create(Topology topology, int shardCount, int activeFormat, Map<String, NodeReport> reports) {
         ReportedReleases releases = ReportedReleases.decodeReports(reports);
         Map<Integer, String> leaders = NodeReports.findLeaders(reports);
-        List<Integer> servedGroupIds = reports.values().stream()
-                .filter(report -> report.getAvailability().getOnline())
-                .flatMap(report -> report.getLedGroupIdsList().stream())
-                .distinct()
+        Map<Integer, String> successorIds = NodeReports.findSuccessors(reports);
+leaders.putAll(successorIds);
+List<Integer> servedGroupIds = Stream.concat(successorIds.keySet().stream(), reports.values().stream().filter(report -> report.getAvailability().getOnline()).flatMap(report -> report.getLedGroupIdsList().stream())).distinct()
                 .toList();
         List<String> publicWarnings = Stream.of(
                         releases.listWarnings(activeFormat, topology).stream(),

@@ -1,5 +1,7 @@
 package io.callswitch.controller;
 
+import io.callswitch.controller.health.HealthMonitor;
+import io.callswitch.protocol.Health;
 import io.callswitch.controller.proto.Availability;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.ControllerState;
@@ -27,14 +29,7 @@ import java.util.List;
 public final class Controller implements ClusterView {
     static final Channel<ControllerMessage> CHANNEL = new Channel<>(Channel.Id.CONTROLLER, ControllerMessage.parser());
 
-    private static final Availability HEALTHY =
-            Availability.newBuilder().setOnline(true).setReady(true).build();
-    private static final long HANDOFF_INTERVAL_MICROS = 10_000;
-    /** How often a healthy node that has nothing to move visits all its groups. */
-    private static final int IDLE_SCAN_INTERVAL_TICKS = 5;
-
-    /** After this time with no handoff, or since SIGTERM, a node stops serving and hands off all its groups at once. */
-    private static final long HANDOFF_TIMEOUT_MICROS = 1_500_000;
+    
 
     private final Environment environment;
     private final Replication replication;
@@ -44,8 +39,8 @@ public final class Controller implements ClusterView {
     private final ChangeSubmitter submitter;
     private final ReportCollector collector;
     private final PeerAvailability peers;
-    private final NodeSpeed speed;
-    private final GroupReconciler reconciler;
+    private final HealthMonitor health;
+private final LocalAvailability local;
     private final MemberMonitor monitor;
     private final ActiveFormat activeFormat;
     private final ClusterAdmin admin;
@@ -53,16 +48,7 @@ public final class Controller implements ClusterView {
     private final TokenRegistry tokens = new TokenRegistry();
     private final List<Runnable> changeListeners = new ArrayList<>();
     private List<ClusterNode> nodes = List.of();
-    private Availability availability = Availability.getDefaultInstance();
     private int shardCount;
-    private boolean stopping;
-    private boolean handingOff;
-
-    /** The other gateways, if this node is one. */
-    private List<String> peerGatewayIds = List.of();
-
-    private boolean refusingStreams;
-    private long nextGroupScanMicros = Long.MIN_VALUE;
 
     public Controller(
             Environment environment,
@@ -87,9 +73,9 @@ public final class Controller implements ClusterView {
                 replication,
                 replica::getState,
                 queryFactory -> new ReportCollector(environment, replication, replica, settings, queryFactory));
-        speed = new NodeSpeed(storage, replication, settings.tickMicros());
-        peers = new PeerAvailability(environment, replication, settings);
-        reconciler = new GroupReconciler(environment.nodeId(), replication, peers, settings);
+        health = new HealthMonitor(environment, storage, settings.tickMicros(), replication::isReachable, (nodeId, probe) -> sendMessage(nodeId, ControllerMessage.newBuilder().setHealthProbe(probe)));
+peers = new PeerAvailability(environment, replication, settings);
+local = new LocalAvailability(environment, replication, peers, health, settings, () -> changeListeners.forEach(Runnable::run));
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings);
         activeFormat = new ActiveFormat(environment.network().getFormats(), replica, submitter, collector);
         admin = new ClusterAdmin(environment, replica, submitter, collector, settings, this::getShardCount);
@@ -116,25 +102,7 @@ public final class Controller implements ClusterView {
                 peers.forgetPeer(peerId);
             }
         });
-        environment.scheduler().scheduleRepeating(settings.tickMicros(), this::runTick);
-        environment
-                .metrics()
-                .registerGauge(
-                        "node_online",
-                        "1 if the node reaches a majority of the switch nodes.",
-                        () -> isOnline() ? 1 : 0);
-        environment
-                .metrics()
-                .registerGauge("node_draining", "1 if the node is drained or stopping.", () -> isDraining() ? 1 : 0);
-        environment
-                .metrics()
-                .registerGauge(
-                        "node_slow",
-                        "1 if the node avoids leadership after slow syncs or commits.",
-                        () -> isSlow() ? 1 : 0);
-        environment
-                .metrics()
-                .registerGauge("node_ready", "1 if every replica of the node has caught up.", () -> isReady() ? 1 : 0);
+        environment.scheduler().scheduleRepeating(settings.tickMicros(), () -> runTick(activity));
         environment
                 .metrics()
                 .registerGauge(
@@ -170,23 +138,22 @@ public final class Controller implements ClusterView {
 
     /** Returns whether the node holds every replica that is placed on it, and each has caught up. */
     public boolean isReady() {
-        return availability.getReady();
+        return local.getAvailability().getReady();
     }
 
-    /** Returns whether consumers belong on other gateways. A slow disk makes this node's copy of the feed lag. */
+    /** Returns whether consumers belong on other gateways.  */
     public boolean isRefusingStreams() {
-        return refusingStreams;
+        return local.isRefusingStreams();
     }
 
     /** Drains the node until its process ends, without storing that in the controller's state. */
     public void startStopping() {
-        stopping = true;
-        runTick();
+        local.startStopping();
     }
 
     /** Returns whether the node leads a group that another node could take over. */
     public boolean hasTransferableLeadership() {
-        return reconciler.hasTransferableLeadership();
+        return local.hasTransferableLeadership();
     }
 
     @Override
@@ -212,33 +179,34 @@ public final class Controller implements ClusterView {
 
     @Override
     public boolean isOnline() {
-        return availability.getOnline();
+        return local.getAvailability().getOnline();
     }
 
     @Override
     public boolean isDraining() {
-        return availability.getDraining();
+        return local.getAvailability().getDraining();
     }
 
     @Override
     public boolean isHandingOff() {
-        return handingOff;
-    }
+        return local.isHandingOff(); }
+
+@Override
+public Health getHealth(String nodeId) { return peers.getHealth(nodeId); }
 
     @Override
     public void addChangeListener(Runnable listener) {
         changeListeners.add(listener);
     }
 
-    private boolean isSlow() {
-        return availability.getSlowDisk() || PeerAvailability.isSlowLeader(availability);
-    }
+    
 
     private void handleMessage(String senderId, ControllerMessage message, NodeActivity activity) {
         switch (message.getContentCase()) {
             case CHANGE -> submitter.proposeChange(message.getChange());
             case AVAILABILITY -> peers.onAvailability(senderId, message.getAvailability());
-            case REPORT_QUERY_ID -> sendReport(senderId, createReport(message.getReportQueryId(), activity));
+            case HEALTH_PROBE -> health.handleProbe(senderId, message.getHealthProbe());
+case REPORT_QUERY_ID -> sendReport(senderId, createReport(message.getReportQueryId(), activity));
             case RECOVERY_QUERY ->
                 recovery.answerQuery(
                         message.getRecoveryQuery(),
@@ -258,7 +226,7 @@ public final class Controller implements ClusterView {
         return NodeReports.describeGroups(replication.getLogs(), replica.getTopology())
                 .setQueryId(queryId)
                 .setStateVersion(replica.getState().getVersion())
-                .setAvailability(availability)
+                .setAvailability(local.getAvailability()).putAllSuccessorIds(local.listRecentHandoffs())
                 .addAllReleases(ReportedReleases.encodeReleases(
                         environment.nodeId(), environment.network().getFormats()))
                 .addAllSettingSeeds(clusterSettings.encodeLocalSeeds())
@@ -266,19 +234,14 @@ public final class Controller implements ClusterView {
                 .setRecoveringShardCount(activity.getRecoveringShardCount())
                 .setConsumerCount(activity.getConsumerCount())
                 .setFeedOffset(activity.getFeedOffset())
-                .addAllWarnings(recovery.getWarnings())
+                .addAllWarnings(health.getWarnings()).addAllWarnings(recovery.getWarnings())
                 .addAllWarnings(clusterSettings.getWarnings())
                 .addAllWarnings(activity.getWarnings());
     }
 
-    private void sendReport(String receiverId, NodeReport.Builder report) {
-        environment
-                .network()
-                .send(
-                        receiverId,
-                        CHANNEL,
-                        ControllerMessage.newBuilder().setReport(report).build());
-    }
+    private void sendReport(String receiverId, NodeReport.Builder report) { sendMessage(receiverId, ControllerMessage.newBuilder().setReport(report)); }
+
+private void sendMessage(String receiverId, ControllerMessage.Builder message) { environment.network().send(receiverId, CHANNEL, message.build()); }
 
     private void applyTopology() {
         Topology topology = replica.getTopology();
@@ -289,19 +252,8 @@ public final class Controller implements ClusterView {
             }
         }
         nodes = topology.getMembersList().stream().map(Member::getNode).toList();
-        List<String> gatewayIds = nodes.stream()
-                .filter(node -> node.getRolesList().contains(Role.GATEWAY))
-                .map(ClusterNode::getId)
-                .toList();
-        peerGatewayIds = gatewayIds.contains(environment.nodeId())
-                ? gatewayIds.stream()
-                        .filter(id -> !id.equals(environment.nodeId()))
-                        .toList()
-                : List.of();
         connectPeers(topology);
-        reconciler.setTopology(topology);
-        nextGroupScanMicros = Long.MIN_VALUE;
-        updateAvailability(environment.scheduler().getMonotonicMicros());
+local.setTopology(topology);
         changeListeners.forEach(Runnable::run);
     }
 
@@ -317,14 +269,14 @@ public final class Controller implements ClusterView {
                 topology.getMembersList().stream().map(Topologies::getId).toList());
     }
 
-    private void runTick() {
+    private void runTick(NodeActivity activity) {
         long nowMicros = environment.scheduler().getMonotonicMicros();
         if (replication.getRecovery().isWaitingAsCopy() && replica.getState().getVersion() == 0) {
             // The recovery API needs the members and tokens.
             replica.publishStoredState();
         }
-        speed.onTick(nowMicros);
-        updateAvailability(nowMicros);
+        health.onTick(activity, isReady(), nowMicros);
+local.updateAvailability();
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);
         recovery.onTick(nowMicros);
@@ -335,54 +287,5 @@ public final class Controller implements ClusterView {
         }
     }
 
-    private void updateAvailability(long nowMicros) {
-        Topology topology = replica.getTopology();
-        Availability previous = availability;
-        boolean skipsGroupScan = nowMicros < nextGroupScanMicros;
-        availability = Availability.newBuilder()
-                .setDraining(stopping || (!nodes.isEmpty() && Topologies.isDrained(topology, environment.nodeId())))
-                .setSlowDisk(speed.isDiskSlow(nowMicros))
-                .setCommitSpeed(speed.getCommitSpeed(nowMicros))
-                .setFeedUnreachable(replication.getLeaderId(Groups.FEED) == null)
-                .setOnline(SwitchMajority.isMajorityReachable(topology, replication::isReachable))
-                .setReady(
-                        skipsGroupScan || (!nodes.isEmpty() && replication.isReady() && reconciler.hasPlacedReplicas()))
-                .build();
-        if (isDraining() && !previous.getDraining() && !handingOff) {
-            handingOff = true;
-            scheduleHandoff(nowMicros + HANDOFF_TIMEOUT_MICROS, reconciler.countLedGroups());
-        }
-        boolean refusedStreams = refusingStreams;
-        refusingStreams = isDraining()
-                || (availability.getSlowDisk()
-                        && peerGatewayIds.stream()
-                                .anyMatch(id -> peers.isPeerStable(id) && peers.canPeerServe(id, Groups.FEED)));
-        if (!availability.equals(previous) || refusingStreams != refusedStreams) {
-            replication.setAvoidLeadership(isDraining() || isSlow());
-            changeListeners.forEach(Runnable::run);
-        }
-        peers.announceAvailability(availability, peerGatewayIds, nowMicros);
-        if (!skipsGroupScan || !availability.equals(HEALTHY)) {
-            boolean moving = reconciler.reconcileGroups(availability, handingOff, nowMicros);
-            int delayTicks = moving || !availability.equals(HEALTHY) ? 0 : IDLE_SCAN_INTERVAL_TICKS;
-            nextGroupScanMicros = nowMicros + delayTicks * settings.tickMicros();
-        }
-    }
-
-    private void scheduleHandoff(long deadlineMicros, int minLedCount) {
-        environment.scheduler().schedule(HANDOFF_INTERVAL_MICROS, () -> {
-            long nowMicros = environment.scheduler().getMonotonicMicros();
-            handingOff = isDraining() && nowMicros < deadlineMicros && hasTransferableLeadership();
-            if (handingOff) {
-                int ledCount = reconciler.countLedGroups();
-                boolean extended = ledCount < minLedCount && !stopping;
-                scheduleHandoff(
-                        extended ? nowMicros + HANDOFF_TIMEOUT_MICROS : deadlineMicros,
-                        Math.min(ledCount, minLedCount));
-            } else {
-                changeListeners.forEach(Runnable::run);
-            }
-            reconciler.reconcileGroups(availability, handingOff, nowMicros);
-        });
-    }
+    
 }

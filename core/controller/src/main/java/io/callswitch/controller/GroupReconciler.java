@@ -14,28 +14,20 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Moves the members and the leadership of each group that this node leads toward the group's placement. */
+/** Moves the members of each group that this node leads toward the group's placement. */
 final class GroupReconciler {
-    /** Returns leaderships gradually, so that a restarted node compiles its hot paths under a fraction of its load. */
-    private static final int MAX_BALANCING_TRANSFERS_PER_TICK = 2;
-    /** A new owner decodes every call and resends its directives, which delays its other shards. */
-    private static final int MAX_CONCURRENT_HANDOFFS = 2;
-
-    /** By then the peers have also noticed a failure of the feed's leader, which no handoff would remedy. */
-    private static final long FEED_UNREACHABLE_TIMEOUT_MICROS = 1_000_000;
-
     private final String nodeId;
     private final Replication replication;
-    private final PeerAvailability peers;
+    
     private final ControllerSettings settings;
     private final Map<Integer, Goal> goals = new HashMap<>();
     private boolean replicasComplete;
-    private long feedReachedMicros;
+    
 
-    GroupReconciler(String nodeId, Replication replication, PeerAvailability peers, ControllerSettings settings) {
+    GroupReconciler(String nodeId, Replication replication,  ControllerSettings settings) {
         this.nodeId = nodeId;
         this.replication = replication;
-        this.peers = peers;
+        
         this.settings = settings;
     }
 
@@ -47,20 +39,12 @@ final class GroupReconciler {
         }
     }
 
-    /**
-     * Returns whether members or leaderships are moving to their placement. While {@code handingOff},
-     * the node still serves its shards, so they can move a few at a time.
-     */
-    boolean reconcileGroups(Availability availability, boolean handingOff, long nowMicros) {
-        if (!availability.getFeedUnreachable()) {
-            feedReachedMicros = nowMicros;
-        }
-        boolean cutOffFromFeed = nowMicros - feedReachedMicros >= FEED_UNREACHABLE_TIMEOUT_MICROS;
-        ReplicatedLog controllerLog = replication.getLog(Groups.CONTROLLER);
+    /** Returns whether any group is copying its data to a new voter. */
+boolean moveMembers() {
+ReplicatedLog controllerLog = replication.getLog(Groups.CONTROLLER);
         boolean placementCurrent = controllerLog != null && controllerLog.isCaughtUp();
         int moveCount = 0;
-        int transferCount = 0;
-        int remainingHandoffs = handingOff && availability.getOnline() ? MAX_CONCURRENT_HANDOFFS : Integer.MAX_VALUE;
+        
         for (ReplicatedLog log : List.copyOf(replication.getLogs())) {
             Goal goal = log.isLeader() ? goals.get(log.getGroupId()) : null;
             if (goal == null) {
@@ -70,25 +54,8 @@ final class GroupReconciler {
             if ((placementCurrent || log.getGroupId() == Groups.CONTROLLER) && mayMove && moveMembers(log, goal)) {
                 moveCount++;
             }
-            if (cutOffFromFeed && Groups.isShard(log.getGroupId())) {
-                findSuccessors(log, goal).stream()
-                        .filter(peers::canPeerPublish)
-                        .filter(peers::isPeerStable)
-                        .forEach(log::transferLeadership);
             }
-            if (!PeerAvailability.canServe(availability, log.getGroupId())) {
-                List<String> successorIds = remainingHandoffs > 0 ? findSuccessors(log, goal) : List.of();
-                remainingHandoffs -= successorIds.isEmpty() ? 0 : 1;
-                // The log takes the first target that has not recently failed, and ignores the others.
-                successorIds.forEach(log::transferLeadership);
-            } else if (availability.getSlowDisk()) {
-                findSuccessors(log, goal).stream().filter(peers::isPeerStable).forEach(log::transferLeadership);
-            } else if (transferCount < MAX_BALANCING_TRANSFERS_PER_TICK
-                    && transferLeadership(log, findPreferredLeader(log, goal, availability))) {
-                transferCount++;
-            }
-        }
-        return moveCount + transferCount > 0;
+return moveCount > 0;
     }
 
     /**
@@ -102,22 +69,6 @@ final class GroupReconciler {
                                 || entry.getValue().learnerIds.contains(nodeId))
                         .allMatch(entry -> replication.getLog(entry.getKey()) != null);
         return replicasComplete;
-    }
-
-    int countLedGroups() {
-        return (int)
-                replication.getLogs().stream().filter(ReplicatedLog::isLeader).count();
-    }
-
-    /** Returns whether this node leads a group that another node could take over. */
-    boolean hasTransferableLeadership() {
-        for (ReplicatedLog log : replication.getLogs()) {
-            Goal goal = goals.get(log.getGroupId());
-            if (log.isLeader() && goal != null && !findSuccessors(log, goal).isEmpty()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** Returns whether the group is copying its data to a new voter. */
@@ -136,51 +87,6 @@ final class GroupReconciler {
             goal.reachedTerm = log.getTerm();
         }
         return goal.voterIds.stream().anyMatch(id -> !voterIds.contains(id) && replication.isReachable(id));
-    }
-
-    private List<String> findSuccessors(ReplicatedLog log, Goal goal) {
-        List<String> candidateIds = findCandidates(log);
-        return Stream.concat(goal.voterIds.stream().filter(candidateIds::contains), candidateIds.stream())
-                .distinct()
-                .toList();
-    }
-
-    private @Nullable String findPreferredLeader(ReplicatedLog log, Goal goal, Availability availability) {
-        if (log.getGroupId() == Groups.FEED && availability.getCommitSpeed() == CommitSpeed.SLOW) {
-            for (String successorId : findSuccessors(log, goal)) {
-                if (peers.isPeerFast(successorId)) {
-                    return successorId;
-                }
-            }
-        }
-        if (log.getGroupId() == Groups.FEED && goal.voterIds.contains(nodeId)) {
-            // There is one feed, so a transfer of its leadership cannot balance load, and it pauses all delivery.
-            return null;
-        }
-        for (String voterId : goal.voterIds) {
-            if (voterId.equals(nodeId)) {
-                break;
-            }
-            if (peers.isPeerStable(voterId) && findCandidates(log).contains(voterId)) {
-                return voterId;
-            }
-        }
-        return null;
-    }
-
-    private List<String> findCandidates(ReplicatedLog log) {
-        return log.getMembers().stream()
-                .filter(member ->
-                        member.voter() && member.caughtUp() && peers.canPeerServe(member.nodeId(), log.getGroupId()))
-                .map(MemberStatus::nodeId)
-                .toList();
-    }
-
-    private static boolean transferLeadership(ReplicatedLog log, @Nullable String targetId) {
-        if (targetId != null) {
-            log.transferLeadership(targetId);
-        }
-        return targetId != null;
     }
 
     private static final class Goal {

@@ -1,5 +1,6 @@
 package io.callswitch.controller;
 
+import io.callswitch.protocol.Health;
 import io.callswitch.controller.proto.Availability;
 import io.callswitch.controller.proto.CommitSpeed;
 import io.callswitch.controller.proto.ControllerMessage;
@@ -33,10 +34,10 @@ final class PeerAvailability {
         return !availability.getDraining() && (availability.getOnline() || groupId == Groups.FEED);
     }
 
-    static boolean isSlowLeader(Availability availability) {
-        return availability.getCommitSpeed() == CommitSpeed.SLOW
-                || availability.getCommitSpeed() == CommitSpeed.RECENTLY_SLOW;
-    }
+    static Health toHealth(Availability availability) {
+if (availability.getDegraded()) { return Health.DEGRADED; }
+return availability.getRecovering() ? Health.RECOVERING : Health.HEALTHY;
+}
 
     void announceAvailability(Availability availability, List<String> gatewayIds, long nowMicros) {
         if (availability.equals(announced) && nowMicros < nextAnnouncementMicros) {
@@ -50,6 +51,7 @@ final class PeerAvailability {
                         > EXPIRY_INTERVAL_COUNT * settings.availabilityIntervalMicros());
         Set<String> peerIds = new LinkedHashSet<>(gatewayIds);
         peerIds.addAll(replication.getPeerVoterIds());
+peerIds.remove(environment.nodeId());
         ControllerMessage message =
                 ControllerMessage.newBuilder().setAvailability(availability).build();
         peerIds.forEach(nodeId -> environment.network().send(nodeId, Controller.CHANNEL, message));
@@ -59,10 +61,7 @@ final class PeerAvailability {
         long nowMicros = environment.scheduler().getMonotonicMicros();
         Observation previous = observations.get(nodeId);
         long firstMicros = previous != null
-                        && previous.availability.toBuilder()
-                                .setCommitSpeed(availability.getCommitSpeed())
-                                .build()
-                                .equals(availability)
+                        && previous.availability.equals(availability)
                 ? previous.firstMicros
                 : nowMicros;
         observations.put(nodeId, new Observation(availability, firstMicros, nowMicros));
@@ -72,35 +71,28 @@ final class PeerAvailability {
         observations.remove(nodeId);
     }
 
-    /** Returns whether the peer would serve the group if it led it. */
-    boolean canPeerServe(String nodeId, int groupId) {
-        Observation observation = observations.get(nodeId);
-        return observation != null && canServe(observation.availability, groupId);
-    }
+    /** Returns whether {@code nodeId} is this node, or has recently announced its availability. */
+boolean isKnown(String nodeId) {
+return nodeId.equals(environment.nodeId()) || observations.containsKey(nodeId);
+}
 
-    /** Returns whether the peer has been ready for long enough to take leaderships from a healthy node. */
-    boolean isPeerStable(String nodeId) {
-        Observation observation = observations.get(nodeId);
-        return observation != null
-                && observation.availability.getReady()
-                && !observation.availability.getSlowDisk()
-                && (canPeerPublish(nodeId) || announced.getFeedUnreachable())
-                && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
-    }
+/** Returns the last announcement of a peer or of this node. An unknown node is neither online nor ready. */
+Availability getAvailability(String nodeId) {
+Observation observation = observations.get(nodeId);
+if (observation != null) { return observation.availability; }
+return nodeId.equals(environment.nodeId()) ? announced : Availability.getDefaultInstance();
+}
 
-    /** Returns whether the peer can take the feed from a node whose commits are slow. */
-    boolean isPeerFast(String nodeId) {
-        Observation observation = observations.get(nodeId);
-        return observation != null
-                && observation.availability.getCommitSpeed() == CommitSpeed.FAST
-                && isPeerStable(nodeId);
-    }
+Health getHealth(String nodeId) { return toHealth(getAvailability(nodeId)); }
 
-    /** Returns whether the peer reaches a leader of the feed. */
-    boolean canPeerPublish(String nodeId) {
-        Observation observation = observations.get(nodeId);
-        return observation != null && !observation.availability.getFeedUnreachable();
-    }
+/** Returns whether the node would serve the group if it led it. */
+boolean canPeerServe(String nodeId, int groupId) { return isKnown(nodeId) && canServe(getAvailability(nodeId), groupId); }
 
-    private record Observation(Availability availability, long firstMicros, long lastMicros) {}
+/** Returns whether the peer's availability has been the same for long enough to take leaderships from a healthy node. */
+boolean isStable(String nodeId) {
+Observation observation = observations.get(nodeId);
+return observation != null && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
+}
+
+private record Observation(Availability availability, long firstMicros, long lastMicros) {}
 }

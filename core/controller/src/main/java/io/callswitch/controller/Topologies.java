@@ -29,7 +29,11 @@ public final class Topologies {
         return member.getNode().getRolesList().contains(role);
     }
 
-    static int countShards(Topology topology) {
+    static List<String> listIds(Topology topology, Role role) {
+return topology.getMembersList().stream().filter(member -> hasRole(member, role)).map(Topologies::getId).toList();
+}
+
+static int countShards(Topology topology) {
         return (int) topology.getPlacementsList().stream()
                 .filter(placement -> Groups.isShard(placement.getGroupId()))
                 .count();

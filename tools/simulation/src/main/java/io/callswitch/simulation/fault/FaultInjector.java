@@ -57,12 +57,13 @@ public final class FaultInjector {
 
     /**
      * Ends every fault, but disables one switch node and one replica of the feed until {@link #healCompletely}. They are
-     * the nodes with damaged disks, if there are any, so every group keeps a majority.
+     * the nodes with damaged disks, if there are any, so every group keeps a majority. Some runs cut links instead.
      */
     public void healPartially() {
         List<SimulatedNode> disabledNodes = disks.getDamagedNodes();
         active.repairAll();
-        var candidates = new ArrayList<>(cluster.getNodes());
+if (disabledNodes.isEmpty() && random.nextBoolean()) { network.isolateNodePartially(); return; }
+var candidates = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(candidates, random);
         for (SimulatedNode node : candidates) {
             if (disabledNodes.stream()

@@ -1,0 +1,68 @@
+package io.callswitch.assembly;
+
+import static io.callswitch.assembly.TestCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.protocol.Groups;
+import io.callswitch.testkit.DelayRange;
+import io.callswitch.testkit.SimulatedNetwork;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each fault stays in place. Durations are simulated time, and gateway-1 leads the feed. */
+class GrayFailureTest {
+    private final StallMeter meter = new StallMeter(1, 6, 1_000);
+    private final TestCluster cluster = meter.cluster;
+    private final SimulatedNetwork network = cluster.simulation.getNetwork();
+
+    @ParameterizedTest
+    @CsvSource({"switch-1,switch-2", "gateway-1,switch-3", "gateway-1,gateway-4", "gateway-4,switch-1"})
+    void cutLinkMovesNoLeadership(String firstId, String secondId) {
+        long leaderChangeCount = cluster.countLeaderChanges();
+        assertBriefStall(() -> network.partition(List.of(firstId), List.of(secondId)), SECOND);
+        assertThat(meter.measureStallMicros(network::heal, 2 * SECOND)).isLessThan(50_000);
+        assertThat(cluster.countLeaderChanges()).isEqualTo(leaderChangeCount);
+    }
+
+    @Test
+    void feedMovesToSequencerThatReachesTheOwners() {
+        assertBriefStall(() -> network.partition(List.of("gateway-1"), cluster.switchIds), SECOND);
+        assertThat(cluster.getOwnerId(Groups.FEED)).isNotEqualTo("gateway-1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"switch-2,80000", "switch-2,300000", "gateway-1,80000", "gateway-1,300000", "gateway-2,300000"})
+    void workLeavesNodeWithSlowLink(String nodeId, long delayMicros) {
+        assertBriefStall(() -> cluster.setSendDelay(nodeId, delayMicros), 3 * SECOND / 2);
+        assertThat(cluster.readStatus().warnings()).singleElement().asString().startsWith(nodeId + " is much slower");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"switch-2", "gateway-1"})
+    void peersReplaceLeaderWhoseQueueGrowsTooFastForHandoff(String nodeId) {
+        assertBriefStall(
+                () -> {
+                    for (long elapsedMicros = 0; elapsedMicros < 2 * SECOND; elapsedMicros += 10_000) {
+                        long delayMicros = 3 * elapsedMicros;
+                        cluster.simulation.schedule(elapsedMicros, () -> cluster.setSendDelay(nodeId, delayMicros));
+                    }
+                },
+                3 * SECOND / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"switch-2", "gateway-1"})
+    void workLeavesNodeWithSlowDisk(String nodeId) {
+        var delay = new DelayRange(80_000, 90_000);
+        assertBriefStall(() -> cluster.simulation.getMachine(nodeId).setWorkerDelay(delay), SECOND);
+        assertThat(cluster.getNode(nodeId).getReplication().getLogs()).noneMatch(log -> log.isLeader());
+    }
+
+    private void assertBriefStall(Runnable fault, long maxStallMicros) {
+        assertThat(meter.measureStallMicros(fault, 3 * SECOND)).isLessThan(maxStallMicros);
+        assertThat(meter.measureStallMicros(() -> {}, 2 * SECOND)).isLessThan(50_000);
+    }
+}

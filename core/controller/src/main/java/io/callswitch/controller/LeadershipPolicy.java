@@ -1,0 +1,134 @@
+package io.callswitch.controller;
+
+import io.callswitch.controller.proto.Availability;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Health;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Decides which voter should lead a group. It has no state, and reads nothing but its arguments. */
+final class LeadershipPolicy {
+    private static final double MAX_UTILIZATION = 0.9;
+
+    /** What a follower's replica costs, as a fraction of a leader's. */
+    private static final double FOLLOWER_COST = 0.5;
+
+    private static final Decision STAY = new Decision(Reason.NONE, List.of());
+
+    /** Why a leadership moves. */
+    enum Reason {
+        NONE,
+        /** The leader is drained or offline. */
+        NOT_SERVING,
+        /** The leader is slow, or it leads the feed and most owners reach it only through relays. */
+        DEGRADED,
+        /** The placement prefers another voter. */
+        BALANCE
+    }
+
+    /** {@code successorIds} are in order of preference, and empty if no voter qualifies. */
+    record Decision(Reason reason, List<String> successorIds) {}
+
+    /** What a node's core thread does. {@code utilization} is the fraction of time in which it is busy. */
+    record Load(double utilization, int ledShardCount, int replicaCount) {
+        /** Returns the estimated load once the node leads a group that it now follows. */
+        Load addLeadership(int groupId) {
+            if (!Groups.isShard(groupId)) {
+                return groupId == Groups.FEED ? new Load(utilization / FOLLOWER_COST, ledShardCount, replicaCount) : this;
+            }
+            double cost = Math.max(1, FOLLOWER_COST * replicaCount + (1 - FOLLOWER_COST) * ledShardCount);
+            return new Load(utilization * (1 + (1 - FOLLOWER_COST) / cost), ledShardCount + 1, replicaCount);
+        }
+    }
+
+    /** One voter. {@code stable} is true if its availability has not changed for the balance delay. */
+    record Voter(String nodeId, Availability availability, boolean stable, Load load) {
+        Health getHealth() {
+            return PeerAvailability.toHealth(availability);
+        }
+
+        boolean canServe(int groupId) {
+            return PeerAvailability.canServe(availability, groupId);
+        }
+
+        boolean hasCapacity(int groupId) {
+            return load.addLeadership(groupId).utilization() <= MAX_UTILIZATION;
+        }
+    }
+
+    /**
+     * What only the leader knows of itself.
+     *
+     * @param slowWithoutStreams whether it is degraded, and moving its streams was no remedy
+     * @param usesRelays whether it has reached a switch node through a relay for so long that its peers' link counts are current
+     */
+    record Symptoms(boolean slowWithoutStreams, boolean usesRelays) {}
+
+    private LeadershipPolicy() {}
+
+    /** {@code voters} are those that have caught up, in the placement's order of preference. They include {@code leader} if it is placed. */
+    static Decision decideMove(int groupId, Voter leader, Symptoms symptoms, List<Voter> voters) {
+        List<Voter> successors = rankSuccessors(groupId, leader.nodeId(), voters);
+        if (!leader.canServe(groupId)) {
+            return createDecision(Reason.NOT_SERVING, successors.stream());
+        }
+        Stream<Voter> fitSuccessors = successors.stream()
+                .filter(voter -> voter.availability().getReady()
+                        && voter.getHealth() != Health.DEGRADED
+                        && voter.hasCapacity(groupId));
+        if (groupId == Groups.FEED) {
+            return decideFeedMove(leader, symptoms, fitSuccessors);
+        }
+        if (leader.getHealth() == Health.DEGRADED) {
+            return createDecision(Reason.DEGRADED, fitSuccessors);
+        }
+        return createDecision(
+                Reason.BALANCE,
+                voters.stream()
+                        .takeWhile(voter -> !voter.nodeId().equals(leader.nodeId()))
+                        .filter(voter -> canTakeBack(groupId, voter, leader)));
+    }
+
+    /** Returns the voters that could replace {@code leaderId}, the best one first. */
+    static List<Voter> rankSuccessors(int groupId, String leaderId, List<Voter> voters) {
+        return voters.stream()
+                .filter(voter -> !voter.nodeId().equals(leaderId) && voter.canServe(groupId))
+                .sorted(Comparator.<Voter, Boolean>comparing(voter -> voter.getHealth() == Health.DEGRADED)
+                        .thenComparing(voter -> !voter.hasCapacity(groupId))
+                        .thenComparing(Voter::getHealth))
+                .toList();
+    }
+
+    /** There is one feed, so a transfer of its leadership cannot balance load, and it pauses all delivery. */
+    private static Decision decideFeedMove(Voter leader, Symptoms symptoms, Stream<Voter> successors) {
+        if (symptoms.slowWithoutStreams()) {
+            // If the leadership itself makes every node slow, the growing hold times end the rotation.
+            return createDecision(
+                    Reason.DEGRADED,
+                    successors.filter(voter -> voter.getHealth() == Health.HEALTHY && !hasFarFewerLinks(voter, leader)));
+        }
+        return symptoms.usesRelays()
+                ? createDecision(Reason.DEGRADED, successors.filter(voter -> hasFarFewerLinks(leader, voter)))
+                : STAY;
+    }
+
+    private static boolean hasFarFewerLinks(Voter voter, Voter other) {
+        return 2 * voter.availability().getLinkedSwitchCount()
+                < other.availability().getLinkedSwitchCount();
+    }
+
+    private static boolean canTakeBack(int groupId, Voter voter, Voter leader) {
+        return voter.canServe(groupId)
+                && voter.availability().getReady()
+                && voter.stable()
+                && voter.getHealth() == Health.HEALTHY
+                && (voter.hasCapacity(groupId)
+                        || voter.load().utilization() < leader.load().utilization());
+    }
+
+    private static Decision createDecision(Reason reason, Stream<Voter> successors) {
+        List<String> successorIds = successors.map(Voter::nodeId).toList();
+        return successorIds.isEmpty() ? STAY : new Decision(reason, successorIds);
+    }
+}

@@ -1,0 +1,239 @@
+package io.callswitch.controller.health;
+
+import io.callswitch.controller.NodeActivity;
+import io.callswitch.controller.proto.HealthProbe;
+import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.Health;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Metrics;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.storage.Storage;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Measures this node's delay, exchanges it with its neighbors, and judges this node and each of them. A node is slow only in
+ * comparison with its neighbors: when they are slow too, the cluster is overloaded, and moving work would only unbalance it.
+ */
+public final class HealthMonitor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HealthMonitor.class);
+
+    /** With this much queueing, a transfer of leadership takes longer than an election among the other voters. */
+    private static final long UNRESPONSIVE_MICROS = 250_000;
+
+    /** The time in which a degraded gateway's streams move, which may end its slowness. */
+    private static final int STREAM_MOVE_TICKS = 4;
+
+    private static final double UTILIZATION_WEIGHT = 0.1;
+
+    private final String nodeId;
+    private final Scheduler scheduler;
+    private final Storage storage;
+    private final long tickMicros;
+    private final Predicate<String> isReachable;
+    private final BiConsumer<String, HealthProbe> probeSender;
+    private final Map<String, Neighbor> neighbors = new LinkedHashMap<>();
+    private final HealthTracker tracker = new HealthTracker();
+    private final DeliveryLag deliveryLag = new DeliveryLag();
+    private Delays delays = new Delays(0, 0, 0, 0);
+    private String degradationCause = "";
+    private long peakDelayMicros;
+    private long previousTickMicros;
+    private long previousBusyMicros;
+    private double utilization;
+
+    /** What each kind of peer or client waits for at this node. */
+    private record Delays(long peerMicros, long diskMicros, long trunkMicros, long deliveryMicros) {
+        long getMaxMicros() {
+            return Math.max(Math.max(peerMicros, diskMicros), Math.max(trunkMicros, deliveryMicros));
+        }
+    }
+
+    public HealthMonitor(
+            Environment environment,
+            Storage storage,
+            long tickMicros,
+            Predicate<String> isReachable,
+            BiConsumer<String, HealthProbe> probeSender) {
+        this.nodeId = environment.nodeId();
+        this.scheduler = environment.scheduler();
+        this.storage = storage;
+        this.tickMicros = tickMicros;
+        this.isReachable = isReachable;
+        this.probeSender = probeSender;
+        this.previousTickMicros = scheduler.getMonotonicMicros();
+        this.previousBusyMicros = scheduler.getBusyMicros();
+        Metrics metrics = environment.metrics();
+        metrics.register(
+                Metrics.Type.GAUGE,
+                "node_delay_seconds",
+                "The latest delay by which the node's health is judged.",
+                List.of("source"),
+                samples -> {
+                    samples.add(delays.peerMicros() / 1e6, "peers");
+                    samples.add(delays.diskMicros() / 1e6, "disk");
+                    samples.add(delays.trunkMicros() / 1e6, "trunks");
+                    samples.add(delays.deliveryMicros() / 1e6, "delivery");
+                });
+        metrics.registerGauge(
+                "node_slow",
+                "1 if the node is or recently was much slower than its peers, so that its work has moved.",
+                () -> getHealth() == Health.HEALTHY ? 0 : 1);
+    }
+
+    public void setTopology(Topology topology) {
+        Set<String> neighborIds = Neighborhoods.findNeighborIds(topology, nodeId);
+        neighbors.keySet().retainAll(neighborIds);
+        neighborIds.forEach(id -> neighbors.computeIfAbsent(id, _ -> new Neighbor(scheduler.getMonotonicMicros())));
+    }
+
+    public Health getHealth() {
+        return tracker.getHealth();
+    }
+
+    /** Returns whether this node is degraded, and moving its streams has not helped or would take too long. */
+    public boolean isSlowWithoutStreams() {
+        return tracker.isStillSlowAfter(delays.peerMicros() >= UNRESPONSIVE_MICROS ? 0 : STREAM_MOVE_TICKS);
+    }
+
+    /** Returns the recent fraction of time in which the core thread of this node or of a neighbor was busy, or 0 for another node. */
+    public double getUtilization(String otherId) {
+        Neighbor neighbor = neighbors.get(otherId);
+        if (neighbor != null) {
+            return neighbor.getLatestProbe().getUtilization();
+        }
+        return otherId.equals(nodeId) ? utilization : 0;
+    }
+
+    /** Returns the degraded neighbors that answer this node too late to hand off their leaderships themselves. */
+    public List<String> listUnresponsiveNeighbors() {
+        return neighbors.entrySet().stream()
+                .filter(entry -> entry.getValue().tracker.isStillSlowAfter(0)
+                        && entry.getValue().getQueueingMicros(previousTickMicros, tickMicros) >= UNRESPONSIVE_MICROS)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns whether the neighbor {@code observerId} lists {@code subjectId} as unresponsive. */
+    public boolean isReportedUnresponsive(String observerId, String subjectId) {
+        Neighbor observer = neighbors.get(observerId);
+        return observer != null
+                && observer.getLatestProbe().getUnresponsiveIdsList().contains(subjectId);
+    }
+
+    public List<String> getWarnings() {
+        return getHealth() == Health.HEALTHY
+                ? List.of()
+                : List.of("%s %s much slower than its peers, so they take its work: %s"
+                        .formatted(nodeId, getHealth() == Health.DEGRADED ? "is" : "recently was", degradationCause));
+    }
+
+    public void handleProbe(String senderId, HealthProbe probe) {
+        Neighbor neighbor = neighbors.get(senderId);
+        if (neighbor != null) {
+            long nowMicros = scheduler.getMonotonicMicros();
+            neighbor.handleProbe(probe, nowMicros);
+            deliveryLag.recordOffset(probe.getFeedOffset(), nowMicros);
+        }
+    }
+
+    /** A node that is not {@code ready} is catching up, which is no reason to keep work from it afterwards. */
+    public void onTick(NodeActivity activity, boolean ready, long nowMicros) {
+        int tickCount = Math.clamp((nowMicros - previousTickMicros + tickMicros / 2) / tickMicros, 1, Short.MAX_VALUE);
+        updateUtilization(nowMicros);
+        neighbors.forEach((id, neighbor) -> {
+            if (!isReachable.test(id)) {
+                neighbor.restartSession(nowMicros);
+            }
+        });
+        deliveryLag.recordOffset(activity.getFeedOffset(), nowMicros);
+        delays = new Delays(
+                getMinQueueingMicros(nowMicros),
+                storage.getRecentSyncMicros(),
+                activity.getTrunkDelayMicros(),
+                deliveryLag.measureLagMicros(activity.getFeedOffset() == 0 ? Long.MAX_VALUE : activity.getDeliveredOffset(), nowMicros));
+        // A neighbor's report is a tick old, so only a decaying peak shows that it has shared a brief stall.
+        peakDelayMicros = Math.max(delays.getMaxMicros(), peakDelayMicros * 3 / 4);
+        judgeLocalNode(ready ? delays.getMaxMicros() : 0, tickCount, nowMicros);
+        for (Neighbor neighbor : neighbors.values()) {
+            long queueingMicros = neighbor.isMeasured() ? neighbor.getQueueingMicros(nowMicros, tickMicros) : 0;
+            neighbor.tracker.addSample(queueingMicros, peakDelayMicros, 1, nowMicros);
+        }
+        sendProbes(activity, nowMicros);
+    }
+
+    private void updateUtilization(long nowMicros) {
+        long busyMicros = scheduler.getBusyMicros();
+        double sample = (double) (busyMicros - previousBusyMicros) / Math.max(1, nowMicros - previousTickMicros);
+        utilization += UTILIZATION_WEIGHT * (Math.min(1, sample) - utilization);
+        previousBusyMicros = busyMicros;
+        previousTickMicros = nowMicros;
+    }
+
+    /** The queueing that the round trips to all neighbors share is this node's own. */
+    private long getMinQueueingMicros(long nowMicros) {
+        long minMicros = Long.MAX_VALUE;
+        for (Neighbor neighbor : neighbors.values()) {
+            if (neighbor.isMeasured()) {
+                minMicros = Math.min(minMicros, neighbor.getQueueingMicros(nowMicros, tickMicros));
+            }
+        }
+        return minMicros == Long.MAX_VALUE ? 0 : minMicros;
+    }
+
+    private void judgeLocalNode(long delayMicros, int tickCount, long nowMicros) {
+        Health previous = getHealth();
+        long baselineMicros = getBaselineMicros();
+        tracker.addSample(delayMicros, baselineMicros, tickCount, nowMicros);
+        if (getHealth() == previous) {
+            return;
+        }
+        if (getHealth() == Health.DEGRADED) {
+            degradationCause =
+                    "the delay was %d ms for peers, %d ms for its disk, %d ms for trunks and %d ms for delivery, against %d ms elsewhere"
+                            .formatted(
+                                    delays.peerMicros() / 1000,
+                                    delays.diskMicros() / 1000,
+                                    delays.trunkMicros() / 1000,
+                                    delays.deliveryMicros() / 1000,
+                                    baselineMicros / 1000);
+            LOGGER.warn("{} is degraded: {}", nodeId, degradationCause);
+        } else {
+            LOGGER.info("The health of {} is now {}", nodeId, getHealth());
+        }
+    }
+
+    /** Returns the upper median of the neighbors' delays, so that only a minority can be slow. An unreachable one is no alternative. */
+    private long getBaselineMicros() {
+        long[] delaysMicros = new long[neighbors.size()];
+        int index = 0;
+        for (Neighbor neighbor : neighbors.values()) {
+            delaysMicros[index++] =
+                    neighbor.isMeasured() ? neighbor.getLatestProbe().getPeakDelayMicros() : Long.MAX_VALUE;
+        }
+        Arrays.sort(delaysMicros);
+        return index == 0 ? Long.MAX_VALUE : delaysMicros[index / 2];
+    }
+
+    private void sendProbes(NodeActivity activity, long nowMicros) {
+        HealthProbe probe = HealthProbe.newBuilder()
+                .setSentMicros(nowMicros)
+                .setPeakDelayMicros(peakDelayMicros)
+                .setUtilization((float) utilization)
+                .setFeedOffset(activity.getFeedOffset())
+                .addAllUnresponsiveIds(listUnresponsiveNeighbors())
+                .build();
+        neighbors.forEach((id, neighbor) -> {
+            if (isReachable.test(id)) {
+                probeSender.accept(id, neighbor.addEcho(probe));
+            }
+        });
+    }
+}

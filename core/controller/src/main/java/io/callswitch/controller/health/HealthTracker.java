@@ -1,0 +1,61 @@
+package io.callswitch.controller.health;
+
+import io.callswitch.protocol.Health;
+
+/** Derives one node's {@link Health} from a sample of its delay on each tick, with hysteresis. See {@code journal/gray-failures.md}. */
+final class HealthTracker {
+    /** An event passes a node two or three times, so a shorter delay leaves it within 200 ms. */
+    private static final long MIN_SLOW_DELAY_MICROS = 60_000;
+
+    private static final int MIN_SLOW_RATIO = 3;
+
+    /** A slow tick adds this much to the score and a fast one takes 1, so slowness in over a third of the ticks accumulates. */
+    private static final int SLOW_TICK_SCORE = 2;
+
+    private static final int DEGRADED_SCORE = 7 * SLOW_TICK_SCORE;
+
+    /** A starved thread misses ticks, which count too. The cap keeps one long pause from being a degradation. */
+    private static final int MAX_TICKS_PER_SAMPLE = 3;
+
+    private static final int RECOVERY_TICKS = 5;
+    private static final long MIN_HOLD_MICROS = 15_000_000;
+    private static final long MAX_HOLD_MICROS = 900_000_000;
+    private static final int HOLD_FACTOR = 3;
+
+    private Health health = Health.HEALTHY;
+    private int score;
+    private int fastTicks;
+    private int degradedTicks;
+    private long holdMicros = MIN_HOLD_MICROS;
+    private long holdEndMicros = Long.MIN_VALUE;
+
+    /** {@code baselineMicros} is the delay of the node's alternatives. The sample covers {@code tickCount} ticks. */
+    void addSample(long delayMicros, long baselineMicros, int tickCount, long nowMicros) {
+        boolean slow = delayMicros >= MIN_SLOW_DELAY_MICROS && delayMicros / MIN_SLOW_RATIO >= baselineMicros;
+        int change = slow ? SLOW_TICK_SCORE * Math.min(tickCount, MAX_TICKS_PER_SAMPLE) : -1;
+        score = Math.clamp(score + (long) change, 0, DEGRADED_SCORE);
+        fastTicks = slow ? 0 : Math.min(fastTicks + 1, RECOVERY_TICKS);
+        if (score == DEGRADED_SCORE && health == Health.HEALTHY) {
+            // An idle node looks fast, so the return of its work is a trial. Each failed one delays the next.
+            boolean recurring = nowMicros < holdEndMicros + 2 * MIN_HOLD_MICROS;
+            holdMicros = recurring ? Math.min(HOLD_FACTOR * holdMicros, MAX_HOLD_MICROS) : MIN_HOLD_MICROS;
+        }
+        if (score == DEGRADED_SCORE || (health == Health.DEGRADED && fastTicks < RECOVERY_TICKS)) {
+            health = Health.DEGRADED;
+            degradedTicks += tickCount;
+            holdEndMicros = nowMicros + holdMicros;
+        } else {
+            health = nowMicros < holdEndMicros ? Health.RECOVERING : Health.HEALTHY;
+            degradedTicks = 0;
+        }
+    }
+
+    Health getHealth() {
+        return health;
+    }
+
+    /** Returns whether the node has been degraded for {@code tickCount} ticks, and its latest sample was slow. */
+    boolean isStillSlowAfter(int tickCount) {
+        return degradedTicks > tickCount && fastTicks == 0;
+    }
+}
