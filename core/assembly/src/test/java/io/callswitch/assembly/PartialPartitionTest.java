@@ -21,28 +21,32 @@ class PartialPartitionTest {
     @Test
     void deliversEveryShardWhileOneSwitchNodeCannotReachTheFeed() {
         cluster.simulation.getNetwork().partition(List.of("switch-3"), cluster.gatewayIds.subList(0, 3));
-long leaderChangeCount = cluster.countLeaderChanges();
+        long leaderChangeCount = cluster.countLeaderChanges();
         cluster.simulation.runFor(4 * SECOND);
         for (int count = 0; count < 200; count++) {
             long offset = cluster.getFeed("gateway-2").getEndOffset();
             traffic.createCall();
             cluster.simulation.runFor(SECOND / 10);
             assertThat(cluster.getFeed("gateway-2").getEndOffset()).isGreaterThan(offset);
-            }
-assertThat(cluster.countLeaderChanges()).isEqualTo(leaderChangeCount);
-}
+        }
+        assertThat(cluster.countLeaderChanges()).isEqualTo(leaderChangeCount);
+    }
 
-@Test
-void evenSplitGoesToTheHalfWithMostSequencers() {
-var split = new TestCluster(1, 6, ReplicationSettings.createDefault());
-var splitTraffic = new TestTraffic(split);
-split.simulation.getNetwork().isolate("switch-1", "switch-2", "switch-3", "gateway-1");
-split.simulation.runFor(3 * SECOND);
-assertThat(split.switchIds).filteredOn(id -> split.getNode(id).getController().isOnline()).containsExactly("switch-4", "switch-5", "switch-6");
-splitTraffic.runActions(50);
-split.simulation.runFor(SECOND);
-assertThat(splitTraffic.confirmedResults).isNotEmpty().allMatch(result -> split.delivered.hasCall(result.getCallId()));
-}
+    @Test
+    void evenSplitGoesToTheHalfWithMostSequencers() {
+        var split = new TestCluster(1, 6, ReplicationSettings.createDefault());
+        var splitTraffic = new TestTraffic(split);
+        split.simulation.getNetwork().isolate("switch-1", "switch-2", "switch-3", "gateway-1");
+        split.simulation.runFor(3 * SECOND);
+        assertThat(split.switchIds)
+                .filteredOn(id -> split.getNode(id).getController().isOnline())
+                .containsExactly("switch-4", "switch-5", "switch-6");
+        splitTraffic.runActions(50);
+        split.simulation.runFor(SECOND);
+        assertThat(splitTraffic.confirmedResults)
+                .isNotEmpty()
+                .allMatch(result -> split.delivered.hasCall(result.getCallId()));
+    }
 
     @Test
     void movesNoShardWhenNoSwitchNodeCanReachTheFeed() {

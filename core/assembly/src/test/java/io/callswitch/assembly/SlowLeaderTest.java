@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.Groups;
 import io.callswitch.replication.ReplicationSettings;
-import io.callswitch.testkit.LinkConditions;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,17 +35,17 @@ class SlowLeaderTest {
 
     @Test
     void returnsShardsLaterEachTimeThatTheyMakeTheirNodeSlow() {
-List<String> placedOwnerIds = cluster.getOwnerIds();
-for (int holdSeconds : List.of(15, 45)) {
-cluster.setSendDelay("switch-3", 100_000);
-createCalls(2);
-cluster.setSendDelay("switch-3", 100);
-cluster.simulation.runFor(holdSeconds * SECOND);
-assertThat(cluster.getOwnerIds()).doesNotContain("switch-3");
-cluster.simulation.runFor(6 * SECOND);
-assertThat(cluster.getOwnerIds()).isEqualTo(placedOwnerIds);
-}
-}
+        List<String> placedOwnerIds = cluster.getOwnerIds();
+        for (int holdSeconds : List.of(15, 45)) {
+            cluster.setSendDelay("switch-3", 100_000);
+            createCalls(2);
+            cluster.setSendDelay("switch-3", 100);
+            cluster.simulation.runFor(holdSeconds * SECOND);
+            assertThat(cluster.getOwnerIds()).doesNotContain("switch-3");
+            cluster.simulation.runFor(6 * SECOND);
+            assertThat(cluster.getOwnerIds()).isEqualTo(placedOwnerIds);
+        }
+    }
 
     @Test
     void keepsLeadershipAfterFiveSlowTicks() {
@@ -93,13 +91,17 @@ assertThat(cluster.getOwnerIds()).isEqualTo(placedOwnerIds);
 
     @Test
     void movesNothingWhenEveryNodeIsSlow() {
-long leaderChangeCount = cluster.countLeaderChanges();
-for (int step = 0; step < 30; step++) {
-for (String nodeId : nodeIds) { cluster.setSendDelay(nodeId, step % 3 == 2 ? 100 : cluster.simulation.getRandom().nextLong(40_000, 120_000)); }
-createCalls(1);
-}
-assertThat(cluster.countLeaderChanges()).isEqualTo(leaderChangeCount);
-}
+        long leaderChangeCount = cluster.countLeaderChanges();
+        for (int step = 0; step < 30; step++) {
+            for (String nodeId : nodeIds) {
+                cluster.setSendDelay(
+                        nodeId,
+                        step % 3 == 2 ? 100 : cluster.simulation.getRandom().nextLong(40_000, 120_000));
+            }
+            createCalls(1);
+        }
+        assertThat(cluster.countLeaderChanges()).isEqualTo(leaderChangeCount);
+    }
 
     private void createCalls(int durationSeconds) {
         for (int count = 0; count < 100 * durationSeconds; count++) {

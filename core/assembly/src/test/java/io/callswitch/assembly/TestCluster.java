@@ -1,6 +1,5 @@
 package io.callswitch.assembly;
 
-import io.callswitch.testkit.LinkConditions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.LiveCall;
@@ -30,6 +29,7 @@ import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.shard.CallRequests;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.storage.StorageSettings;
+import io.callswitch.testkit.LinkConditions;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
@@ -122,21 +122,23 @@ final class TestCluster {
     }
 
     List<String> getOwnerIds() {
-return IntStream.range(0, SHARD_COUNT).mapToObj(this::getOwnerId).toList();
-}
+        return IntStream.range(0, SHARD_COUNT).mapToObj(this::getOwnerId).toList();
+    }
 
-long countLeaderChanges() {
-Map<String, Double> totals = simulation.getCounterTotals();
-return (long) (totals.get("elections") + totals.get("leadership_transfers"));
-}
+    long countLeaderChanges() {
+        Map<String, Double> totals = simulation.getCounterTotals();
+        return (long) (totals.get("elections") + totals.get("leadership_transfers"));
+    }
 
-/** Delays everything that {@code senderId} sends, to nodes and to the trunk. */
-void setSendDelay(String senderId, long delayMicros) {
-LinkConditions conditions = LinkConditions.createDefault().withDelay(delayMicros, delayMicros);
-simulation.getMachines().forEach(receiver -> simulation.getNetwork().setConditions(senderId, receiver.getId(), conditions));
-}
+    /** Delays everything that {@code senderId} sends, to nodes and to the trunk. */
+    void setSendDelay(String senderId, long delayMicros) {
+        LinkConditions conditions = LinkConditions.createDefault().withDelay(delayMicros, delayMicros);
+        simulation
+                .getMachines()
+                .forEach(receiver -> simulation.getNetwork().setConditions(senderId, receiver.getId(), conditions));
+    }
 
-Feed getFeed(String nodeId) {
+    Feed getFeed(String nodeId) {
         return Objects.requireNonNull(getNode(nodeId).getFeed());
     }
 

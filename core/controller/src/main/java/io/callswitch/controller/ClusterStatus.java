@@ -35,8 +35,13 @@ public record ClusterStatus(
         ReportedReleases releases = ReportedReleases.decodeReports(reports);
         Map<Integer, String> leaders = NodeReports.findLeaders(reports);
         Map<Integer, String> successorIds = NodeReports.findSuccessors(reports);
-leaders.putAll(successorIds);
-List<Integer> servedGroupIds = Stream.concat(successorIds.keySet().stream(), reports.values().stream().filter(report -> report.getAvailability().getOnline()).flatMap(report -> report.getLedGroupIdsList().stream())).distinct()
+        leaders.putAll(successorIds);
+        List<Integer> servedGroupIds = Stream.concat(
+                        successorIds.keySet().stream(),
+                        reports.values().stream()
+                                .filter(report -> report.getAvailability().getOnline())
+                                .flatMap(report -> report.getLedGroupIdsList().stream()))
+                .distinct()
                 .toList();
         List<String> publicWarnings = Stream.of(
                         releases.listWarnings(activeFormat, topology).stream(),

@@ -1,8 +1,6 @@
 package io.callswitch.controller;
 
 import io.callswitch.controller.health.HealthMonitor;
-import io.callswitch.protocol.Health;
-import io.callswitch.controller.proto.Availability;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.Member;
@@ -12,8 +10,8 @@ import io.callswitch.controller.recovery.ClusterRecovery;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Health;
 import io.callswitch.protocol.proto.ClusterNode;
-import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
@@ -29,8 +27,6 @@ import java.util.List;
 public final class Controller implements ClusterView {
     static final Channel<ControllerMessage> CHANNEL = new Channel<>(Channel.Id.CONTROLLER, ControllerMessage.parser());
 
-    
-
     private final Environment environment;
     private final Replication replication;
     private final ControllerSettings settings;
@@ -40,7 +36,7 @@ public final class Controller implements ClusterView {
     private final ReportCollector collector;
     private final PeerAvailability peers;
     private final HealthMonitor health;
-private final LocalAvailability local;
+    private final LocalAvailability local;
     private final MemberMonitor monitor;
     private final ActiveFormat activeFormat;
     private final ClusterAdmin admin;
@@ -73,9 +69,16 @@ private final LocalAvailability local;
                 replication,
                 replica::getState,
                 queryFactory -> new ReportCollector(environment, replication, replica, settings, queryFactory));
-        health = new HealthMonitor(environment, storage, settings.tickMicros(), replication::isReachable, (nodeId, probe) -> sendMessage(nodeId, ControllerMessage.newBuilder().setHealthProbe(probe)));
-peers = new PeerAvailability(environment, replication, settings);
-local = new LocalAvailability(environment, replication, peers, health, settings, () -> changeListeners.forEach(Runnable::run));
+        health = new HealthMonitor(
+                environment,
+                storage,
+                settings.tickMicros(),
+                replication::isReachable,
+                (nodeId, probe) ->
+                        sendMessage(nodeId, ControllerMessage.newBuilder().setHealthProbe(probe)));
+        peers = new PeerAvailability(environment, replication, settings);
+        local = new LocalAvailability(
+                environment, replication, peers, health, settings, () -> changeListeners.forEach(Runnable::run));
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings);
         activeFormat = new ActiveFormat(environment.network().getFormats(), replica, submitter, collector);
         admin = new ClusterAdmin(environment, replica, submitter, collector, settings, this::getShardCount);
@@ -189,24 +192,25 @@ local = new LocalAvailability(environment, replication, peers, health, settings,
 
     @Override
     public boolean isHandingOff() {
-        return local.isHandingOff(); }
+        return local.isHandingOff();
+    }
 
-@Override
-public Health getHealth(String nodeId) { return peers.getHealth(nodeId); }
+    @Override
+    public Health getHealth(String nodeId) {
+        return peers.getHealth(nodeId);
+    }
 
     @Override
     public void addChangeListener(Runnable listener) {
         changeListeners.add(listener);
     }
 
-    
-
     private void handleMessage(String senderId, ControllerMessage message, NodeActivity activity) {
         switch (message.getContentCase()) {
             case CHANGE -> submitter.proposeChange(message.getChange());
             case AVAILABILITY -> peers.onAvailability(senderId, message.getAvailability());
             case HEALTH_PROBE -> health.handleProbe(senderId, message.getHealthProbe());
-case REPORT_QUERY_ID -> sendReport(senderId, createReport(message.getReportQueryId(), activity));
+            case REPORT_QUERY_ID -> sendReport(senderId, createReport(message.getReportQueryId(), activity));
             case RECOVERY_QUERY ->
                 recovery.answerQuery(
                         message.getRecoveryQuery(),
@@ -226,7 +230,8 @@ case REPORT_QUERY_ID -> sendReport(senderId, createReport(message.getReportQuery
         return NodeReports.describeGroups(replication.getLogs(), replica.getTopology())
                 .setQueryId(queryId)
                 .setStateVersion(replica.getState().getVersion())
-                .setAvailability(local.getAvailability()).putAllSuccessorIds(local.listRecentHandoffs())
+                .setAvailability(local.getAvailability())
+                .putAllSuccessorIds(local.listRecentHandoffs())
                 .addAllReleases(ReportedReleases.encodeReleases(
                         environment.nodeId(), environment.network().getFormats()))
                 .addAllSettingSeeds(clusterSettings.encodeLocalSeeds())
@@ -234,14 +239,19 @@ case REPORT_QUERY_ID -> sendReport(senderId, createReport(message.getReportQuery
                 .setRecoveringShardCount(activity.getRecoveringShardCount())
                 .setConsumerCount(activity.getConsumerCount())
                 .setFeedOffset(activity.getFeedOffset())
-                .addAllWarnings(health.getWarnings()).addAllWarnings(recovery.getWarnings())
+                .addAllWarnings(health.getWarnings())
+                .addAllWarnings(recovery.getWarnings())
                 .addAllWarnings(clusterSettings.getWarnings())
                 .addAllWarnings(activity.getWarnings());
     }
 
-    private void sendReport(String receiverId, NodeReport.Builder report) { sendMessage(receiverId, ControllerMessage.newBuilder().setReport(report)); }
+    private void sendReport(String receiverId, NodeReport.Builder report) {
+        sendMessage(receiverId, ControllerMessage.newBuilder().setReport(report));
+    }
 
-private void sendMessage(String receiverId, ControllerMessage.Builder message) { environment.network().send(receiverId, CHANNEL, message.build()); }
+    private void sendMessage(String receiverId, ControllerMessage.Builder message) {
+        environment.network().send(receiverId, CHANNEL, message.build());
+    }
 
     private void applyTopology() {
         Topology topology = replica.getTopology();
@@ -253,7 +263,7 @@ private void sendMessage(String receiverId, ControllerMessage.Builder message) {
         }
         nodes = topology.getMembersList().stream().map(Member::getNode).toList();
         connectPeers(topology);
-local.setTopology(topology);
+        local.setTopology(topology);
         changeListeners.forEach(Runnable::run);
     }
 
@@ -276,7 +286,7 @@ local.setTopology(topology);
             replica.publishStoredState();
         }
         health.onTick(activity, isReady(), nowMicros);
-local.updateAvailability();
+        local.updateAvailability();
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);
         recovery.onTick(nowMicros);
@@ -286,6 +296,4 @@ local.updateAvailability();
             activeFormat.raiseIfSupported(nowMicros);
         }
     }
-
-    
 }

@@ -1,7 +1,5 @@
 package io.callswitch.controller;
 
-import io.callswitch.controller.proto.Availability;
-import io.callswitch.controller.proto.CommitSpeed;
 import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.Groups;
@@ -11,23 +9,20 @@ import io.callswitch.replication.Replication;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Moves the members of each group that this node leads toward the group's placement. */
 final class GroupReconciler {
     private final String nodeId;
     private final Replication replication;
-    
+
     private final ControllerSettings settings;
     private final Map<Integer, Goal> goals = new HashMap<>();
     private boolean replicasComplete;
-    
 
-    GroupReconciler(String nodeId, Replication replication,  ControllerSettings settings) {
+    GroupReconciler(String nodeId, Replication replication, ControllerSettings settings) {
         this.nodeId = nodeId;
         this.replication = replication;
-        
+
         this.settings = settings;
     }
 
@@ -40,11 +35,11 @@ final class GroupReconciler {
     }
 
     /** Returns whether any group is copying its data to a new voter. */
-boolean moveMembers() {
-ReplicatedLog controllerLog = replication.getLog(Groups.CONTROLLER);
+    boolean moveMembers() {
+        ReplicatedLog controllerLog = replication.getLog(Groups.CONTROLLER);
         boolean placementCurrent = controllerLog != null && controllerLog.isCaughtUp();
         int moveCount = 0;
-        
+
         for (ReplicatedLog log : List.copyOf(replication.getLogs())) {
             Goal goal = log.isLeader() ? goals.get(log.getGroupId()) : null;
             if (goal == null) {
@@ -54,8 +49,8 @@ ReplicatedLog controllerLog = replication.getLog(Groups.CONTROLLER);
             if ((placementCurrent || log.getGroupId() == Groups.CONTROLLER) && mayMove && moveMembers(log, goal)) {
                 moveCount++;
             }
-            }
-return moveCount > 0;
+        }
+        return moveCount > 0;
     }
 
     /**

@@ -188,6 +188,10 @@ final class LeadershipMover {
         Voter voter = getVoter(voterId);
         votersById.put(
                 voterId,
-                new Voter(voterId, voter.availability(), voter.stable(), voter.load().addLeadership(groupId)));
+                new Voter(
+                        voterId,
+                        voter.availability(),
+                        voter.stable(),
+                        voter.load().addLeadership(groupId)));
     }
 }

@@ -35,7 +35,9 @@ final class LeadershipPolicy {
         /** Returns the estimated load once the node leads a group that it now follows. */
         Load addLeadership(int groupId) {
             if (!Groups.isShard(groupId)) {
-                return groupId == Groups.FEED ? new Load(utilization / FOLLOWER_COST, ledShardCount, replicaCount) : this;
+                return groupId == Groups.FEED
+                        ? new Load(utilization / FOLLOWER_COST, ledShardCount, replicaCount)
+                        : this;
             }
             double cost = Math.max(1, FOLLOWER_COST * replicaCount + (1 - FOLLOWER_COST) * ledShardCount);
             return new Load(utilization * (1 + (1 - FOLLOWER_COST) / cost), ledShardCount + 1, replicaCount);
@@ -106,7 +108,8 @@ final class LeadershipPolicy {
             // If the leadership itself makes every node slow, the growing hold times end the rotation.
             return createDecision(
                     Reason.DEGRADED,
-                    successors.filter(voter -> voter.getHealth() == Health.HEALTHY && !hasFarFewerLinks(voter, leader)));
+                    successors.filter(
+                            voter -> voter.getHealth() == Health.HEALTHY && !hasFarFewerLinks(voter, leader)));
         }
         return symptoms.usesRelays()
                 ? createDecision(Reason.DEGRADED, successors.filter(voter -> hasFarFewerLinks(leader, voter)))

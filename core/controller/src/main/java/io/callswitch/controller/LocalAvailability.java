@@ -144,7 +144,7 @@ final class LocalAvailability {
             changeListener.run();
         }
         mover.replaceUnresponsiveLeaders();
-boolean normal =
+        boolean normal =
                 !avoidsWork && availability.getOnline() && availability.getReady() && relayStartMicros == nowMicros;
         if (!skipsGroupScan || !normal) {
             boolean moving = reconciler.moveMembers();
@@ -179,7 +179,8 @@ boolean normal =
     }
 
     private boolean transferLeaderships(long nowMicros) {
-        var symptoms = new Symptoms(health.isSlowWithoutStreams(), nowMicros - relayStartMicros >= RELAY_TIMEOUT_MICROS);
+        var symptoms =
+                new Symptoms(health.isSlowWithoutStreams(), nowMicros - relayStartMicros >= RELAY_TIMEOUT_MICROS);
         return mover.transferLeaderships(symptoms, handingOff && availability.getOnline(), nowMicros);
     }
 

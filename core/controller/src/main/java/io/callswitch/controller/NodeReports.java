@@ -54,15 +54,15 @@ final class NodeReports {
     }
 
     /** Returns the next leader of each group that is between two leaders, because of a handoff and not a failure. */
-static Map<Integer, String> findSuccessors(Map<String, NodeReport> reports) {
-Map<Integer, String> successorIds = new HashMap<>();
-reports.values().forEach(report -> successorIds.putAll(report.getSuccessorIdsMap()));
-successorIds.keySet().removeAll(findLeaders(reports).keySet());
-successorIds.values().retainAll(reports.keySet());
-return successorIds;
-}
+    static Map<Integer, String> findSuccessors(Map<String, NodeReport> reports) {
+        Map<Integer, String> successorIds = new HashMap<>();
+        reports.values().forEach(report -> successorIds.putAll(report.getSuccessorIdsMap()));
+        successorIds.keySet().removeAll(findLeaders(reports).keySet());
+        successorIds.values().retainAll(reports.keySet());
+        return successorIds;
+    }
 
-/** Returns why a drained node cannot stop yet, or null if it can. */
+    /** Returns why a drained node cannot stop yet, or null if it can. */
     static @Nullable String findStopBlocker(String nodeId, Topology topology, Map<String, NodeReport> reports) {
         NodeReport own = reports.get(nodeId);
         if (own != null
@@ -77,7 +77,10 @@ return successorIds;
             // A group that is moving away from the node may still have it as a voter, so the role decides.
             if (canHaveMember(topology, placement.getGroupId(), nodeId)
                     && !leaders.containsKey(placement.getGroupId())) {
-                return Topologies.describeGroup(placement.getGroupId()) + (findSuccessors(reports).containsKey(placement.getGroupId()) ? " is changing its leader" : " has no leader");
+                return Topologies.describeGroup(placement.getGroupId())
+                        + (findSuccessors(reports).containsKey(placement.getGroupId())
+                                ? " is changing its leader"
+                                : " has no leader");
             }
         }
         List<NodeReport> dependentReports = reports.values().stream()

@@ -1,10 +1,9 @@
 package io.callswitch.controller;
 
-import io.callswitch.protocol.Health;
 import io.callswitch.controller.proto.Availability;
-import io.callswitch.controller.proto.CommitSpeed;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Health;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import java.util.HashMap;
@@ -35,9 +34,11 @@ final class PeerAvailability {
     }
 
     static Health toHealth(Availability availability) {
-if (availability.getDegraded()) { return Health.DEGRADED; }
-return availability.getRecovering() ? Health.RECOVERING : Health.HEALTHY;
-}
+        if (availability.getDegraded()) {
+            return Health.DEGRADED;
+        }
+        return availability.getRecovering() ? Health.RECOVERING : Health.HEALTHY;
+    }
 
     void announceAvailability(Availability availability, List<String> gatewayIds, long nowMicros) {
         if (availability.equals(announced) && nowMicros < nextAnnouncementMicros) {
@@ -51,7 +52,7 @@ return availability.getRecovering() ? Health.RECOVERING : Health.HEALTHY;
                         > EXPIRY_INTERVAL_COUNT * settings.availabilityIntervalMicros());
         Set<String> peerIds = new LinkedHashSet<>(gatewayIds);
         peerIds.addAll(replication.getPeerVoterIds());
-peerIds.remove(environment.nodeId());
+        peerIds.remove(environment.nodeId());
         ControllerMessage message =
                 ControllerMessage.newBuilder().setAvailability(availability).build();
         peerIds.forEach(nodeId -> environment.network().send(nodeId, Controller.CHANNEL, message));
@@ -60,10 +61,8 @@ peerIds.remove(environment.nodeId());
     void onAvailability(String nodeId, Availability availability) {
         long nowMicros = environment.scheduler().getMonotonicMicros();
         Observation previous = observations.get(nodeId);
-        long firstMicros = previous != null
-                        && previous.availability.equals(availability)
-                ? previous.firstMicros
-                : nowMicros;
+        long firstMicros =
+                previous != null && previous.availability.equals(availability) ? previous.firstMicros : nowMicros;
         observations.put(nodeId, new Observation(availability, firstMicros, nowMicros));
     }
 
@@ -72,27 +71,33 @@ peerIds.remove(environment.nodeId());
     }
 
     /** Returns whether {@code nodeId} is this node, or has recently announced its availability. */
-boolean isKnown(String nodeId) {
-return nodeId.equals(environment.nodeId()) || observations.containsKey(nodeId);
-}
+    boolean isKnown(String nodeId) {
+        return nodeId.equals(environment.nodeId()) || observations.containsKey(nodeId);
+    }
 
-/** Returns the last announcement of a peer or of this node. An unknown node is neither online nor ready. */
-Availability getAvailability(String nodeId) {
-Observation observation = observations.get(nodeId);
-if (observation != null) { return observation.availability; }
-return nodeId.equals(environment.nodeId()) ? announced : Availability.getDefaultInstance();
-}
+    /** Returns the last announcement of a peer or of this node. An unknown node is neither online nor ready. */
+    Availability getAvailability(String nodeId) {
+        Observation observation = observations.get(nodeId);
+        if (observation != null) {
+            return observation.availability;
+        }
+        return nodeId.equals(environment.nodeId()) ? announced : Availability.getDefaultInstance();
+    }
 
-Health getHealth(String nodeId) { return toHealth(getAvailability(nodeId)); }
+    Health getHealth(String nodeId) {
+        return toHealth(getAvailability(nodeId));
+    }
 
-/** Returns whether the node would serve the group if it led it. */
-boolean canPeerServe(String nodeId, int groupId) { return isKnown(nodeId) && canServe(getAvailability(nodeId), groupId); }
+    /** Returns whether the node would serve the group if it led it. */
+    boolean canPeerServe(String nodeId, int groupId) {
+        return isKnown(nodeId) && canServe(getAvailability(nodeId), groupId);
+    }
 
-/** Returns whether the peer's availability has been the same for long enough to take leaderships from a healthy node. */
-boolean isStable(String nodeId) {
-Observation observation = observations.get(nodeId);
-return observation != null && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
-}
+    /** Returns whether the peer's availability has been the same for long enough to take leaderships from a healthy node. */
+    boolean isStable(String nodeId) {
+        Observation observation = observations.get(nodeId);
+        return observation != null && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
+    }
 
-private record Observation(Availability availability, long firstMicros, long lastMicros) {}
+    private record Observation(Availability availability, long firstMicros, long lastMicros) {}
 }

@@ -24,7 +24,9 @@ public final class SwitchMajority {
     /** In an even split, the half that reaches a majority of the sequencers wins, since only its events can be delivered. */
     static boolean isOnline(Topology topology, Predicate<String> isReachable) {
         Count switches = countNodes(topology, Role.SWITCH, isReachable);
-        int sequencerMargin = switches.margin() == 0 ? countNodes(topology, Role.SEQUENCER, isReachable).margin() : 0;
+        int sequencerMargin = switches.margin() == 0
+                ? countNodes(topology, Role.SEQUENCER, isReachable).margin()
+                : 0;
         return sequencerMargin == 0 ? switches.isMajority() : sequencerMargin > 0;
     }
 

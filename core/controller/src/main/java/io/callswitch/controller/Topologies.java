@@ -30,10 +30,13 @@ public final class Topologies {
     }
 
     static List<String> listIds(Topology topology, Role role) {
-return topology.getMembersList().stream().filter(member -> hasRole(member, role)).map(Topologies::getId).toList();
-}
+        return topology.getMembersList().stream()
+                .filter(member -> hasRole(member, role))
+                .map(Topologies::getId)
+                .toList();
+    }
 
-static int countShards(Topology topology) {
+    static int countShards(Topology topology) {
         return (int) topology.getPlacementsList().stream()
                 .filter(placement -> Groups.isShard(placement.getGroupId()))
                 .count();

@@ -1,6 +1,5 @@
 package io.callswitch.controller;
 
-import io.callswitch.testkit.DelayRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.controller.ClusterStatus.State;
@@ -12,6 +11,7 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.message.Append;
 import io.callswitch.replication.message.MessageReader;
 import io.callswitch.replication.proto.PeerBatch;
+import io.callswitch.testkit.DelayRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,22 +41,24 @@ class ControllerTest {
     }
 
     @Test
-void reportsNoOfflineShardDuringDrainOrRebalancing() {
-cluster = new ControllerCluster(3);
-cluster.machines.values().forEach(machine -> machine.setWorkerDelay(new DelayRange(5_000, 10_000)));
-cluster.getAdmin(2).drainNode("switch-1", _ -> cluster.getAdmin(2).undrainNode("switch-1", _ -> {}));
-long endMicros = cluster.simulation.getNowMicros() + 5_000_000;
-while (cluster.simulation.getNowMicros() < endMicros) {
-ClusterStatus status = cluster.waitForResult(cluster.getAdmin(3)::readStatus);
-assertThat(status.offlineShardCount()).isZero();
-assertThat(status.controllerLeaderId()).isNotNull();
-assertThat(status.warnings()).noneMatch(warning -> warning.contains("recover") || warning.contains("no leader"));
-}
-assertThat(cluster.simulation.getCounterTotals().get("leadership_transfers")).isGreaterThanOrEqualTo(10);
-}
+    void reportsNoOfflineShardDuringDrainOrRebalancing() {
+        cluster = new ControllerCluster(3);
+        cluster.machines.values().forEach(machine -> machine.setWorkerDelay(new DelayRange(5_000, 10_000)));
+        cluster.getAdmin(2).drainNode("switch-1", _ -> cluster.getAdmin(2).undrainNode("switch-1", _ -> {}));
+        long endMicros = cluster.simulation.getNowMicros() + 5_000_000;
+        while (cluster.simulation.getNowMicros() < endMicros) {
+            ClusterStatus status = cluster.waitForResult(cluster.getAdmin(3)::readStatus);
+            assertThat(status.offlineShardCount()).isZero();
+            assertThat(status.controllerLeaderId()).isNotNull();
+            assertThat(status.warnings())
+                    .noneMatch(warning -> warning.contains("recover") || warning.contains("no leader"));
+        }
+        assertThat(cluster.simulation.getCounterTotals().get("leadership_transfers"))
+                .isGreaterThanOrEqualTo(10);
+    }
 
-@Test
-void handsOffAFewGroupsAtATimeAndServesMeanwhile() {
+    @Test
+    void handsOffAFewGroupsAtATimeAndServesMeanwhile() {
         cluster = new ControllerCluster(3);
         Controller stopping = cluster.controllers.get(1);
         stopping.startStopping();

@@ -20,7 +20,7 @@ final class NodePolicies implements Policies {
     NodePolicies(Scheduler scheduler, Storage storage, ReplicationSettings settings) {
         this.roundPacing = new RoundPacing(scheduler, storage);
         this.immediatePacing = new ImmediatePacing(scheduler, storage);
-        this.health = new LocalHealth(scheduler, storage, settings.timing().diskStallMicros());
+        this.health = new LocalHealth(storage, settings.timing().diskStallMicros());
     }
 
     @Override

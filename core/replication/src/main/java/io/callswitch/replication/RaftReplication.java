@@ -82,11 +82,6 @@ public final class RaftReplication implements Replication {
     }
 
     @Override
-    public boolean pollSlowCommits() {
-        return health.pollSlowCommits();
-    }
-
-    @Override
     public void replaceLeader(int groupId, String leaderId) {
         host.replaceLeader(groupId, leaderId);
     }

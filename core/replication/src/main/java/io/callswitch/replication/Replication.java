@@ -42,9 +42,6 @@ public interface Replication {
     /** Starts an election although {@code leaderId} is reachable. Has no effect unless the local replica is a voter that follows it. */
     void replaceLeader(int groupId, String leaderId);
 
-    /** Returns whether a group that this node leads, and that needs immediate commits, was slow since the previous call. */
-    boolean pollSlowCommits();
-
     /** Returns whether the disk has passed its witness check and every local replica has caught up. */
     boolean isReady();
 

@@ -158,7 +158,8 @@ public final class HealthMonitor {
                 getMinQueueingMicros(nowMicros),
                 storage.getRecentSyncMicros(),
                 activity.getTrunkDelayMicros(),
-                deliveryLag.measureLagMicros(activity.getFeedOffset() == 0 ? Long.MAX_VALUE : activity.getDeliveredOffset(), nowMicros));
+                deliveryLag.measureLagMicros(
+                        activity.getFeedOffset() == 0 ? Long.MAX_VALUE : activity.getDeliveredOffset(), nowMicros));
         // A neighbor's report is a tick old, so only a decaying peak shows that it has shared a brief stall.
         peakDelayMicros = Math.max(delays.getMaxMicros(), peakDelayMicros * 3 / 4);
         judgeLocalNode(ready ? delays.getMaxMicros() : 0, tickCount, nowMicros);

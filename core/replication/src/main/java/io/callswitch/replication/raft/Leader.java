@@ -34,7 +34,6 @@ final class Leader implements Role {
     private final LeadershipTransfer transfer;
     private final MembershipChanger membership;
     private final Relaying.Router router;
-    private final NodeHealth.CommitObserver commitObserver;
 
     /** The index of this term's first entry, which is empty. */
     private final long firstIndex;
@@ -65,7 +64,6 @@ final class Leader implements Role {
         this.firstIndex = log.getLastIndex() + 1;
         this.releasedIndex = log.getLastIndex();
         this.router = relaying.createRouter(replicators::getReplicatedIndex);
-        this.commitObserver = node.health.createCommitObserver(group.getStateMachine());
         this.transfer = new LeadershipTransfer(group, replicators, this::pauseProposals);
         this.membership = new MembershipChanger(group, this, transfer);
     }
@@ -99,7 +97,6 @@ final class Leader implements Role {
         unappliedBytes += log.appendProposal(payload);
         long index = log.getLastIndex();
         router.addProposedBytes(payload.size());
-        commitObserver.onProposed(index);
         if (index == releasedIndex + 1) {
             pacing.scheduleRelease(this::releaseEntries);
         }
@@ -153,7 +150,6 @@ final class Leader implements Role {
     void onEntryApplied(long index, int recordBytes, boolean hasPayload) {
         if (index > firstIndex) {
             unappliedBytes -= hasPayload ? recordBytes : 0;
-            commitObserver.onApplied(index);
         } else if (index == firstIndex) {
             established = true;
             node.directory.announceEstablishment(group.getGroupId());
@@ -223,7 +219,6 @@ final class Leader implements Role {
             stepDown(Counter.QUORUM_LOSSES);
             return true;
         }
-        commitObserver.onTick(replicators.getVoters());
         relayedCommitIndex = recentCommitIndex;
         recentCommitIndex = previousTickCommitIndex;
         previousTickCommitIndex = log.getCommitIndex();

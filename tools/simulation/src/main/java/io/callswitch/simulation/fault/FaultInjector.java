@@ -62,8 +62,11 @@ public final class FaultInjector {
     public void healPartially() {
         List<SimulatedNode> disabledNodes = disks.getDamagedNodes();
         active.repairAll();
-if (disabledNodes.isEmpty() && random.nextBoolean()) { network.isolateNodePartially(); return; }
-var candidates = new ArrayList<>(cluster.getNodes());
+        if (disabledNodes.isEmpty() && random.nextBoolean()) {
+            network.isolateNodePartially();
+            return;
+        }
+        var candidates = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(candidates, random);
         for (SimulatedNode node : candidates) {
             if (disabledNodes.stream()

@@ -1,14 +1,14 @@
 package io.callswitch.simulation.fault;
 
-import io.callswitch.simulation.cluster.SimulatedNode;
-import java.util.Collections;
-import java.util.ArrayList;
 import io.callswitch.runtime.Channel;
 import io.callswitch.simulation.cluster.SimulatedCluster;
+import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.LinkConditions;
 import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -63,20 +63,25 @@ final class NetworkFaults {
     }
 
     /** Cuts one link of a node, some of them, or all but one, each in one direction or both, until all faults are repaired. */
-void isolateNodePartially() {
-List<String> peerIds = new ArrayList<>(cluster.getNodes().stream().map(SimulatedNode::getId).toList());
-Collections.shuffle(peerIds, random);
-List<String> node = List.of(peerIds.removeLast());
-int cutCount = cluster.pickRandom(List.of(1, random.nextInt(1, peerIds.size()), peerIds.size() - 1));
-for (String peerId : peerIds.subList(0, cutCount)) {
-List<String> peer = List.of(peerId);
-int directions = random.nextInt(4);
-if (directions != 0) { faults.addLastingFault("lasting cut from " + node + " to " + peer, blockLinks(node, peer)); }
-if (directions != 1) { faults.addLastingFault("lasting cut from " + peer + " to " + node, blockLinks(peer, node)); }
-}
-}
+    void isolateNodePartially() {
+        List<String> peerIds = new ArrayList<>(
+                cluster.getNodes().stream().map(SimulatedNode::getId).toList());
+        Collections.shuffle(peerIds, random);
+        List<String> node = List.of(peerIds.removeLast());
+        int cutCount = cluster.pickRandom(List.of(1, random.nextInt(1, peerIds.size()), peerIds.size() - 1));
+        for (String peerId : peerIds.subList(0, cutCount)) {
+            List<String> peer = List.of(peerId);
+            int directions = random.nextInt(4);
+            if (directions != 0) {
+                faults.addLastingFault("lasting cut from " + node + " to " + peer, blockLinks(node, peer));
+            }
+            if (directions != 1) {
+                faults.addLastingFault("lasting cut from " + peer + " to " + node, blockLinks(peer, node));
+            }
+        }
+    }
 
-void resetConnections() {
+    void resetConnections() {
         String id = pickMachineId();
         List<String> peerIds = drawSubset(getOtherIds(List.of(id)));
         cluster.addTrace("reset the connections of " + id + " to " + peerIds);
