@@ -6,6 +6,7 @@ import io.callswitch.delivery.Gateway;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedReplica;
 import io.callswitch.history.CallHistory;
+import io.callswitch.network.RoutedNetwork;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.Groups;
@@ -44,12 +45,13 @@ public final class Node {
 
     /** Recovers the data directory and starts the node. {@code deliverySchedulers} run a gateway's fan-out. */
     public Node(
-            Environment environment,
+            Environment host,
             Collection<Role> roles,
             ClusterSettings settingSeeds,
             NodeSettings settings,
             List<Scheduler> deliverySchedulers) {
-        this.environment = environment;
+        var network = new RoutedNetwork(host, settings.replication().timing().tickMicros());
+        environment = new Environment(host.nodeId(), host.scheduler(), network, host.disk(), host.metrics());
         this.settings = settings;
         Storage storage = WalStorage.open(environment, settings.storage());
         firstStartOfCluster = storage.getRecoveredPosition().bootCount() == Genesis.BOOT_COUNT;
