@@ -98,8 +98,11 @@ SettingChange:
       maxLength: 64
 OwnedShards:
   type: object
-  required: [node_id, owned_shards]
+  required: [node_id, owned_shards, degraded]
   properties:
+    degraded:
+      description: True if the node is or recently was much slower than its peers, so that a client should send its requests to other nodes.
+      type: boolean
     node_id: {$ref: '#/components/schemas/Name'}
     owned_shards:
       description: The shard of a call or conference is the number between the first letter of its id and the hyphen.

@@ -51,6 +51,15 @@ class OwnerRoutingTest extends ScriptedCluster {
     }
 
     @Test
+    void avoidsNodeThatReportsThatItIsDegraded() throws Exception {
+        try (var client = configureClient().ownerRouting(true).build()) {
+            startRefresh(client).respond(200, "{'owned_shards':[12],'degraded':true}");
+            waitUntilOwnerIsKnown(client, true);
+            confirmCommand(client, "c12-3f", first);
+        }
+    }
+
+    @Test
     void asksNothingOfASingleUrl() throws Exception {
         try (var client = configureClient()
                 .nodeUrls(first.getUrl().toString())

@@ -15,6 +15,7 @@ public final class Endpoint {
     private volatile boolean supportsWebSocket = true;
     private volatile long lastSlowResponseNanos = System.nanoTime();
     private volatile boolean healthy = true;
+    private volatile boolean degraded;
     private volatile long lastProgressNanos = System.nanoTime();
 
     public Endpoint(URI url) {
@@ -86,6 +87,19 @@ public final class Endpoint {
 
     public boolean isHealthy() {
         return healthy;
+    }
+
+    /** Returns whether the node is healthy, and has not asked clients to use other nodes. */
+    boolean isPreferred() {
+        return healthy && !degraded;
+    }
+
+    boolean isDegraded() {
+        return degraded;
+    }
+
+    void setDegraded(boolean degraded) {
+        this.degraded = degraded;
     }
 
     void setHealthy(boolean healthy) {

@@ -22,16 +22,19 @@ public record EndpointGroup(List<Endpoint> endpoints, IntSupplier selector) {
         return new EndpointGroup(endpoints, () -> ThreadLocalRandom.current().nextInt(endpoints.size()));
     }
 
-    /** Returns the preferred node, or else a random healthy one, or else any; {@code failed} only if it is alone. */
+    /** Returns the selected node unless it is degraded or failing, or else a random one of the best others; {@code failed} only if it is alone. */
     public Endpoint selectEndpoint(@Nullable Endpoint failed) {
         Endpoint selected = endpoints.get(Math.floorMod(selector.getAsInt(), endpoints.size()));
-        if (selected.isHealthy() && !selected.equals(failed)) {
+        if (selected.isPreferred() && !selected.equals(failed)) {
             return selected;
         }
         List<Endpoint> others =
                 endpoints.stream().filter(endpoint -> !endpoint.equals(failed)).toList();
         List<Endpoint> healthy = others.stream().filter(Endpoint::isHealthy).toList();
-        List<Endpoint> candidates = healthy.isEmpty() ? others : healthy;
+        List<Endpoint> preferred =
+                healthy.stream().filter(Endpoint::isPreferred).toList();
+        List<Endpoint> usable = healthy.isEmpty() ? others : healthy;
+        List<Endpoint> candidates = preferred.isEmpty() ? usable : preferred;
         return candidates.isEmpty()
                 ? selected
                 : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));

@@ -20,12 +20,15 @@ public final class ShardOwners {
 
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
 
+    /** Slow responses suggest that a node is degraded, and that its shards are moving. */
+    private static final Duration SHORT_REFRESH_INTERVAL = Duration.ofMillis(200);
+
     private final Requests requests;
     private final EndpointGroup nodes;
     private final List<Owner> candidates;
     private final Map<String, Owner> ownersByShard = new ConcurrentHashMap<>();
     private long requestCount;
-    private long nextRefreshNanos = System.nanoTime();
+    private long lastRefreshNanos = System.nanoTime() - REFRESH_INTERVAL.toNanos();
 
     /** {@code group} has all nodes, and prefers {@code endpoint}. */
     private record Owner(Endpoint endpoint, EndpointGroup group) {}
@@ -40,7 +43,7 @@ public final class ShardOwners {
                 .toList();
     }
 
-    /** Returns the nodes for one request to {@code callId}. They prefer its owner if that is known and healthy. */
+    /** Returns the nodes for one request to {@code callId}, which is empty for a creation. They prefer its owner if that is known and healthy. */
     public EndpointGroup routeRequest(String callId) {
         if (countRequest()) {
             candidates.forEach(owner -> requests.fetchOnce(
@@ -62,17 +65,29 @@ public final class ShardOwners {
 
     /** Returns whether a refresh is due. */
     private synchronized boolean countRequest() {
-        if (++requestCount < (long) REQUESTS_PER_REFRESHED_URL * candidates.size()
-                || System.nanoTime() - nextRefreshNanos < 0) {
+        if (++requestCount < (long) REQUESTS_PER_REFRESHED_URL * candidates.size() || !hasRefreshIntervalPassed()) {
             return false;
         }
         requestCount = 0;
-        nextRefreshNanos = System.nanoTime() + REFRESH_INTERVAL.toNanos();
+        lastRefreshNanos = System.nanoTime();
         return true;
+    }
+
+    /** Each call checks one node for slow responses, so its cost is constant. */
+    private boolean hasRefreshIntervalPassed() {
+        long ageNanos = System.nanoTime() - lastRefreshNanos;
+        Endpoint sampled =
+                nodes.endpoints().get((int) (requestCount % nodes.endpoints().size()));
+        return ageNanos
+                >= (sampled.hasRespondedSlowlySince(lastRefreshNanos) ? SHORT_REFRESH_INTERVAL : REFRESH_INTERVAL)
+                        .toNanos();
     }
 
     /** A node that gave no {@code response} has no shards. */
     private void replaceShards(Owner owner, JsonNode response) {
+        owner.endpoint()
+                .setDegraded(
+                        response.path("degraded").asBoolean(owner.endpoint().isDegraded()));
         Set<String> shards = new HashSet<>();
         response.path("owned_shards").forEach(shard -> shards.add(shard.asString("")));
         shards.forEach(shard -> ownersByShard.put(shard, owner));

@@ -1,6 +1,7 @@
 package io.callswitch.server.commands;
 
 import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Health;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Scheduler;
@@ -20,12 +21,15 @@ public record ShardRoutes(Scheduler core, String nodeId, ClusterView cluster, Re
     }
 
     private byte[] renderOwnedShards() {
-        int[] shards = IntStream.range(0, cluster.isOnline() ? cluster.getShardCount() : 0)
+        Health health = cluster.getHealth(nodeId);
+        // A degraded node may be the last to learn that its shards have moved.
+        int[] shards = IntStream.range(0, cluster.isOnline() && health != Health.DEGRADED ? cluster.getShardCount() : 0)
                 .filter(shard -> nodeId.equals(replication.getLeaderId(shard)))
                 .toArray();
         return Json.writeObject(generator -> {
             generator.writeStringProperty("node_id", nodeId);
             generator.writeName("owned_shards").writeArray(shards, 0, shards.length);
+            generator.writeBooleanProperty("degraded", health != Health.HEALTHY && shards.length == 0);
         });
     }
 }
