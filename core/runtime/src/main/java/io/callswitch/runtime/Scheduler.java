@@ -17,6 +17,11 @@ public interface Scheduler {
     /** Returns the time since the Unix epoch, which may jump in either direction. */
     long getWallMicros();
 
+    /** Returns the total time in which this thread was not waiting for input or for a sync, or 0 if that is not measured. */
+    default long getBusyMicros() {
+        return 0;
+    }
+
     RandomGenerator getRandom();
 
     /** Runs {@code task} on this thread, after the tasks that the calling thread submitted earlier. */

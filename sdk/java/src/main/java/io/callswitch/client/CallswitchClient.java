@@ -173,7 +173,7 @@ public final class CallswitchClient implements AutoCloseable {
     }
 
     private CompletableFuture<JsonNode> sendAction(@Nullable String callId, String kind, Map<String, Object> body) {
-        EndpointGroup nodes = callId == null ? settings.nodes() : owners.routeRequest(callId);
+        EndpointGroup nodes = owners.routeRequest(callId == null ? "" : callId);
         RetryPolicy policy = callId == null ? settings.newCallPolicy() : settings.policy();
         if (settings.commandTransport() == CommandTransport.WEBSOCKET) {
             byte[] envelope = Json.MAPPER.writeValueAsBytes(

@@ -5,12 +5,12 @@ import io.callswitch.protocol.Health;
 /** Derives one node's {@link Health} from a sample of its delay on each tick, with hysteresis. See {@code journal/gray-failures.md}. */
 final class HealthTracker {
     /** An event passes a node two or three times, so a shorter delay leaves it within 200 ms. */
-    private static final long MIN_SLOW_DELAY_MICROS = 60_000;
+    private static final long MIN_SLOW_DELAY_MICROS = 50_000;
 
     private static final int MIN_SLOW_RATIO = 3;
 
-    /** A slow tick adds this much to the score and a fast one takes 1, so slowness in over a third of the ticks accumulates. */
-    private static final int SLOW_TICK_SCORE = 2;
+    /** A slow tick adds this much to the score and a fast one takes 1, so slowness in over a seventh of the ticks accumulates. */
+    private static final int SLOW_TICK_SCORE = 6;
 
     private static final int DEGRADED_SCORE = 7 * SLOW_TICK_SCORE;
 

@@ -82,7 +82,7 @@ final class RetryingRequest {
         boolean isSlow = group.hasSingleUrl()
                 ? endpoint.hasRespondedSlowlySince(waitStartNanos)
                 : endpoint.hasProgressedSince(waitStartNanos);
-        if (isSlow && deferralCount < MAX_HEDGE_DEFERRALS) {
+        if (isSlow && !endpoint.isDegraded() && deferralCount < MAX_HEDGE_DEFERRALS) {
             setTimer(hedgeDelayNanos, () -> hedgeAttempt(attempt, deferralCount + 1));
             return;
         }
