@@ -63,9 +63,10 @@ final class LeadershipPolicy {
      * What only the leader knows of itself.
      *
      * @param slowWithoutStreams whether it is degraded, and moving its streams was no remedy
+     * @param ledFeedAtFullSpeed whether it led the feed for a while before it became slow, so that leading is not the cause
      * @param usesRelays whether it has reached a switch node through a relay for so long that its peers' link counts are current
      */
-    record Symptoms(boolean slowWithoutStreams, boolean usesRelays) {}
+    record Symptoms(boolean slowWithoutStreams, boolean ledFeedAtFullSpeed, boolean usesRelays) {}
 
     private LeadershipPolicy() {}
 
@@ -108,8 +109,8 @@ final class LeadershipPolicy {
             // If the leadership itself makes every node slow, the growing hold times end the rotation.
             return createDecision(
                     Reason.DEGRADED,
-                    successors.filter(
-                            voter -> voter.getHealth() == Health.HEALTHY && !hasFarFewerLinks(voter, leader)));
+                    successors.filter(voter -> (voter.getHealth() == Health.HEALTHY || symptoms.ledFeedAtFullSpeed())
+                            && !hasFarFewerLinks(voter, leader)));
         }
         return symptoms.usesRelays()
                 ? createDecision(Reason.DEGRADED, successors.filter(voter -> hasFarFewerLinks(leader, voter)))

@@ -27,6 +27,9 @@ final class LocalAvailability {
     /** By then the other sequencers have noticed their own cut links, if a fault affects them too. */
     private static final long RELAY_TIMEOUT_MICROS = 2_000_000;
 
+    /** A leader that the feed itself overloads is degraded sooner than this. */
+    private static final long FEED_TRIAL_MICROS = 4_000_000;
+
     private final Environment environment;
     private final Replication replication;
     private final PeerAvailability peers;
@@ -50,6 +53,8 @@ final class LocalAvailability {
     private boolean refusingStreams;
     private long nextGroupScanMicros = Long.MIN_VALUE;
     private long relayStartMicros;
+    private long feedLeadershipStartMicros;
+    private boolean ledFeedAtFullSpeed;
 
     LocalAvailability(
             Environment environment,
@@ -143,6 +148,7 @@ final class LocalAvailability {
             replication.setAvoidLeadership(avoidsWork);
             changeListener.run();
         }
+        updateFeedTrial(nowMicros);
         mover.replaceUnresponsiveLeaders();
         boolean normal =
                 !avoidsWork && availability.getOnline() && availability.getReady() && relayStartMicros == nowMicros;
@@ -150,6 +156,15 @@ final class LocalAvailability {
             boolean moving = reconciler.moveMembers();
             moving |= transferLeaderships(nowMicros);
             nextGroupScanMicros = nowMicros + (moving || !normal ? 0 : IDLE_SCAN_INTERVAL_TICKS * tickMicros);
+        }
+    }
+
+    private void updateFeedTrial(long nowMicros) {
+        if (!environment.nodeId().equals(replication.getLeaderId(Groups.FEED))) {
+            feedLeadershipStartMicros = nowMicros;
+            ledFeedAtFullSpeed = false;
+        } else if (health.getHealth() != Health.DEGRADED) {
+            ledFeedAtFullSpeed = nowMicros - feedLeadershipStartMicros >= FEED_TRIAL_MICROS;
         }
     }
 
@@ -179,8 +194,10 @@ final class LocalAvailability {
     }
 
     private boolean transferLeaderships(long nowMicros) {
-        var symptoms =
-                new Symptoms(health.isSlowWithoutStreams(), nowMicros - relayStartMicros >= RELAY_TIMEOUT_MICROS);
+        var symptoms = new Symptoms(
+                health.isSlowWithoutStreams(),
+                ledFeedAtFullSpeed,
+                nowMicros - relayStartMicros >= RELAY_TIMEOUT_MICROS);
         return mover.transferLeaderships(symptoms, handingOff && availability.getOnline(), nowMicros);
     }
 

@@ -24,7 +24,7 @@ class LeadershipPolicyTest {
     private static final Availability DRAINING =
             HEALTHY.toBuilder().setDraining(true).build();
 
-    private Symptoms symptoms = new Symptoms(false, false);
+    private Symptoms symptoms = new Symptoms(false, false, false);
 
     @Test
     void degradedLeaderPrefersHealthyVoterAndSkipsDegradedOne() {
@@ -71,15 +71,22 @@ class LeadershipPolicyTest {
         Voter leader = createVoter("leader", DEGRADED, 1);
         Voter idle = createVoter("b", HEALTHY, 0.2);
         assertThat(selectSuccessors(Groups.FEED, leader, idle)).isEmpty();
-        symptoms = new Symptoms(true, false);
+        symptoms = new Symptoms(true, false, false);
         assertThat(selectSuccessors(
                         Groups.FEED, leader, idle, createVoter("c", HEALTHY, 0.6), createVoter("d", RECOVERING, 0)))
                 .containsExactly("b");
     }
 
     @Test
+    void feedMovesToRecoveringVoterIfLeadingIsNotTheCause() {
+        symptoms = new Symptoms(true, true, false);
+        assertThat(selectSuccessors(Groups.FEED, createVoter("leader", DEGRADED, 1), createVoter("b", RECOVERING, 0)))
+                .containsExactly("b");
+    }
+
+    @Test
     void feedMovesOnceMostOwnersNeedRelay() {
-        symptoms = new Symptoms(false, true);
+        symptoms = new Symptoms(false, false, true);
         for (int linkCount = 0; linkCount < 6; linkCount++) {
             Voter leader = createVoter(
                     "leader",
