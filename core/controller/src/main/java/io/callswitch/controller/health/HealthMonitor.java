@@ -44,6 +44,7 @@ public final class HealthMonitor {
     private final DeliveryLag deliveryLag = new DeliveryLag();
     private Delays delays = new Delays(0, 0, 0, 0);
     private String degradationCause = "";
+    private boolean hadStreams;
     private long peakDelayMicros;
     private long previousTickMicros;
     private long previousBusyMicros;
@@ -100,7 +101,8 @@ public final class HealthMonitor {
 
     /** Returns whether this node is degraded, and moving its streams has not helped or would take too long. */
     public boolean isSlowWithoutStreams() {
-        return tracker.isStillSlowAfter(delays.peerMicros() >= UNRESPONSIVE_MICROS ? 0 : STREAM_MOVE_TICKS);
+        return tracker.isStillSlowAfter(
+                hadStreams && delays.peerMicros() < UNRESPONSIVE_MICROS ? STREAM_MOVE_TICKS : 0);
     }
 
     /** Returns the recent fraction of time in which the core thread of this node or of a neighbor was busy, or 0 for another node. */
@@ -162,6 +164,7 @@ public final class HealthMonitor {
                         activity.getFeedOffset() == 0 ? Long.MAX_VALUE : activity.getDeliveredOffset(), nowMicros));
         // A neighbor's report is a tick old, so only a decaying peak shows that it has shared a brief stall.
         peakDelayMicros = Math.max(delays.getMaxMicros(), peakDelayMicros * 3 / 4);
+        hadStreams = getHealth() == Health.DEGRADED ? hadStreams : activity.getConsumerCount() > 0;
         judgeLocalNode(ready ? delays.getMaxMicros() : 0, tickCount, nowMicros);
         for (Neighbor neighbor : neighbors.values()) {
             long queueingMicros = neighbor.isMeasured() ? neighbor.getQueueingMicros(nowMicros, tickMicros) : 0;

@@ -9,10 +9,7 @@ final class HealthTracker {
 
     private static final int MIN_SLOW_RATIO = 3;
 
-    /** A slow tick adds this much to the score and a fast one takes 1, so slowness in over a seventh of the ticks accumulates. */
-    private static final int SLOW_TICK_SCORE = 6;
-
-    private static final int DEGRADED_SCORE = 7 * SLOW_TICK_SCORE;
+    private static final int MIN_SLOW_TICKS = 7;
 
     /** A starved thread misses ticks, which count too. The cap keeps one long pause from being a degradation. */
     private static final int MAX_TICKS_PER_SAMPLE = 3;
@@ -23,8 +20,10 @@ final class HealthTracker {
     private static final int HOLD_FACTOR = 3;
 
     private Health health = Health.HEALTHY;
-    private int score;
-    private int fastTicks;
+
+    /** One bit for each of the last 32 ticks, set if it was slow. */
+    private int slowTicks;
+
     private int degradedTicks;
     private long holdMicros = MIN_HOLD_MICROS;
     private long holdEndMicros = Long.MIN_VALUE;
@@ -32,15 +31,17 @@ final class HealthTracker {
     /** {@code baselineMicros} is the delay of the node's alternatives. The sample covers {@code tickCount} ticks. */
     void addSample(long delayMicros, long baselineMicros, int tickCount, long nowMicros) {
         boolean slow = delayMicros >= MIN_SLOW_DELAY_MICROS && delayMicros / MIN_SLOW_RATIO >= baselineMicros;
-        int change = slow ? SLOW_TICK_SCORE * Math.min(tickCount, MAX_TICKS_PER_SAMPLE) : -1;
-        score = Math.clamp(score + (long) change, 0, DEGRADED_SCORE);
-        fastTicks = slow ? 0 : Math.min(fastTicks + 1, RECOVERY_TICKS);
-        if (score == DEGRADED_SCORE && health == Health.HEALTHY) {
+        for (int count = 0; count < (slow ? Math.min(tickCount, MAX_TICKS_PER_SAMPLE) : 1); count++) {
+            slowTicks = (slowTicks << 1) | (slow ? 1 : 0);
+        }
+        boolean degraded = Integer.bitCount(slowTicks) >= MIN_SLOW_TICKS
+                && Integer.numberOfTrailingZeros(slowTicks) < RECOVERY_TICKS;
+        if (degraded && health == Health.HEALTHY) {
             // An idle node looks fast, so the return of its work is a trial. Each failed one delays the next.
             boolean recurring = nowMicros < holdEndMicros + 2 * MIN_HOLD_MICROS;
             holdMicros = recurring ? Math.min(HOLD_FACTOR * holdMicros, MAX_HOLD_MICROS) : MIN_HOLD_MICROS;
         }
-        if (score == DEGRADED_SCORE || (health == Health.DEGRADED && fastTicks < RECOVERY_TICKS)) {
+        if (degraded) {
             health = Health.DEGRADED;
             degradedTicks += tickCount;
             holdEndMicros = nowMicros + holdMicros;
@@ -56,6 +57,6 @@ final class HealthTracker {
 
     /** Returns whether the node has been degraded for {@code tickCount} ticks, and its latest sample was slow. */
     boolean isStillSlowAfter(int tickCount) {
-        return degradedTicks > tickCount && fastTicks == 0;
+        return degradedTicks > tickCount && (slowTicks & 1) == 1;
     }
 }
