@@ -73,7 +73,7 @@ public final class Controller implements ClusterView {
                 environment,
                 storage,
                 settings.tickMicros(),
-                replication::isReachable,
+                replication,
                 (nodeId, probe) ->
                         sendMessage(nodeId, ControllerMessage.newBuilder().setHealthProbe(probe)));
         peers = new PeerAvailability(environment, replication, settings);

@@ -3,7 +3,9 @@ package io.callswitch.controller.health;
 import io.callswitch.controller.NodeActivity;
 import io.callswitch.controller.proto.HealthProbe;
 import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Health;
+import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Scheduler;
@@ -14,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,7 @@ public final class HealthMonitor {
     private final Scheduler scheduler;
     private final Storage storage;
     private final long tickMicros;
-    private final Predicate<String> isReachable;
+    private final Replication replication;
     private final BiConsumer<String, HealthProbe> probeSender;
     private final Map<String, Neighbor> neighbors = new LinkedHashMap<>();
     private final HealthTracker tracker = new HealthTracker();
@@ -61,13 +62,13 @@ public final class HealthMonitor {
             Environment environment,
             Storage storage,
             long tickMicros,
-            Predicate<String> isReachable,
+            Replication replication,
             BiConsumer<String, HealthProbe> probeSender) {
         this.nodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
         this.storage = storage;
         this.tickMicros = tickMicros;
-        this.isReachable = isReachable;
+        this.replication = replication;
         this.probeSender = probeSender;
         this.previousTickMicros = scheduler.getMonotonicMicros();
         this.previousBusyMicros = scheduler.getBusyMicros();
@@ -151,7 +152,7 @@ public final class HealthMonitor {
         int tickCount = Math.clamp((nowMicros - previousTickMicros + tickMicros / 2) / tickMicros, 1, Short.MAX_VALUE);
         updateUtilization(nowMicros);
         neighbors.forEach((id, neighbor) -> {
-            if (!isReachable.test(id)) {
+            if (!replication.isReachable(id)) {
                 neighbor.restartSession(nowMicros);
             }
         });
@@ -226,16 +227,26 @@ public final class HealthMonitor {
         return index == 0 ? Long.MAX_VALUE : delaysMicros[index / 2];
     }
 
+    /** Only then is a neighbor that lags this node the cause of its own lag. */
+    private boolean isFollowingFastFeedLeader(long nowMicros) {
+        String leaderId = replication.getLeaderId(Groups.FEED);
+        Neighbor leader = neighbors.get(leaderId);
+        return leader == null
+                ? !nodeId.equals(leaderId)
+                : leader.isMeasured()
+                        && leader.getQueueingMicros(nowMicros, tickMicros) < HealthTracker.MIN_SLOW_DELAY_MICROS;
+    }
+
     private void sendProbes(NodeActivity activity, long nowMicros) {
         HealthProbe probe = HealthProbe.newBuilder()
                 .setSentMicros(nowMicros)
                 .setPeakDelayMicros(peakDelayMicros)
                 .setUtilization((float) utilization)
-                .setFeedOffset(activity.getFeedOffset())
+                .setFeedOffset(isFollowingFastFeedLeader(nowMicros) ? activity.getFeedOffset() : 0)
                 .addAllUnresponsiveIds(listUnresponsiveNeighbors())
                 .build();
         neighbors.forEach((id, neighbor) -> {
-            if (isReachable.test(id)) {
+            if (replication.isReachable(id)) {
                 probeSender.accept(id, neighbor.addEcho(probe));
             }
         });
