@@ -9,7 +9,7 @@ const cards = new Map();
 addEventListener("error", (event) => showStatus(`Stopped: ${event.message}`));
 
 /** @type {{agentId: string, urls: string[], snapshot: Snapshot}} */
-const { agentId, urls, snapshot } = JSON.parse(await fetchText("GET", "/session"));
+const { agentId, urls, snapshot } = JSON.parse(await fetchSession());
 for (const call of snapshot.calls) storeCall(call.call_id, call);
 showCards();
 await consumeWithTickets(handleEvent, {
@@ -19,6 +19,18 @@ await consumeWithTickets(handleEvent, {
   onConnected: () => showStatus(`Connected as ${agentId}`),
   onRetry: (error) => showStatus(`Reconnecting: ${error.message}`),
 }).done;
+
+/** Retries for as long as an outage lasts. */
+async function fetchSession() {
+  for (;;) {
+    try {
+      return await fetchText("GET", "/session");
+    } catch (error) {
+      showStatus(`Reconnecting: ${error}`);
+      await new Promise((resolve) => setTimeout(resolve, 1000 + 1000 * Math.random()));
+    }
+  }
+}
 
 /** @param {CallEvent} event */
 function handleEvent(event) {

@@ -48,3 +48,19 @@ test("shows only the agent's calls, from their arrival until they are transferre
   assert.ok(requests.some((request) => request.includes("/v1/events")));
   assert.ok(!requests.join().includes(cluster.token));
 });
+
+test("recovers when it is loaded during an outage", async (context) => {
+  const browser = await launchChromium();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  await client.createCall({ type: "originate", from: "+15550123", to: "2050", agent_id: "a20" });
+  await cluster.killNode("gateway-1");
+  await page.goto(await startExample("screen-pop", ["a20", "0"]).waitForOutput(/http:\S+\d\//), {
+    waitUntil: "commit",
+  });
+  await page.getByText("Reconnecting").waitFor({ timeout: 120_000 });
+
+  await cluster.restartNode("gateway-1");
+  await page.getByText("Connected as a20").waitFor();
+  await page.getByText("no queue, answered").waitFor();
+});
