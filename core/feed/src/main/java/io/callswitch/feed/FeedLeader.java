@@ -14,6 +14,7 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Worker;
+import java.util.List;
 
 /** What the feed's leader does in one term. */
 final class FeedLeader {
@@ -36,7 +37,7 @@ final class FeedLeader {
             FeedState state,
             EventStore store,
             FeedSpace space,
-            Worker compressor) {
+            List<Worker> compressors) {
         nodeId = environment.nodeId();
         this.cluster = cluster;
         this.log = log;
@@ -49,7 +50,7 @@ final class FeedLeader {
                 log,
                 state.getClockOffsetMicros(),
                 settings,
-                compressor,
+                compressors,
                 store::canAcceptEvents);
         reconciliation = new Reconciliation(
                 environment, replication, state.getSequencer(), store, proposer, cluster::getShardCount);

@@ -21,10 +21,14 @@ import io.callswitch.runtime.Worker;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the feed's log to the replicated state, and passes the effects to the event store and the listener. */
 final class FeedStateMachine implements StateMachine {
+    /** One compresses about 200 MB/s. */
+    private static final int COMPRESSOR_COUNT = 3;
+
     private final Environment environment;
     private final Replication replication;
     private final FeedSettings settings;
@@ -34,7 +38,7 @@ final class FeedStateMachine implements StateMachine {
     private final OperationForwarder forwarder;
     private final Availability availability;
     private final FeedListener listener;
-    private final Worker compressor;
+    private final List<Worker> compressors;
 
     private FeedState state;
     private @Nullable ReplicatedLog log;
@@ -61,7 +65,9 @@ final class FeedStateMachine implements StateMachine {
         this.forwarder = forwarder;
         this.availability = availability;
         this.listener = listener;
-        compressor = environment.scheduler().createWorker("feed-compressor");
+        compressors = Stream.generate(() -> environment.scheduler().createWorker("feed-compressor"))
+                .limit(COMPRESSOR_COUNT)
+                .toList();
         state = new FeedState(FeedSnapshot.getDefaultInstance(), environment.scheduler(), listener);
         environment
                 .metrics()
@@ -97,7 +103,7 @@ final class FeedStateMachine implements StateMachine {
         List<OperationBatch> operationBatches = entry.getOperationBatches();
         Retention retention = entry.getRetention();
         PublicationReader publication = entry.readPublication(
-                leader == null ? null : leader.getProposer().takePlainEvents(payload));
+                leader == null ? null : leader.getProposer().takePlainEvents(index));
         state.setClock(entry.getTimeMicros());
         if (state.applyOffsetBase(term, recoverySteps)) {
             state.getSequencer().startGeneration();
@@ -199,7 +205,7 @@ final class FeedStateMachine implements StateMachine {
                 state,
                 store,
                 space,
-                compressor);
+                compressors);
     }
 
     @Override

@@ -41,7 +41,7 @@ public final class CallKeys {
         }
         long callNumber = 0;
         while (++position < end) {
-            callNumber = callNumber * NUMBER_RADIX + Character.digit(array[position], NUMBER_RADIX);
+            callNumber = callNumber * NUMBER_RADIX + array[position] - (array[position] <= '9' ? '0' : 'a' - 10);
         }
         if (callNumber >>> CALL_NUMBER_BITS != 0) {
             throw new IllegalStateException(

@@ -49,6 +49,12 @@ public final class EventHeader {
         }
     }
 
+    /** Reads the event whose length is at {@code position}. */
+    public static EventHeader readDelimited(byte[] array, int position) {
+        int start = Wire.skipVarint(array, position);
+        return new EventHeader(array, start, start + (int) Wire.readVarint(array, position));
+    }
+
     /** Returns a view of a copy of {@code event}, which keeps no larger array alive. */
     public static EventHeader copyEvent(ByteString event) {
         return new EventHeader(event.toByteArray(), 0, event.size());
@@ -62,6 +68,11 @@ public final class EventHeader {
 
     public ByteString getEvent() {
         return UnsafeByteOperations.unsafeWrap(array, start, end - start);
+    }
+
+    /** Returns the position after the event in its array. */
+    public int getEnd() {
+        return end;
     }
 
     public String getCallId() {

@@ -86,7 +86,8 @@ public final class WireFeedEntry extends WireMessage {
     private static <M extends Message> List<M> parseKnownElements(WireMessage message, int field, Parser<M> parser) {
         return message.listElements(
                 field,
-                (array, offset) -> Messages.requireKnownFields(new WireMessage(array, offset, 0).parseMessage(parser)));
+                (array, offset) ->
+                        Messages.parseKnownMessage(parser, new WireMessage(array, offset, 0).toByteString()));
     }
 
     private static void requireKnownFields(String messageName, WireMessage message) {

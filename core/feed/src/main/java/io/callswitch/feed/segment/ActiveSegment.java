@@ -58,13 +58,12 @@ final class ActiveSegment implements Segment {
         lastOffset = firstOffset - 1;
     }
 
-    /** Durably creates an empty segment. {@code lineage} is the state before {@code firstOffset}. */
+    /** Durably creates an empty segment. {@code lineage} is the state before {@code firstOffset}, and passes to it. */
     static ActiveSegment create(SegmentDirectory directory, long firstOffset, Lineage lineage) {
-        Checkpoint checkpoint = lineage.createCheckpoint(firstOffset);
+        Checkpoint checkpoint = lineage.startSegment(firstOffset);
         SegmentFile file =
                 directory.createSegment(firstOffset, SegmentRecord.newBuilder().setCheckpoint(checkpoint));
-        var segment =
-                new ActiveSegment(directory, file, firstOffset, Lineage.restoreLineage(checkpoint), file.getSize());
+        var segment = new ActiveSegment(directory, file, firstOffset, lineage, file.getSize());
         segment.syncedOffset = segment.lastOffset;
         return segment;
     }
@@ -174,7 +173,8 @@ final class ActiveSegment implements Segment {
                     .addPagePositions(
                             file.appendRecord(SegmentRecord.newBuilder().setIndexPage(page)));
         }
-        summary.setLineagePosition(file.appendRecord(SegmentRecord.newBuilder().setLineage(readLineage())));
+        summary.setLineagePosition(
+                file.appendRecord(SegmentRecord.newBuilder().setLineage(lineage.captureSegmentEdges())));
         summary.setClosedCallsPosition(
                 file.appendRecord(SegmentRecord.newBuilder().setClosedCalls(closedCalls)));
         // Recovery trusts the records before a valid summary, so they must be durable first.
@@ -254,12 +254,15 @@ final class ActiveSegment implements Segment {
         for (int index = 0; index < events.getEventCount(); index++) {
             EventHeader event = events.readHeader(index);
             lastOffset++;
-            lineage.applyEvent(event);
+            List<WireRelatedCall> sources = event.isJoin() || event.isSplit() ? lineage.applyEdge(event) : List.of();
+            if (event.isEnd()) {
+                lineage.applyEnd(event.getCallKey());
+            }
             callIndex.addCall(event.getCallIdHash(), blockNumber);
             if (event.getLiveSequence() == 0) {
                 addClosedCall(event.getCallKey());
             } else if (event.isJoin()) {
-                for (WireRelatedCall source : event.readSources()) {
+                for (WireRelatedCall source : sources) {
                     callIndex.addCall(EventHeader.hashCallId(source.getCallId()), blockNumber);
                     addClosedCall(source.getCallKey());
                 }

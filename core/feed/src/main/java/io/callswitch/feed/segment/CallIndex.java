@@ -4,7 +4,6 @@ import io.callswitch.feed.codec.EventHeader;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Collection;
 
 /**
@@ -13,6 +12,8 @@ import java.util.Collection;
  */
 final class CallIndex {
 
+    private static final int DIGIT_BITS = 11;
+    private static final int DIGIT_COUNT = 1 << DIGIT_BITS;
     private static final int FILTER_INDEX_BITS = 8;
     private static final int FILTER_WORD_COUNT = 1 << FILTER_INDEX_BITS;
 
@@ -44,10 +45,35 @@ final class CallIndex {
         }
     }
 
+    /** The entries are already in block order, so a stable sort by hash suffices.  */
     long[] copySortedEntries() {
-        long[] sortedEntries = entries.toLongArray();
-        LongArrays.radixSort(sortedEntries);
-        return sortedEntries;
+        long[] source = entries.toLongArray();
+        long[] target = new long[source.length];
+        for (int shift = Integer.SIZE; shift < Long.SIZE; shift += DIGIT_BITS) {
+            sortByDigit(source, target, shift);
+            long[] sorted = target;
+            target = source;
+            source = sorted;
+        }
+        return source;
+    }
+
+    private static void sortByDigit(long[] source, long[] target, int shift) {
+        int[] positions = new int[DIGIT_COUNT + 1];
+        for (long entry : source) {
+            positions[selectDigit(entry, shift) + 1]++;
+        }
+        for (int digit = 0; digit < DIGIT_COUNT; digit++) {
+            positions[digit + 1] += positions[digit];
+        }
+        for (long entry : source) {
+            target[positions[selectDigit(entry, shift)]++] = entry;
+        }
+    }
+
+    /** Inverts the sign bit, because entries compare as signed values. */
+    private static int selectDigit(long entry, int shift) {
+        return (int) ((entry ^ Long.MIN_VALUE) >>> shift) & (DIGIT_COUNT - 1);
     }
 
     private static int selectFilterWord(int hash) {

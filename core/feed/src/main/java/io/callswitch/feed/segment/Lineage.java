@@ -7,12 +7,7 @@ import io.callswitch.feed.codec.WireRelatedCall;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LineageState;
-import io.callswitch.feed.proto.LineageState.Edge;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -20,17 +15,17 @@ import java.util.Set;
 final class Lineage {
     private static final int FORMAT_VERSION = 3;
 
-    private final LineageState packedEdges;
-    private final List<Edge> edges;
-    private final LongSet liveTargetKeys = new LongOpenHashSet();
+    private final LongOpenHashSet liveTargetKeys;
+    private LineageState inheritedState;
+    private PackedEdges segmentEdges = new PackedEdges();
 
     Lineage() {
         this(LineageState.getDefaultInstance());
     }
 
     private Lineage(LineageState state) {
-        packedEdges = state.toBuilder().clearEdges().clearLiveTargetCallIds().build();
-        edges = new ArrayList<>(state.getEdgesList());
+        inheritedState = state;
+        liveTargetKeys = PackedEdges.decodeEdges(state).findInheritedLiveKeys();
         state.getLiveTargetCallIdsList().forEach(callId -> liveTargetKeys.add(CallKeys.toCallKey(callId)));
     }
 
@@ -42,57 +37,47 @@ final class Lineage {
         return new Lineage(checkpoint.getLineage());
     }
 
-    /** One pass finds every descendant, because an edge follows the edges that created its sources. */
     static Descendants findDescendants(LineageState state, Filter filter) {
-        Set<String> interactionIds = new HashSet<>(filter.getInteractionIdsList());
-        Set<String> ofCallIds = PackedEdges.findSuccessors(state, filter.getCallIdsList(), List.of());
+        PackedEdges edges = PackedEdges.decodeEdges(state);
+        Set<String> ofCallIds = edges.findSuccessors(filter.getCallIdsList(), List.of());
         ofCallIds.addAll(filter.getCallIdsList());
-        Set<String> ofInteractionIds = PackedEdges.findSuccessors(state, List.of(), filter.getInteractionIdsList());
-        for (Edge edge : state.getEdgesList()) {
-            if (!Collections.disjoint(ofCallIds, edge.getSourceCallIdsList())) {
-                ofCallIds.addAll(edge.getTargetCallIdsList());
-            }
-            if (!Collections.disjoint(interactionIds, edge.getSourceInteractionIdsList())
-                    || !Collections.disjoint(ofInteractionIds, edge.getSourceCallIdsList())) {
-                ofInteractionIds.addAll(edge.getTargetCallIdsList());
-            }
-        }
-        return new Descendants(ofCallIds, ofInteractionIds);
+        return new Descendants(ofCallIds, edges.findSuccessors(List.of(), filter.getInteractionIdsList()));
     }
 
-    void applyEvent(EventHeader event) {
-        if (event.isEnd()) {
-            liveTargetKeys.remove(event.getCallKey());
-        } else if (event.isJoin() || event.isSplit()) {
-            var edge = Edge.newBuilder();
-            for (WireRelatedCall source : event.readSources()) {
-                edge.addSourceCallIds(source.getCallId()).addSourceInteractionIds(source.getInteractionId());
-                liveTargetKeys.remove(source.getCallKey());
-            }
-            for (WireRelatedCall target : event.readTargets()) {
-                edge.addTargetCallIds(target.getCallId());
-                liveTargetKeys.add(target.getCallKey());
-            }
-            edges.add(edge.build());
-        }
+    void applyEnd(long callKey) {
+        liveTargetKeys.remove(callKey);
+    }
+
+    /** Applies a join or a split, and returns its sources. */
+    List<WireRelatedCall> applyEdge(EventHeader event) {
+        List<WireRelatedCall> sources = event.readSources();
+        List<WireRelatedCall> targets = event.readTargets();
+        sources.forEach(source -> liveTargetKeys.remove(source.getCallKey()));
+        targets.forEach(target -> liveTargetKeys.add(target.getCallKey()));
+        segmentEdges.addEdge(sources, targets);
+        return sources;
     }
 
     LineageState captureEdges() {
-        return packedEdges.toBuilder().addAllEdges(edges).build();
+        return inheritedState.toBuilder().mergeFrom(captureSegmentEdges()).build();
     }
 
-    /** Returns the first record of the segment at {@code firstOffset}, with only the edges that lead to a live call. */
-    Checkpoint createCheckpoint(long firstOffset) {
-        List<String> liveTargetCallIds = liveTargetKeys
-                .longStream()
-                .sorted()
-                .mapToObj(CallKeys::toCallId)
-                .toList();
+    LineageState captureSegmentEdges() {
+        return LineageState.newBuilder()
+                .setSegmentEdges(segmentEdges.encodeEdges())
+                .build();
+    }
+
+    /** Drops the edges that lead to no live call, and returns the first record of the segment at {@code firstOffset}. */
+    Checkpoint startSegment(long firstOffset) {
+        inheritedState = LineageState.newBuilder()
+                .setPackedEdges(PackedEdges.decodeEdges(captureEdges()).encodeRequiredEdges(liveTargetKeys))
+                .build();
+        segmentEdges = new PackedEdges();
         return Checkpoint.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setFirstOffset(firstOffset)
-                .setLineage(PackedEdges.packRequiredEdges(captureEdges(), liveTargetCallIds)
-                        .addAllLiveTargetCallIds(liveTargetCallIds))
+                .setLineage(inheritedState)
                 .build();
     }
 }

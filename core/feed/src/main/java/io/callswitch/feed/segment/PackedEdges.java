@@ -1,22 +1,24 @@
 package io.callswitch.feed.segment;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.feed.codec.CallKeys;
+import io.callswitch.feed.codec.WireRelatedCall;
 import io.callswitch.feed.proto.LineageState;
-import io.callswitch.feed.proto.LineageState.Edge;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.BitSet;
-import java.util.Collection;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.ToLongFunction;
 
 /**
- * The joins and splits of earlier segments. A filter may name any ancestor of a live call, so they accumulate for as long as a
+ * Joins and splits, in offset order. A filter may name any ancestor of a live call, so they accumulate for as long as a
  * lineage lives. Each is therefore only three pairs of longs: its sources' call keys, the hashes of their interaction ids, and its
  * targets' call keys. A pair with one member repeats it.
  */
@@ -26,39 +28,87 @@ final class PackedEdges {
     private static final int TARGETS = 4;
     private static final int EDGE_LENGTH = 6;
 
-    private PackedEdges() {}
+    private final LongArrayList values = new LongArrayList();
 
-    /** Returns the edges of {@code state} that lead to one of {@code liveCallIds}, all packed. */
-    static LineageState.Builder packRequiredEdges(LineageState state, Collection<String> liveCallIds) {
-        LineageState.Builder unpacked = LineageState.newBuilder();
-        for (Edge edge : state.getEdgesList()) {
-            addPair(unpacked, edge.getSourceCallIdsList(), CallKeys::toCallKey);
-            addPair(unpacked, edge.getSourceInteractionIdsList(), PackedEdges::hashInteractionId);
-            addPair(unpacked, edge.getTargetCallIdsList(), CallKeys::toCallKey);
+    /** The end of the edges that precede the segment. The calls that they close are of no interest to its readers. */
+    private int inheritedLength;
+
+    static PackedEdges decodeEdges(LineageState state) {
+        var edges = new PackedEdges();
+        edges.addEncoded(state.getPackedEdges());
+        edges.inheritedLength = edges.values.size();
+        for (LineageState.Edge edge : state.getEdgesList()) {
+            edges.addPair(edge.getSourceCallIdsList(), CallKeys::toCallKey);
+            edges.addPair(edge.getSourceInteractionIdsList(), PackedEdges::hashInteractionId);
+            edges.addPair(edge.getTargetCallIdsList(), CallKeys::toCallKey);
         }
-        LineageState later = unpacked.build();
-        LongSet requiredKeys = toCallKeys(liveCallIds);
-        BitSet laterTargets = findRequiredTargets(later, requiredKeys);
-        LineageState.Builder packed = LineageState.newBuilder();
-        copyEdges(state, findRequiredTargets(state, requiredKeys), packed);
-        copyEdges(later, laterTargets, packed);
-        return packed;
+        edges.addEncoded(state.getSegmentEdges());
+        return edges;
     }
 
-    /** Returns the calls that {@code callIds}, and sources with one of {@code interactionIds}, have become after the packed edges. */
-    static Set<String> findSuccessors(LineageState state, List<String> callIds, List<String> interactionIds) {
-        LongSet callKeys = toCallKeys(callIds);
+    void addEdge(List<WireRelatedCall> sources, List<WireRelatedCall> targets) {
+        addPair(sources, WireRelatedCall::getCallKey);
+        addPair(sources, source -> hashInteractionId(source.getInteractionId()));
+        addPair(targets, WireRelatedCall::getCallKey);
+    }
+
+    ByteString encodeEdges() {
+        return encodeRange(values.elements(), 0, values.size());
+    }
+
+    /** Returns the edges that lead to one of {@code liveKeys}, each with only the targets that do. */
+    ByteString encodeRequiredEdges(LongOpenHashSet liveKeys) {
+        LongSet requiredKeys = liveKeys.clone();
+        long[] edges = values.toLongArray();
+        int keptStart = edges.length;
+        for (int start = edges.length - EDGE_LENGTH; start >= 0; start -= EDGE_LENGTH) {
+            long firstTarget = edges[start + TARGETS];
+            long secondTarget = edges[start + TARGETS + 1];
+            boolean firstRequired = requiredKeys.remove(firstTarget);
+            boolean secondRequired = requiredKeys.remove(secondTarget);
+            if (firstRequired || secondRequired) {
+                requiredKeys.add(edges[start + SOURCES]);
+                requiredKeys.add(edges[start + SOURCES + 1]);
+                keptStart -= EDGE_LENGTH;
+                System.arraycopy(edges, start, edges, keptStart, TARGETS);
+                edges[keptStart + TARGETS] = firstRequired ? firstTarget : secondTarget;
+                edges[keptStart + TARGETS + 1] = secondRequired ? secondTarget : firstTarget;
+            }
+        }
+        return encodeRange(edges, keptStart, edges.length);
+    }
+
+    /** Returns the calls that were passed to {@link #encodeRequiredEdges} for the inherited edges. */
+    LongOpenHashSet findInheritedLiveKeys() {
+        var liveKeys = new LongOpenHashSet();
+        for (int start = 0; start < inheritedLength; start += EDGE_LENGTH) {
+            for (int member = 0; member < 2; member++) {
+                liveKeys.remove(values.getLong(start + SOURCES + member));
+                liveKeys.add(values.getLong(start + TARGETS + member));
+            }
+        }
+        return liveKeys;
+    }
+
+    /**
+     * Returns the calls that {@code callIds}, and sources with one of {@code interactionIds}, have become by the segment's start or
+     * within it. One pass finds them all, because an edge follows the edges that created its sources.
+     */
+    Set<String> findSuccessors(List<String> callIds, List<String> interactionIds) {
+        LongSet callKeys = LongOpenHashSet.toSet(
+                callIds.stream().filter(CallKeys::hasCallKey).mapToLong(CallKeys::toCallKey));
         LongSet hashes = LongOpenHashSet.toSet(interactionIds.stream().mapToLong(PackedEdges::hashInteractionId));
-        int length = callKeys.isEmpty() && hashes.isEmpty() ? 0 : state.getPackedEdgesCount();
+        int length = callKeys.isEmpty() && hashes.isEmpty() ? 0 : values.size();
         for (int start = 0; start < length; start += EDGE_LENGTH) {
             boolean followed = false;
             for (int member = 0; member < 2; member++) {
-                followed |= callKeys.remove(state.getPackedEdges(start + SOURCES + member));
-                followed |= hashes.contains(state.getPackedEdges(start + INTERACTIONS + member));
+                long sourceKey = values.getLong(start + SOURCES + member);
+                followed |= start < inheritedLength ? callKeys.remove(sourceKey) : callKeys.contains(sourceKey);
+                followed |= hashes.contains(values.getLong(start + INTERACTIONS + member));
             }
             if (followed) {
-                callKeys.add(state.getPackedEdges(start + TARGETS));
-                callKeys.add(state.getPackedEdges(start + TARGETS + 1));
+                callKeys.add(values.getLong(start + TARGETS));
+                callKeys.add(values.getLong(start + TARGETS + 1));
             }
         }
         Set<String> successorIds = new LinkedHashSet<>();
@@ -66,45 +116,31 @@ final class PackedEdges {
         return successorIds;
     }
 
-    /** Returns the indexes of the required targets, and replaces each of them in {@code requiredKeys} with its sources. */
-    private static BitSet findRequiredTargets(LineageState state, LongSet requiredKeys) {
-        var indexes = new BitSet();
-        for (int start = state.getPackedEdgesCount() - EDGE_LENGTH; start >= 0; start -= EDGE_LENGTH) {
-            for (int index = start + TARGETS; index < start + EDGE_LENGTH; index++) {
-                if (requiredKeys.remove(state.getPackedEdges(index))) {
-                    indexes.set(index);
-                    requiredKeys.add(state.getPackedEdges(start + SOURCES));
-                    requiredKeys.add(state.getPackedEdges(start + SOURCES + 1));
-                }
-            }
-        }
-        return indexes;
+    private void addEncoded(ByteString encoded) {
+        LongBuffer source =
+                encoded.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+        int start = values.size();
+        values.size(start + source.remaining());
+        source.get(values.elements(), start, source.remaining());
     }
 
-    private static void copyEdges(LineageState state, BitSet requiredTargets, LineageState.Builder output) {
-        for (int first = TARGETS; first < state.getPackedEdgesCount(); first += EDGE_LENGTH) {
-            int second = first + 1;
-            if (requiredTargets.get(first) || requiredTargets.get(second)) {
-                for (int index = first - TARGETS; index < first; index++) {
-                    output.addPackedEdges(state.getPackedEdges(index));
-                }
-                output.addPackedEdges(state.getPackedEdges(requiredTargets.get(first) ? first : second))
-                        .addPackedEdges(state.getPackedEdges(requiredTargets.get(second) ? second : first));
-            }
-        }
+    private <T> void addPair(List<T> members, ToLongFunction<T> toValue) {
+        values.add(toValue.applyAsLong(members.getFirst()));
+        values.add(toValue.applyAsLong(members.getLast()));
     }
 
-    private static void addPair(LineageState.Builder output, List<String> ids, ToLongFunction<String> toKey) {
-        output.addPackedEdges(toKey.applyAsLong(ids.getFirst())).addPackedEdges(toKey.applyAsLong(ids.getLast()));
-    }
-
-    private static LongSet toCallKeys(Collection<String> callIds) {
-        return LongOpenHashSet.toSet(
-                callIds.stream().filter(CallKeys::hasCallKey).mapToLong(CallKeys::toCallKey));
+    private static ByteString encodeRange(long[] edges, int start, int end) {
+        ByteBuffer encoded = ByteBuffer.allocate((end - start) * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        encoded.asLongBuffer().put(edges, start, end - start);
+        return UnsafeByteOperations.unsafeWrap(encoded.array());
     }
 
     /** Part of the file format. */
     private static long hashInteractionId(String interactionId) {
-        return UUID.nameUUIDFromBytes(interactionId.getBytes(UTF_8)).getLeastSignificantBits();
+        long hash = interactionId.length();
+        for (int index = 0; index < interactionId.length(); index++) {
+            hash = HashCommon.mix(hash) + interactionId.charAt(index);
+        }
+        return hash;
     }
 }

@@ -88,7 +88,12 @@ final class SealedSegment implements Segment {
 
     @Override
     public LineageState readLineage() {
-        return readRecord(summary.getLineagePosition()).getLineage();
+        LineageState stored = readRecord(summary.getLineagePosition()).getLineage();
+        return stored.hasSegmentEdges()
+                ? readRecord(0).getCheckpoint().getLineage().toBuilder()
+                        .mergeFrom(stored)
+                        .build()
+                : stored;
     }
 
     private void collectBlocks(SegmentFile file, int hash, IntSet blockNumbers) {

@@ -11,8 +11,11 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,18 +32,18 @@ public final class EntryProposer {
     private final long term;
     private final long clockOffsetMicros;
     private final FeedSettings settings;
-    private final Worker compressor;
+    private final List<Worker> compressors;
     private final BooleanSupplier canStoreEvents;
     private final CycleEndTask proposal;
     private final RoundGatherer gatherer;
     private final FeedEntryBuilder openEntry;
     private final Map<String, BatchIdentity> lastBatchesByNode = new HashMap<>();
 
-    /** The closed entries that wait for room in the log or the event store. */
-    private final ArrayDeque<ByteString> payloads = new ArrayDeque<>();
+    /** The entries that wait for their compression, or for room in the log or the event store. */
+    private final ArrayDeque<ClosedEntry> closedEntries = new ArrayDeque<>();
 
-    /** The payload and the plain events of each unapplied entry that was compressed here. */
-    private final ArrayDeque<Map.Entry<ByteString, byte[]>> compressedEntries = new ArrayDeque<>();
+    /** The plain events of each unapplied entry that was compressed here. */
+    private final Long2ObjectMap<byte[]> plainEventsByIndex = new Long2ObjectOpenHashMap<>();
 
     /** The size of the entries that are closed and not proposed. */
     private long queuedBytes;
@@ -49,19 +52,20 @@ public final class EntryProposer {
     private long windowBytes;
     private boolean rateHigh;
     private int compressingCount;
+    private int compressorIndex;
 
     public EntryProposer(
             Scheduler scheduler,
             ReplicatedLog log,
             long clockOffsetMicros,
             FeedSettings settings,
-            Worker compressor,
+            List<Worker> compressors,
             BooleanSupplier canStoreEvents) {
         this.scheduler = scheduler;
         this.log = log;
         this.clockOffsetMicros = clockOffsetMicros;
         this.settings = settings;
-        this.compressor = compressor;
+        this.compressors = compressors;
         this.canStoreEvents = canStoreEvents;
         term = log.getTerm();
         windowStartMicros = scheduler.getMonotonicMicros();
@@ -108,31 +112,30 @@ public final class EntryProposer {
 
     /** Proposes the input that waited for room in the log or the event store. */
     public void resumeProposals() {
-        if (!payloads.isEmpty() || !openEntry.isEmpty()) {
+        if (!closedEntries.isEmpty() || !openEntry.isEmpty()) {
             proposal.requestRun();
         }
     }
 
-    /** Returns the plain events of the {@code payload} that is being applied, or null if it was not compressed here. */
-    public byte @Nullable [] takePlainEvents(ByteString payload) {
-        return !compressedEntries.isEmpty()
-                        && compressedEntries.element().getKey().equals(payload)
-                ? compressedEntries.remove().getValue()
-                : null;
+    /** Returns the plain events of the entry at {@code index}, which is being applied, or null if it was not compressed here. */
+    public byte @Nullable [] takePlainEvents(long index) {
+        return plainEventsByIndex.remove(index);
     }
 
     private void proposeEntries() {
-        // Input that arrives during a compression waits for its end, unless it fills an entry.
-        while ((!payloads.isEmpty() || (compressingCount == 0 && !openEntry.isEmpty() && gatherer.pollEntryDue()))
-                && log.getTerm() == term
-                && log.canPropose()
-                && canStoreEvents.getAsBoolean()) {
-            if (payloads.isEmpty()) {
+        while (log.getTerm() == term && log.canPropose() && canStoreEvents.getAsBoolean()) {
+            ClosedEntry oldest = closedEntries.peek();
+            if (oldest != null && oldest.payload != null) {
+                queuedBytes -= closedEntries.remove().plainBytes;
+                long index = log.propose(oldest.payload);
+                if (oldest.plainEvents != null) {
+                    plainEventsByIndex.put(index, oldest.plainEvents);
+                }
+            } else if (compressingCount < compressors.size() && !openEntry.isEmpty() && gatherer.pollEntryDue()) {
                 gatherer.onEntryClosed();
                 closeEntry();
             } else {
-                queuedBytes -= payloads.element().size();
-                log.propose(payloads.remove());
+                break;
             }
         }
         log.requestResumeCallback();
@@ -146,35 +149,30 @@ public final class EntryProposer {
 
     private void closeEntry() {
         long nowMicros = scheduler.getMonotonicMicros();
-        int plainBytes = openEntry.getByteCount();
-        if (sampleHighRate(nowMicros) || compressingCount > 0) {
-            byte[] plainEvents = openEntry.takeEvents();
-            compressEntry(openEntry.takePayload(nowMicros + clockOffsetMicros), plainEvents);
+        var entry = new ClosedEntry(openEntry.getByteCount());
+        if (sampleHighRate(nowMicros)) {
+            compressEntry(entry, openEntry.takeEvents(), openEntry.takePayload(nowMicros + clockOffsetMicros));
         } else {
-            queuePayload(openEntry.takePayload(nowMicros + clockOffsetMicros));
+            entry.payload = openEntry.takePayload(nowMicros + clockOffsetMicros);
         }
-        windowBytes += plainBytes;
+        closedEntries.add(entry);
+        queuedBytes += entry.plainBytes;
+        windowBytes += entry.plainBytes;
     }
 
-    private void compressEntry(ByteString payloadWithoutEvents, byte[] plainEvents) {
-        int plainBytes = payloadWithoutEvents.size() + plainEvents.length;
-        compressingCount++;
-        queuedBytes += plainBytes;
-        compressor.submit(() -> FeedEntryBuilder.appendCompressedEvents(payloadWithoutEvents, plainEvents), payload -> {
-            compressingCount--;
-            queuedBytes -= plainBytes;
-            queuePayload(payload);
-            compressedEntries.add(Map.entry(payload, plainEvents));
-            proposal.requestRun();
-        });
+    private void compressEntry(ClosedEntry entry, byte[] plainEvents, ByteString payloadWithoutEvents) {
+        entry.plainEvents = plainEvents;
+        compressorIndex = compressingCount++ == 0 ? 0 : (compressorIndex + 1) % compressors.size();
+        compressors
+                .get(compressorIndex)
+                .submit(() -> FeedEntryBuilder.appendCompressedEvents(payloadWithoutEvents, plainEvents), payload -> {
+                    compressingCount--;
+                    entry.payload = payload;
+                    proposal.requestRun();
+                });
     }
 
-    private void queuePayload(ByteString payload) {
-        payloads.add(payload);
-        queuedBytes += payload.size();
-    }
-
-    /** Returns whether the rate of the last complete window calls for compression. */
+    /** Returns whether the rate calls for compression. The current window counts too, for the backlog that a new leader gets. */
     private boolean sampleHighRate(long nowMicros) {
         long elapsedMicros = nowMicros - windowStartMicros;
         if (elapsedMicros >= RATE_WINDOW_MICROS) {
@@ -182,8 +180,22 @@ public final class EntryProposer {
             windowStartMicros = nowMicros;
             windowBytes = 0;
         }
-        return rateHigh;
+        return rateHigh || windowBytes * MICROS_PER_SECOND / RATE_WINDOW_MICROS > settings.maxPlainBytesPerSecond();
     }
 
     private record BatchIdentity(long batchId, long previousBatchCount) {}
+
+    private static final class ClosedEntry {
+        final int plainBytes;
+
+        /** Null during the compression. */
+        @Nullable
+        ByteString payload;
+
+        byte @Nullable [] plainEvents;
+
+        ClosedEntry(int plainBytes) {
+            this.plainBytes = plainBytes;
+        }
+    }
 }

@@ -1,13 +1,15 @@
 package io.callswitch.feed.sequencer;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.codec.ReleasedEvents;
 import io.callswitch.feed.codec.WireRelatedCall;
-import io.callswitch.protocol.CallIds;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
@@ -42,7 +44,7 @@ import java.util.function.IntToLongFunction;
  * heldEventsByArrival} alone rebuilds every field from a snapshot.
  */
 final class HoldbackQueue {
-    private final Map<String, HeldCall> heldCalls = new HashMap<>();
+    private final Long2ObjectMap<HeldCall> heldCalls = new Long2ObjectOpenHashMap<>();
     private final Int2IntOpenHashMap heldCallCountsByShard = new Int2IntOpenHashMap();
     private final Map<Long, ByteString> heldEventsByArrival = new LinkedHashMap<>();
     private final Map<String, SortedSet<String>> joinTargetsBySource = new HashMap<>();
@@ -64,11 +66,11 @@ final class HoldbackQueue {
     }
 
     boolean holdsCall(String callId) {
-        return heldCalls.containsKey(callId);
+        return CallKeys.hasCallKey(callId) && heldCalls.containsKey(CallKeys.toCallKey(callId));
     }
 
     boolean mustHold(EventHeader header) {
-        return (!heldCalls.isEmpty() && heldCalls.containsKey(header.getCallId())) || hasUnreleasedSource(header);
+        return (!heldCalls.isEmpty() && heldCalls.containsKey(header.getCallKey())) || hasUnreleasedSource(header);
     }
 
     /** Returns true if the caller must release the event now, and holds a copy of it otherwise. */
@@ -95,7 +97,7 @@ final class HoldbackQueue {
 
     /** Appends to {@code released} the events that no longer wait, after a truncation. */
     void recheckJoins(ReleasedEvents released) {
-        callsToRecheck.addAll(new TreeSet<>(heldCalls.keySet()));
+        heldCalls.keySet().longStream().mapToObj(CallKeys::toCallId).sorted().forEach(callsToRecheck::add);
         recheckCalls(released);
     }
 
@@ -111,7 +113,7 @@ final class HoldbackQueue {
     private boolean hasUnreleasedSource(EventHeader header) {
         if (header.isJoin()) {
             for (WireRelatedCall source : header.readSources()) {
-                if ((!heldCalls.isEmpty() && heldCalls.containsKey(source.getCallId()))
+                if ((!heldCalls.isEmpty() && heldCalls.containsKey(source.getCallKey()))
                         || (!isTaken(source) && !lostSources.isTruncated(source.getCallId()))) {
                     return true;
                 }
@@ -138,8 +140,8 @@ final class HoldbackQueue {
     }
 
     private HeldCall getOrAddCall(String callId) {
-        return heldCalls.computeIfAbsent(callId, _ -> {
-            heldCallCountsByShard.addTo(CallIds.parseShard(callId), 1);
+        return heldCalls.computeIfAbsent(CallKeys.toCallKey(callId), (long callKey) -> {
+            heldCallCountsByShard.addTo(CallKeys.toShard(callKey), 1);
             return new HeldCall();
         });
     }
@@ -177,7 +179,8 @@ final class HoldbackQueue {
     }
 
     private void releaseHeldEvents(String callId, ReleasedEvents released) {
-        HeldCall call = heldCalls.get(callId);
+        long callKey = CallKeys.toCallKey(callId);
+        HeldCall call = heldCalls.get(callKey);
         if (call == null || call.awaitsSplit) {
             return;
         }
@@ -187,8 +190,8 @@ final class HoldbackQueue {
             }
             releaseHeldEvent(call.events.remove(), released);
         }
-        heldCalls.remove(callId);
-        heldCallCountsByShard.addTo(CallIds.parseShard(callId), -1);
+        heldCalls.remove(callKey);
+        heldCallCountsByShard.addTo(CallKeys.toShard(callKey), -1);
         SortedSet<String> joinTargetIds = joinTargetsBySource.get(callId);
         if (joinTargetIds != null) {
             callsToRecheck.addAll(joinTargetIds);

@@ -44,18 +44,19 @@ public final class Sequencer {
         }
         Truncation gap = entry.getGap();
         if (entry.hasRemoteSource() || holdback.holdsCallOfShard(entry.getShard()) || lostSources.hasTruncations()) {
-            var events = new EventBatch(
-                    0, entry.getEventCount(), entry.getEventArray(), entry.getEventsStart(), entry.getEventsEnd());
+
             // A gap entry has at most one event per live call, and held joins may be waiting for it.
             EventHeader refusedEvent =
-                    gap == null && getHeldBytes() >= maxHoldbackBytes ? findEventToHold(events) : null;
+                    gap == null && getHeldBytes() >= maxHoldbackBytes ? findEventToHold(entry) : null;
             if (refusedEvent != null) {
                 return refusedEvent;
             }
-            for (int index = 0; index < events.getEventCount(); index++) {
-                if (holdback.admitEvent(events.readHeader(index))) {
-                    released.addRun(events.getPrefixPosition(index), events.getPrefixPosition(index + 1), 1);
+            for (int start = entry.getEventsStart(); start < entry.getEventsEnd(); ) {
+                EventHeader header = EventHeader.readDelimited(entry.getEventArray(), start);
+                if (holdback.admitEvent(header)) {
+                    released.addRun(start, header.getEnd(), 1);
                 }
+                start = header.getEnd();
             }
         } else {
             released.addRun(entry.getEventsStart(), entry.getEventsEnd(), entry.getEventCount());
@@ -108,7 +109,9 @@ public final class Sequencer {
         return lostSources;
     }
 
-    private @Nullable EventHeader findEventToHold(EventBatch events) {
+    private @Nullable EventHeader findEventToHold(PublicationReader entry) {
+        var events = new EventBatch(
+                0, entry.getEventCount(), entry.getEventArray(), entry.getEventsStart(), entry.getEventsEnd());
         return events.getEvents().stream()
                 .map(EventHeader::copyEvent)
                 .filter(holdback::mustHold)
