@@ -22,6 +22,7 @@ final class GroupLog implements GroupStore {
     private SnapshotMetadata snapshot = SnapshotMetadata.getDefaultInstance();
     private SnapshotHeader snapshotHeader = new SnapshotHeader(0, 0, ByteString.EMPTY);
     private boolean savingSnapshot;
+    private boolean syncDeferred;
     private long clearCount;
 
     GroupLog(Services services, EntryIndex entries) {
@@ -83,10 +84,16 @@ final class GroupLog implements GroupStore {
             throw new IllegalArgumentException(
                     "%s cannot follow index %d of group %d".formatted(entry, getLastIndex(), getGroupId()));
         }
-        entries.addEntry(entry.getTerm(), writer.addRecord(entry), entry.getRecordBytes());
+        long location = syncDeferred ? writer.addRecordWithoutSync(entry) : writer.addRecord(entry);
+        entries.addEntry(entry.getTerm(), location, entry.getRecordBytes());
         if (!entry.hasPayload() && entry.parseEntry().hasConfiguration()) {
             entries.pinRecord(entry.copy());
         }
+    }
+
+    @Override
+    public void setSyncDeferred(boolean deferred) {
+        syncDeferred = deferred;
     }
 
     @Override

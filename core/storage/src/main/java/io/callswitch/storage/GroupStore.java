@@ -35,6 +35,9 @@ public interface GroupStore {
     /** Appends a copy of another replica's record, which has this group's id and its next index. */
     void appendRecord(EntryRecord entry);
 
+    /** While {@code deferred}, {@link #appendRecord} starts no sync, so its entries wait for the next one. */
+    void setSyncDeferred(boolean deferred);
+
     /** Removes the entries after {@code index}. */
     void truncateAfter(long index);
 

@@ -129,6 +129,12 @@ final class WalWriter {
     /** Adds a record to the open batch and returns its location. */
     long addRecord(EntryRecord entry) {
         requestRoundBatch();
+        return addRecordWithoutSync(entry);
+    }
+
+    /** Like {@link #addRecord}, but leaves the batch open until something requests a sync. */
+    long addRecordWithoutSync(EntryRecord entry) {
+        startBatch();
         long location = tail.getEndLocation();
         entry.copyTo(tail.reserveBytes(entry.getRecordBytes()));
         return location;

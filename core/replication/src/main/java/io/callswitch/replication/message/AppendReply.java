@@ -11,6 +11,7 @@ public final class AppendReply extends MessageView {
     private static final int REWIND_COUNT_OFFSET = HEADER_BYTES + 24;
     private static final int REJECTED_FLAG = 1;
     private static final int LAGGING_FLAG = 2;
+    private static final int REFUSING_FLAG = 4;
 
     AppendReply() {}
 
@@ -69,6 +70,16 @@ public final class AppendReply extends MessageView {
 
     public AppendReply markLagging() {
         addFlag(LAGGING_FLAG);
+        return this;
+    }
+
+    /** Returns whether the follower drops entries for now, so that sending them would only load the link. */
+    public boolean isRefusing() {
+        return hasFlag(REFUSING_FLAG);
+    }
+
+    public AppendReply markRefusing() {
+        addFlag(REFUSING_FLAG);
         return this;
     }
 }

@@ -159,6 +159,7 @@ public final class AppendSender {
     private void sendPendingEntries() {
         while (progress.getSentIndex() < source.getSendLimit()
                 && progress.getInFlightBytes() < node.settings.flow().maxInFlightBytes()
+                && !progress.isRefusing()
                 && !reading) {
             boolean congested = !node.outbox.isWritable(peer);
             if (congested && progress.getInFlightBytes() > 0) {

@@ -8,6 +8,7 @@ import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.SnapshotChunk;
 import io.callswitch.replication.proto.VoteRequest;
 import io.callswitch.replication.raft.CompletedSync.AppendSynced;
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.storage.EntryRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * {@code syncedIndex}, so what the leader counts survives a power loss.
  */
 final class Follower implements Role {
+    /** No commit waits for a permanent learner, so its entries share a sync and an acknowledgment. */
+    private static final long LEARNER_SYNC_INTERVAL_MICROS = 20_000;
+
+    /** A learner that catches up syncs this many times within the sender's window. */
+    private static final int LEARNER_SYNCS_PER_WINDOW = 8;
+
     private final Replica replica;
     private final GroupContext group;
     private final NodeContext node;
@@ -44,6 +51,8 @@ final class Follower implements Role {
     private long conditionalCommitIndex;
 
     private long readSequence;
+    private long deferredBytes;
+    private Scheduler.@Nullable Timer syncTimer;
     private @Nullable RefusedPreVote refusedPreVote;
 
     /** The pre-vote of a voter that may have noticed the loss of the leader first. */
@@ -141,6 +150,7 @@ final class Follower implements Role {
 
     @Override
     public void close() {
+        cancelSyncTimer();
         relaying.onLeaderLost();
     }
 
@@ -174,9 +184,9 @@ final class Follower implements Role {
         if (installer.isInstalling()) {
             return;
         }
-        if (append.getEntryBytes() > 0
-                && (node.storage.isBacklogged() || !group.getStateMachine().canAcceptEntries())) {
+        if (append.getEntryBytes() > 0 && isRefusingEntries()) {
             node.incrementCounter(Counter.APPENDS_DROPPED);
+            sendAcknowledgment(source);
         } else if (log.containsEntry(append.getPreviousIndex(), append.getPreviousTerm())) {
             acceptAppend(source, append);
         } else {
@@ -184,7 +194,17 @@ final class Follower implements Role {
         }
     }
 
+    private boolean isRefusingEntries() {
+        return node.storage.isBacklogged() || !group.getStateMachine().canAcceptEntries();
+    }
+
+    private boolean isPermanentLearner() {
+        return !group.isVoter() && group.isDesiredMember();
+    }
+
     private void acceptAppend(Peer source, Append append) {
+        log.getStore().setSyncDeferred(isPermanentLearner());
+        deferredBytes += append.getEntryBytes();
         long lastIndex = appendEntries(append);
         if (append.isCommitConditional()) {
             conditionalCommitIndex = Math.max(conditionalCommitIndex, append.getCommitIndex());
@@ -260,7 +280,26 @@ final class Follower implements Role {
             sendAcknowledgment(source);
         } else {
             matchIndex = index;
-            group.getPacing().runAfterSync(() -> replica.handleSync(new AppendSynced(this, source, index)));
+            if (!isPermanentLearner()
+                    || deferredBytes >= node.settings.flow().maxInFlightBytes() / LEARNER_SYNCS_PER_WINDOW) {
+                syncEntries(source);
+            } else if (syncTimer == null) {
+                syncTimer = node.scheduler.schedule(LEARNER_SYNC_INTERVAL_MICROS, () -> syncEntries(source));
+            }
+        }
+    }
+
+    private void syncEntries(Peer source) {
+        long index = matchIndex;
+        deferredBytes = 0;
+        cancelSyncTimer();
+        group.getPacing().runAfterSync(() -> replica.handleSync(new AppendSynced(this, source, index)));
+    }
+
+    private void cancelSyncTimer() {
+        if (syncTimer != null) {
+            syncTimer.cancel();
+            syncTimer = null;
         }
     }
 
@@ -276,6 +315,9 @@ final class Follower implements Role {
         AppendReply reply = group.addAppendReply(source)
                 .setCommitIndex(log.getCommitIndex())
                 .setReadSequence(readSequence);
+        if (isRefusingEntries()) {
+            reply.markRefusing();
+        }
         return ready ? reply : reply.markLagging();
     }
 }

@@ -24,6 +24,7 @@ public final class FollowerProgress {
     private long confirmedReadSequence;
     private boolean replied;
     private boolean lagging = true;
+    private boolean refusing;
 
     /** Assumes that the receiver holds the log through {@code sentIndex}. If it does not, it rejects the first append. */
     FollowerProgress(long sentIndex) {
@@ -64,6 +65,11 @@ public final class FollowerProgress {
         return lagging;
     }
 
+    /** Returns whether the latest reply says that the receiver drops entries. Probes continue, and show when that ends. */
+    boolean isRefusing() {
+        return refusing;
+    }
+
     /** Returns whether a sent entry is committed, and the receiver has not been told. */
     boolean hasUnsentCommitIndex(long commitIndex) {
         return sentCommitIndex < Math.min(commitIndex, sentIndex);
@@ -84,6 +90,7 @@ public final class FollowerProgress {
     /** Returns whether the receiver has caught up, and has confirmed both indexes and the latest read sequence. */
     boolean hasConfirmed(long lastIndex, long commitIndex) {
         return !lagging
+                && !refusing
                 && matchIndex >= lastIndex
                 && confirmedCommitIndex >= commitIndex
                 && confirmedReadSequence >= readSequence;
@@ -108,6 +115,7 @@ public final class FollowerProgress {
     /** Takes a reply, which may be late or repeated. Returns whether it caused a rewind. */
     boolean handleReply(AppendReply reply) {
         confirmedReadSequence = Math.max(confirmedReadSequence, reply.getReadSequence());
+        refusing = reply.isRefusing();
         if (!reply.isRejected()) {
             handleAcknowledgment(reply);
         } else if (reply.getRewindCount() == rewindCount) {
