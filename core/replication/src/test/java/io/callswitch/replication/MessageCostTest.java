@@ -4,6 +4,7 @@ import static io.callswitch.replication.Scenario.SECOND;
 import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.testkit.Envelope;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,41 @@ class MessageCostTest {
 
         assertThat(scenario.cluster.getNodeIds())
                 .allMatch(nodeId -> scenario.getStateMachine(nodeId, -1).lastIndex == index);
+    }
+
+    @Test
+    void learnerAppliesEachEntryAtOnceAndSyncsSeveralTogether() {
+        Scenario scenario = startGroups(-1, 0);
+        var metrics = scenario.getMachine("d").getProcess().getMetrics();
+        double previousSyncCount = metrics.getValue("wal_syncs");
+
+        for (int i = 0; i < 40; i++) {
+            long index = scenario.getStateMachine("a", -1).proposePayload(ByteString.copyFromUtf8("entry"));
+            scenario.simulation.runFor(5_000);
+            assertThat(scenario.getStateMachine("d", -1).lastIndex).isEqualTo(index);
+        }
+
+        assertThat(metrics.getValue("wal_syncs") - previousSyncCount).isBetween(5.0, 15.0);
+    }
+
+    @Test
+    void sendsNoEntriesWhileAFollowerRefusesThem() {
+        Scenario scenario = startGroups(0, 1);
+        scenario.getStateMachine("c").acceptingEntries = false;
+        scenario.commitEntries(3);
+        scenario.simulation.runFor(50_000);
+        List<Envelope> sent = recordMessages(scenario);
+
+        scenario.commitEntries(3);
+        scenario.simulation.runFor(SECOND);
+
+        assertThat(sent.stream()
+                        .filter(envelope -> envelope.receiverId().equals("c"))
+                        .flatMap(envelope -> SentMessage.readMessages(envelope).stream()))
+                .isNotEmpty()
+                .allMatch(message -> message.parseEntries().isEmpty());
+        scenario.getStateMachine("c").acceptingEntries = true;
+        scenario.waitUntilApplied("c");
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.traffic.RandomValues;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.Workload;
+import io.callswitch.bench.workload.Workloads;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.AttributeChanges;
@@ -33,14 +34,25 @@ final class MockCalls {
     private final Workload.Payload payload;
     private final long[] lastCallNumbers;
     private final List<Call> liveCalls = new ArrayList<>();
-    private final ArrayDeque<Call> pendingSources = new ArrayDeque<>();
+    private final LoadOptions options;
+
+    // A sampled call joins only another sampled one, so that a consumer has both sources.
+    private final ArrayDeque<Call> sampledSources = new ArrayDeque<>();
+    private final ArrayDeque<Call> unsampledSources = new ArrayDeque<>();
+
+    /** Whether the calls of the current action are sampled. */
+    private boolean sampled;
+
+    private long sampledEventCount;
     private long scheduledMicros;
     private long eventCount;
 
-    MockCalls(List<MockPublisher> publishers, int firstShard, int liveCallCount, TrafficPlan plan) {
+    MockCalls(List<MockPublisher> publishers, int firstShard, LoadOptions options) {
+        var plan = new TrafficPlan(Workloads.loadWorkload("shift-change"), 10, 96, 1);
+        this.options = options;
         this.publishers = publishers;
         this.firstShard = firstShard;
-        this.liveCallCount = liveCallCount;
+        liveCallCount = options.getCallsPerThread();
         random = new SplittableRandom(firstShard);
         values = new RandomValues(plan, random);
         payload = plan.workload().payload();
@@ -51,18 +63,25 @@ final class MockCalls {
         return eventCount;
     }
 
+    long getSampledEventCount() {
+        return sampledEventCount;
+    }
+
     /** Appends one or two events, whose latency counts from {@code actionMicros}. */
     void runAction(long actionMicros) {
         scheduledMicros = actionMicros;
-        if (liveCalls.size() < liveCallCount) {
+        int callIndex = liveCalls.size() < liveCallCount ? liveCalls.size() : random.nextInt(liveCallCount);
+        sampled = callIndex % options.getSampleInterval() == 0;
+        if (callIndex == liveCalls.size()) {
             liveCalls.add(createCall());
             return;
         }
-        int callIndex = random.nextInt(liveCallCount);
+
         Call call = liveCalls.get(callIndex);
         // 95 actions have 100 events.
         int actionNumber = random.nextInt(95);
         if (actionNumber < 2) {
+            ArrayDeque<Call> pendingSources = sampled ? sampledSources : unsampledSources;
             pendingSources.add(createCall());
             if (pendingSources.size() > PENDING_SOURCE_COUNT) {
                 liveCalls.set(callIndex, joinCalls(call, pendingSources.remove()));
@@ -115,7 +134,11 @@ final class MockCalls {
 
     private Call allocateCall(int shardIndex) {
         String callId = CallIds.formatCallId(firstShard + shardIndex, ++lastCallNumbers[shardIndex]);
-        return new Call(callId, shardIndex, values.drawAgentId(), values.drawQueue());
+        return new Call(
+                callId,
+                shardIndex,
+                values.drawAgentId(),
+                sampled && options.isSampled() ? options.getSampleQueue() : values.drawQueue());
     }
 
     private static RelatedCall.Builder describeCall(Call call) {
@@ -174,6 +197,7 @@ final class MockCalls {
                 .get(call.shardIndex / SHARDS_PER_PUBLISHER)
                 .appendEvent(firstShard + call.shardIndex, event.build());
         eventCount++;
+        sampledEventCount += sampled ? 1 : 0;
     }
 
     private String drawText() {

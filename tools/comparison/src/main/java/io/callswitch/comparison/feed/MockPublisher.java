@@ -19,12 +19,14 @@ final class MockPublisher {
     private static final int MAX_UNCOMMITTED_SENT_ENTRIES = 500;
 
     private final Network network;
+    private final int roundMicros;
     private final Map<Integer, ShardLog> logsByShard = new LinkedHashMap<>();
     private final EventBlockBuilder block = new EventBlockBuilder();
     private final PublicationBuilder publication = new PublicationBuilder();
     private String leaderId = "";
 
-    MockPublisher(Network network) {
+    MockPublisher(Network network, int roundMicros) {
+        this.roundMicros = roundMicros;
         this.network = network;
         network.registerReceiver(
                 FeedChannel.PROGRESS_CHANNEL,
@@ -63,7 +65,9 @@ final class MockPublisher {
             }
         }
         if (!publication.isEmpty()) {
-            var message = PublicationMessage.newBuilder().setPublication(publication.takePublication());
+            var message = PublicationMessage.newBuilder()
+                    .setPublication(publication.takePublication())
+                    .setRoundIntervalMicros(roundMicros);
             network.send(leaderId, FeedChannel.CHANNEL, message.build());
         }
     }

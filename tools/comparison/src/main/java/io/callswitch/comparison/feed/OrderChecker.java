@@ -5,11 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.client.model.Event;
 import io.callswitch.protocol.CallIds;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
-/** Checks that an unfiltered stream has each event once and in causal order, and records its latencies. */
+/** Checks that a stream has each event once and in causal order, and records its latencies. */
 final class OrderChecker {
     static final ActionTagCodec TAG_CODEC = new ActionTagCodec('f');
 
@@ -18,10 +19,17 @@ final class OrderChecker {
     private static final String SEQUENCE_KEY = "\",\"sequence\":";
     private static final int PREFIX_BYTES = 80;
 
-    private final Long2LongOpenHashMap lastSequencesByCall = new Long2LongOpenHashMap(1 << 21);
+    private final Long2LongOpenHashMap lastSequencesByCall = new Long2LongOpenHashMap();
     private final Recorder latencyMicros = new Recorder(3);
-    private long firstOffset;
+    private final boolean filtered;
+    private long lastOffset;
+    private long orderHash;
     private volatile long eventCount;
+
+    /** A {@code filtered} stream skips offsets, but has every event of its calls. */
+    OrderChecker(boolean filtered) {
+        this.filtered = filtered;
+    }
 
     static long getClockMicros() {
         return (System.nanoTime() - ORIGIN_NANOS) / 1000;
@@ -35,10 +43,10 @@ final class OrderChecker {
         long callKey = toCallKey(prefix.substring(prefix.indexOf(CALL_ID_KEY) + CALL_ID_KEY.length(), callIdEnd));
         int sequenceStart = callIdEnd + SEQUENCE_KEY.length();
         long sequence = Long.parseLong(prefix, sequenceStart, prefix.indexOf(',', sequenceStart), 10);
-        if (eventCount == 0) {
-            firstOffset = event.getOffset();
+        long previousCount = eventCount;
+        if (previousCount > 0 && !(filtered && event.getOffset() > lastOffset)) {
+            checkValue(event, "offset", event.getOffset(), lastOffset + 1);
         }
-        checkValue(event, "offset", event.getOffset(), firstOffset + eventCount);
         checkValue(event, "sequence", sequence, lastSequencesByCall.put(callKey, sequence) + 1);
         if (sequence == 1) {
             for (Event.RelatedCall source : event.getSources()) {
@@ -54,7 +62,14 @@ final class OrderChecker {
             throw new IllegalStateException("The user_data has no action tag in " + event);
         }
         latencyMicros.recordValue(getClockMicros() - ActionTagCodec.getScheduledMicros(actionTag));
-        eventCount = event.getOffset() - firstOffset + 1;
+        lastOffset = event.getOffset();
+        orderHash = HashCommon.mix(orderHash + lastOffset) + callKey;
+        eventCount = previousCount + 1;
+    }
+
+    /** Returns a hash of each offset and its call. It covers the events that {@link #getEventCount} has returned. */
+    long getOrderHash() {
+        return orderHash;
     }
 
     long getEventCount() {

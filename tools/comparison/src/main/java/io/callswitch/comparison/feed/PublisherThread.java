@@ -1,9 +1,9 @@
 package io.callswitch.comparison.feed;
 
-import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.server.ProcessLifecycle;
 import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.peer.NetworkSettings;
 import io.callswitch.transport.peer.NodeSecrets;
@@ -15,7 +15,6 @@ import java.util.Map;
 
 /** An open-loop generator for some publishers. Each has its own connections, and their rounds are evenly staggered. */
 final class PublisherThread implements AutoCloseable {
-    static final int PUBLISHER_COUNT = 32;
 
     private static final long TICK_MICROS = 200;
     private static final int MAX_ACTIONS_PER_TICK = 2000;
@@ -29,40 +28,38 @@ final class PublisherThread implements AutoCloseable {
     private double nextActionMicros;
     private long lastSlotNumber;
 
-    PublisherThread(
-            int threadIndex,
-            NodeConfig.Cluster cluster,
-            List<ClusterFile.Node> sequencers,
-            int liveCallCount,
-            long roundMicros,
-            TrafficPlan plan) {
-        this.roundMicros = roundMicros;
+    PublisherThread(int threadIndex, NodeConfig.Cluster cluster, ClusterFile clusterFile, LoadOptions options) {
+        roundMicros = options.getRoundMicros();
         scheduler = EventLoopScheduler.start("publishers-" + threadIndex, ProcessLifecycle::haltAfterFatalError);
-        // Number 0 is skipped, because the cluster's real switch node owns shard 0.
-        int firstNumber = 1 + threadIndex * PUBLISHER_COUNT;
+        int firstNumber = options.getFirstPublisherNumber(threadIndex);
         var secrets = new NodeSecrets(cluster.secret(), cluster.trunkSecret(), Map.of());
         scheduler.runAndWait(() -> {
-            for (int number = firstNumber; number < firstNumber + PUBLISHER_COUNT; number++) {
+            for (int number = firstNumber; number < options.getFirstPublisherNumber(threadIndex + 1); number++) {
                 var credentials = new PeerCredentials("publisher-" + number, cluster.id(), secrets, null);
                 var network = new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), Map.of());
-                sequencers.forEach(node -> network.addPeer(node.id(), node.peerAddress()));
-                publishers.add(new MockPublisher(network));
+                clusterFile
+                        .getNodesWithRole(NodeRole.SEQUENCER)
+                        .forEach(node -> network.addPeer(node.id(), node.peerAddress()));
+                publishers.add(new MockPublisher(network, options.getRoundMicros()));
             }
         });
-        calls = new MockCalls(publishers, firstNumber * MockCalls.SHARDS_PER_PUBLISHER, liveCallCount, plan);
+        calls = new MockCalls(publishers, firstNumber * MockCalls.SHARDS_PER_PUBLISHER, options);
         scheduler.execute(() -> scheduler.scheduleRepeating(TICK_MICROS, this::runTick));
     }
 
-    /** Sets the offered rate and its destination, and returns the number of events generated so far. */
-    long setLoad(double nextEventsPerSecond, String nextLeaderId) {
-        return scheduler.callAndWait(() -> {
+    /** Sets the offered rate and its destination. */
+    void setLoad(double nextEventsPerSecond, String nextLeaderId) {
+        scheduler.runAndWait(() -> {
             if (eventsPerSecond == 0) {
                 nextActionMicros = (double) OrderChecker.getClockMicros();
             }
             eventsPerSecond = nextEventsPerSecond;
             leaderId = nextLeaderId;
-            return calls.getEventCount();
         });
+    }
+
+    long getSampledEventCount() {
+        return scheduler.callAndWait(calls::getSampledEventCount);
     }
 
     @Override
@@ -79,10 +76,10 @@ final class PublisherThread implements AutoCloseable {
             calls.runAction((long) nextActionMicros);
             nextActionMicros += (calls.getEventCount() - previousEventCount) * 1e6 / eventsPerSecond;
         }
-        long slotNumber = nowMicros * PUBLISHER_COUNT / roundMicros;
-        lastSlotNumber = Math.max(lastSlotNumber, slotNumber - PUBLISHER_COUNT);
+        long slotNumber = nowMicros * publishers.size() / roundMicros;
+        lastSlotNumber = Math.max(lastSlotNumber, slotNumber - publishers.size());
         while (lastSlotNumber < slotNumber) {
-            publishers.get((int) (++lastSlotNumber % PUBLISHER_COUNT)).publishEntries(leaderId);
+            publishers.get((int) (++lastSlotNumber % publishers.size())).publishEntries(leaderId);
         }
     }
 }

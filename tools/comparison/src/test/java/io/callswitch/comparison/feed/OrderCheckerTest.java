@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class OrderCheckerTest {
-    private final OrderChecker checker = new OrderChecker();
+    private final OrderChecker checker = new OrderChecker(/* filtered= */ false);
 
     @BeforeEach
     void checkFirstEvent() {
