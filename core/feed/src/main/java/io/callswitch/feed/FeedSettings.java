@@ -12,6 +12,7 @@ package io.callswitch.feed;
  * @param leaderlessTimeoutMicros how long a replica stays available without a leader
  * @param maxPlainBytesPerSecond the rate above which log entries are compressed; below it, that would only cost CPU
  * @param segmentsPerCheckpoint the least distance between periodic checkpoints of the live calls
+ * @param trailingLogMicros the least time for which the log keeps an applied entry, so that a new leader can serve a replica that is slightly behind it
  */
 public record FeedSettings(
         long segmentBytes,
@@ -22,9 +23,11 @@ public record FeedSettings(
         long operationTimeoutMicros,
         long leaderlessTimeoutMicros,
         long maxPlainBytesPerSecond,
-        int segmentsPerCheckpoint) {
+        int segmentsPerCheckpoint,
+        long trailingLogMicros) {
     public static FeedSettings createDefault() {
-        return new FeedSettings(64L << 20, 32 << 10, 32 << 20, 64L << 20, 65_536, 5_000_000, 800_000, 16 << 20, 16);
+        return new FeedSettings(
+                64L << 20, 32 << 10, 32 << 20, 64L << 20, 65_536, 5_000_000, 800_000, 16 << 20, 16, 2_000_000);
     }
 
     public FeedSettings withSizes(long segmentBytes, int blockBytes, int cacheBytes, long maxHoldbackBytes) {
@@ -37,6 +40,7 @@ public record FeedSettings(
                 operationTimeoutMicros,
                 leaderlessTimeoutMicros,
                 /* maxPlainBytesPerSecond= */ cacheBytes,
-                segmentsPerCheckpoint);
+                segmentsPerCheckpoint,
+                /* trailingLogMicros= */ 0);
     }
 }

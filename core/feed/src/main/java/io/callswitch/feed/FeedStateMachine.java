@@ -44,6 +44,7 @@ final class FeedStateMachine implements StateMachine {
     private @Nullable ReplicatedLog log;
     private @Nullable FeedLeader leader;
     private long capturedOffset;
+    private long capturedMicros;
     private long refusedEntryCount;
 
     FeedStateMachine(
@@ -164,13 +165,15 @@ final class FeedStateMachine implements StateMachine {
     @Override
     public Supplier<ByteString> captureSnapshot() {
         capturedOffset = state.getOffsets().toStored(state.getEndOffset());
+        capturedMicros = environment.scheduler().getMonotonicMicros();
         store.syncThrough(capturedOffset);
         return state.captureSnapshot();
     }
 
     @Override
     public boolean canCompactThrough(long index) {
-        return store.isSyncedThrough(capturedOffset);
+        return store.isSyncedThrough(capturedOffset)
+                && environment.scheduler().getMonotonicMicros() - capturedMicros >= settings.trailingLogMicros();
     }
 
     @Override

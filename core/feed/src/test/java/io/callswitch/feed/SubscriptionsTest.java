@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class SubscriptionsTest {
     private final FeedCluster cluster =
-            new FeedCluster(1, new FeedSettings(4096, 256, 2048, 2048, 4, 5_000_000, 2_000_000, 2048, 16));
+            new FeedCluster(1, new FeedSettings(4096, 256, 2048, 2048, 4, 5_000_000, 2_000_000, 2048, 16, 0));
     private final SubscriptionClient voter = new SubscriptionClient(cluster, "gateway-2");
     private final SubscriptionClient learner = new SubscriptionClient(cluster, "gateway-4");
 
