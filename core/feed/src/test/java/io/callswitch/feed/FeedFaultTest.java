@@ -67,10 +67,8 @@ class FeedFaultTest {
         cluster.script.assertDelivered(cluster.appliedEvents);
         for (String nodeId : nodeIds) {
             cluster.assertRetainedEvents(nodeId);
-            cluster.waitUntilApplied();
-            LiveCallsSnapshot snapshot = cluster.awaitValue(
-                    callback -> cluster.getFeed(nodeId).readLiveCalls(Filter.getDefaultInstance(), callback));
-            assertThat(snapshot.calls())
+            assertThat(readLiveCalls(cluster, nodeId, nodeId.equals(unreliableDiskNodeId) ? 3 : 0)
+                            .calls())
                     .map(call -> call.decodeState().getCallId())
                     .containsExactlyInAnyOrderElementsOf(cluster.script.getLiveCallIds());
             assertThat(cluster.awaitValue(new SubscriptionClient(cluster, nodeId).get())
@@ -81,6 +79,20 @@ class FeedFaultTest {
             }
         }
         assertThat(cluster.simulation.getCounterTotals()).containsEntry("feed_abandoned_gaps", 0.0);
+    }
+
+    /** A read may fail only by finding damage, which can be in a record that no earlier read needed. */
+    private static LiveCallsSnapshot readLiveCalls(FeedCluster cluster, String nodeId, int retryCount) {
+        cluster.waitUntilApplied();
+
+        Result<LiveCallsSnapshot> result = cluster.awaitResult(
+                callback -> cluster.getFeed(nodeId).readLiveCalls(Filter.getDefaultInstance(), callback));
+        if (result instanceof Result.Success<LiveCallsSnapshot>(var snapshot)) {
+            return snapshot;
+        }
+        assertThat(result).asString().contains("found a corrupt");
+        assertThat(retryCount).isPositive();
+        return readLiveCalls(cluster, nodeId, retryCount - 1);
     }
 
     private static void checkRandomRead(FeedCluster cluster, Feed feed) {

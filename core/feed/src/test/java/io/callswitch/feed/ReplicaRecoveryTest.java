@@ -275,10 +275,15 @@ class ReplicaRecoveryTest {
         client.openConnection();
         publishShortCalls(cluster);
         corruptSegment(cluster, "gateway-1", 1);
+        String nextSegmentName = cluster.getMachine("gateway-1")
+                .getDisk()
+                .listDirectory("events")
+                .get(2);
 
         cluster.assertRetainedEvents("gateway-1");
         assertThat(cluster.getMetric("gateway-1", "feed_abandoned_gaps")).isEqualTo(1);
-        assertThat(cluster.getFeed("gateway-1").getFloorOffset()).isBetween(1L, 500L);
+        assertThat(cluster.getFeed("gateway-1").getFloorOffset())
+                .isEqualTo(Long.parseLong(nextSegmentName.replace(".segment", "")) - 1);
         assertThat(cluster.awaitValue(client.get()).expired()).isTrue();
     }
 
