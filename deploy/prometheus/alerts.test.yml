@@ -63,6 +63,18 @@ tests:
               description: Check the node's log, disk and network before you stop another node.
   - interval: 1m
     input_series:
+      - {series: 'callswitch_relayed_peers{job="callswitch", instance="failing"}', values: 1x20}
+      - {series: 'callswitch_relayed_peers{job="callswitch", instance="healthy"}', values: 0x14 1 0x5}
+    alert_rule_test:
+      - alertname: CallswitchLinkCut
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: callswitch, instance: failing}
+            exp_annotations:
+              summary: failing reaches some nodes only through a relay.
+              description: Repair the link that the node's log names.
+  - interval: 1m
+    input_series:
       - {series: 'callswitch_node_slow{job="callswitch", instance="failing"}', values: 1x20}
       - {series: 'callswitch_node_slow{job="callswitch", instance="healthy"}', values: 0x12 1 0x7}
     alert_rule_test:

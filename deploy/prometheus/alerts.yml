@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} avoids leadership because it is slow."
           description: Check the machine's CPU, network and disk. If every node is slow, add nodes.
+      - alert: CallswitchLinkCut
+        expr: callswitch_relayed_peers > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches some nodes only through a relay."
+          description: Repair the link that the node's log names.
       - alert: CallswitchActionsRefused
         expr: rate(callswitch_shard_quota_refusals_total[1m]) > 0
         for: 2m

@@ -523,7 +523,7 @@ paths:
     get:
       operationId: getServing
       summary: Check that a load balancer should send traffic to the node
-      description: Fails when `/readyz` does, and also while the node is drained or sheds its streams for a slow disk.
+      description: Fails when `/readyz` does, and also while the node is drained or sheds its streams because it is slow.
       tags: [node]
       security: []
       responses:

@@ -32,8 +32,8 @@ public final class HealthRoutes {
     /** {@code /readyz} must succeed on a drained node, because a rolling restart waits for it before the undrain. */
     private void respondServing(Exchange exchange) {
         if (isRefusingStreams.getAsBoolean()) {
-            exchange.respondProblem(
-                    new Problem(ErrorCode.UNAVAILABLE, "This node is drained or stopping, or its disk is slow."));
+            exchange.respondProblem(new Problem(
+                    ErrorCode.UNAVAILABLE, "This node is drained or stopping, or much slower than its peers."));
         } else {
             respondReadiness(exchange);
         }
