@@ -1,8 +1,11 @@
 package io.callswitch.server;
 
+import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import javax.management.Notification;
 import javax.management.NotificationEmitter;
+import javax.management.openmbean.CompositeData;
 
 /**
  * Keeps the heap near the size of its live data. ZGC collects only as it nears {@code SoftMaxHeapSize}, which defaults to
@@ -12,9 +15,13 @@ final class HeapSizer {
     /** A collection slows every thread for a while, and less headroom makes most collections major ones. */
     private static final long MIN_HEADROOM_BYTES = 128L << 20;
 
+    /** ZGC starts this many major cycles at fixed fractions of its limit. A low limit gets them done before the traffic. */
+    private static final int WARM_UP_CYCLE_COUNT = 3;
+
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private long retainedBytes;
     private long softMaxBytes;
+    private int warmUpCycleCount;
 
     private HeapSizer() {}
 
@@ -29,7 +36,8 @@ final class HeapSizer {
                 if (collector.getName().endsWith("Cycles")) {
                     boolean major = collector.getName().contains("Major");
                     ((NotificationEmitter) collector)
-                            .addNotificationListener((_, _) -> sizer.resizeHeap(major), null, null);
+                            .addNotificationListener(
+                                    (notification, _) -> sizer.handleCycle(notification, major), null, null);
                 }
             }
         }
@@ -39,11 +47,21 @@ final class HeapSizer {
         return retainedBytes * 3 / 2 + MIN_HEADROOM_BYTES;
     }
 
+    private synchronized void handleCycle(Notification notification, boolean major) {
+        if (GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData())
+                .getGcCause()
+                .equals("Warmup")) {
+            warmUpCycleCount++;
+        }
+        resizeHeap(major);
+    }
+
     private synchronized void resizeHeap(boolean afterMajorCycle) {
         var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         // A minor cycle leaves the old generation's garbage, which must not count as retained.
         retainedBytes = afterMajorCycle ? heap.getUsed() : Math.min(retainedBytes, heap.getUsed());
-        long heapBytes = Math.clamp(computeHeapBytes(retainedBytes), heap.getInit(), heap.getMax());
+        long minBytes = warmUpCycleCount < WARM_UP_CYCLE_COUNT ? 0 : heap.getInit();
+        long heapBytes = Math.clamp(computeHeapBytes(retainedBytes), minBytes, heap.getMax());
         // Ignoring small decreases halves the number of collections; see journal/node-jvm.md.
         if (heapBytes > softMaxBytes || heapBytes < softMaxBytes * 2 / 3) {
             softMaxBytes = heapBytes;

@@ -56,8 +56,8 @@ final class WarmUpClient implements AutoCloseable {
         return awaitSuccess(send.get(), send);
     }
 
-    /** Discards server-sent events until the server ends the stream or this client closes. */
-    void openEventStream(String path) {
+    /** Returns at the start of the response, and discards its body until that ends or this client closes. */
+    void discardResponse(String path) {
         Supplier<CompletableFuture<Reply>> send = () -> {
             var reply = new CompletableFuture<Reply>();
             http.sendAsync(createRequest(path).build(), response -> {

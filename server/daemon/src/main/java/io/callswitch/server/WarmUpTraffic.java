@@ -81,6 +81,9 @@ final class WarmUpTraffic {
                 startConsumers();
             }
             runCalls();
+            // Their first runs link much code, and invalidate compiled code that the calls share.
+            client.discardResponse("/metrics");
+            client.discardResponse("/v1/shards");
         }
     }
 
@@ -91,7 +94,7 @@ final class WarmUpTraffic {
             String streamPath = path + "/events?compression=" + (index % 3 == 0 ? "zstd" : "none");
             client.sendRequest("PUT", path, Map.of("filter", FILTERS.get(index / 2), "start", "earliest"));
             if (index % 2 == 0) {
-                client.openEventStream(streamPath);
+                client.discardResponse(streamPath);
             } else {
                 client.openWebSocket(streamPath, _ -> {});
             }

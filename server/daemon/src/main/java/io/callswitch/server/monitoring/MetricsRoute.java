@@ -7,16 +7,25 @@ import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Router;
+import io.callswitch.server.monitoring.PrometheusMetrics.Reading;
 import io.callswitch.server.monitoring.PrometheusMetrics.View;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** {@code /metrics}, which names applications and subscriptions only to a token with the {@code metrics} scope. */
 public final class MetricsRoute {
+    /** Collectors run too seldom to be compiled. Together they would delay a round by up to 20 ms. */
+    private static final long SLICE_MICROS = 150;
+
+    private static final long SLICE_DELAY_MICROS = 1_000;
+
     private final Scheduler core;
     private final PrometheusMetrics nodeMetrics;
     private final TokenAuthenticator tokens;
@@ -52,20 +61,35 @@ public final class MetricsRoute {
         List<Exchange> scrapes = waitingScrapes.computeIfAbsent(view, _ -> new ArrayList<>());
         scrapes.add(exchange);
         if (scrapes.size() == 1) {
-            List<PrometheusMetrics.Reading> nodeReadings = nodeMetrics.collectReadings(view);
-            formatter.submit(() -> formatWithProcessMetrics(nodeReadings, view), body -> {
-                scrapes.forEach(scrape -> scrape.respondContent(200, PrometheusMetrics.CONTENT_TYPE, body));
-                scrapes.clear();
-            });
+            collectInSlices(
+                    nodeMetrics.listCollectors(view).iterator(),
+                    new ArrayList<>(),
+                    nodeReadings -> formatter.submit(() -> formatWithProcessMetrics(nodeReadings, view), body -> {
+                        scrapes.forEach(scrape -> scrape.respondContent(200, PrometheusMetrics.CONTENT_TYPE, body));
+                        scrapes.clear();
+                    }));
         }
     }
 
-    private byte[] formatWithProcessMetrics(List<PrometheusMetrics.Reading> nodeReadings, View view) {
+    private void collectInSlices(
+            Iterator<Supplier<Reading>> collectors, List<Reading> readings, Consumer<List<Reading>> callback) {
+        long deadlineMicros = core.getMonotonicMicros() + SLICE_MICROS;
+        while (collectors.hasNext()) {
+            readings.add(collectors.next().get());
+            if (core.getMonotonicMicros() >= deadlineMicros) {
+                core.schedule(SLICE_DELAY_MICROS, () -> collectInSlices(collectors, readings, callback));
+                return;
+            }
+        }
+        callback.accept(readings);
+    }
+
+    private byte[] formatWithProcessMetrics(List<Reading> nodeReadings, View view) {
         var processMetrics = new PrometheusMetrics("");
         ProcessMetrics.registerMetrics(processMetrics);
         threadMetrics.registerMetrics(processMetrics);
         QuarantineMetrics.registerMetrics(processMetrics, dataDirectory);
-        List<PrometheusMetrics.Reading> readings = new ArrayList<>(nodeReadings);
+        List<Reading> readings = new ArrayList<>(nodeReadings);
         readings.addAll(processMetrics.collectReadings(view));
         return PrometheusMetrics.formatReadings(readings);
     }

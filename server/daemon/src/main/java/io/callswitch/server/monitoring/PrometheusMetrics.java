@@ -81,13 +81,19 @@ public final class PrometheusMetrics implements Metrics {
 
     /** Runs the collectors. */
     public List<Reading> collectReadings(View view) {
-        List<Reading> readings = new ArrayList<>(histogramReadings);
-        collectors.forEach((descriptor, collector) -> readings.add(runCollector(descriptor, collector, view)));
-        captures.forEach((descriptor, capture) -> {
+        return listCollectors(view).stream().map(Supplier::get).toList();
+    }
+
+    /** Returns one collector for each metric. They must run on the owner's thread. */
+    public List<Supplier<Reading>> listCollectors(View view) {
+        List<Supplier<Reading>> result = new ArrayList<>();
+        histogramReadings.forEach(reading -> result.add(() -> reading));
+        collectors.forEach((descriptor, collector) -> result.add(() -> runCollector(descriptor, collector, view)));
+        captures.forEach((descriptor, capture) -> result.add(() -> {
             Consumer<Samples> collector = capture.get();
-            readings.add(() -> runCollector(descriptor, collector, view).createSnapshot());
-        });
-        return readings;
+            return () -> runCollector(descriptor, collector, view).createSnapshot();
+        }));
+        return result;
     }
 
     private static Reading runCollector(Descriptor descriptor, Consumer<Samples> collector, View view) {
