@@ -84,8 +84,8 @@ final class NodeServer implements AutoCloseable {
         }
         disk = FileDisk.open(config.dataDir());
         NodeConfig.Threads threads = config.threads();
-        long roundMicros = MICROSECONDS.convert(threads.roundInterval());
-        core = EventLoopScheduler.startWithRounds("core", roundMicros, fatalErrorHandler);
+
+        core = EventLoopScheduler.startWithRounds("core", threads.toRoundIntervals(), fatalErrorHandler);
         if (config.roles().contains(NodeRole.GATEWAY)) {
             for (int number = 1; number <= threads.deliveryCount(); number++) {
                 deliverySchedulers.add(core.startUpstreamThread("delivery-" + number));
@@ -210,7 +210,7 @@ final class NodeServer implements AutoCloseable {
 
     private Admission createAdmission() {
         var monitor = new LoadMonitor(
-                core::getMonotonicMicros,
+                core::getBusyMicros,
                 core.getInputBacklog()::takeLongestMicros,
                 config.internal().shard().overload());
         monitor.addStage(commandLatency);

@@ -15,6 +15,7 @@ final class CycleLoop extends SingleThreadIoEventLoop {
     private static final long MAX_TASK_NANOS_PER_CYCLE = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final Runnable cycle;
+    private final BusyTimer busyTimer = new BusyTimer();
     private final WaitContext waitContext = new WaitContext();
 
     /** {@link System#nanoTime} minus Netty's clock, rounded up. */
@@ -34,6 +35,10 @@ final class CycleLoop extends SingleThreadIoEventLoop {
             thread.setDaemon(true);
             return thread;
         };
+    }
+
+    BusyTimer getBusyTimer() {
+        return busyTimer;
     }
 
     SocketPoller getPoller() {
@@ -56,7 +61,9 @@ final class CycleLoop extends SingleThreadIoEventLoop {
         waitDeadlineNanos = Math.min(
                 timerNanos == -1 ? NO_DEADLINE : timerNanos,
                 deadlineMicros == NO_DEADLINE ? NO_DEADLINE : deadlineMicros * 1000 - clockOffsetNanos);
+        busyTimer.stop();
         ioHandler().run(waitContext);
+        busyTimer.start();
         if (isShuttingDown()) {
             ioHandler().prepareToDestroy();
         }
@@ -94,6 +101,16 @@ final class CycleLoop extends SingleThreadIoEventLoop {
         @Override
         public long delayNanos(long currentTimeNanos) {
             return Math.max(0, waitDeadlineNanos - (currentTimeNanos - clockOffsetNanos));
+        }
+
+        @Override
+        public boolean shouldReportActiveIoTime() {
+            return true;
+        }
+
+        @Override
+        public void reportActiveIoTime(long activeNanos) {
+            busyTimer.addBusyNanos(activeNanos);
         }
 
         @Override

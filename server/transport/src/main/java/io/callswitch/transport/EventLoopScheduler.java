@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private static final String PACING_HANDLER_NAME = "pacing";
+    private static final RoundIntervals UNPACED = RoundIntervals.createFixed(0);
+    private static final double UPSTREAM_LEAD_FRACTION = 0.25;
 
     private final String name;
     private final CycleLoop eventLoop;
@@ -54,13 +56,15 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private EventLoopScheduler(
             String name,
             Runnable cycleListener,
-            long roundIntervalMicros,
+            RoundIntervals intervals,
             @Nullable RoundClock coreClock,
             Consumer<Throwable> fatalErrorHandler) {
         this.name = name;
         this.cycleListener = cycleListener;
-        this.roundClock = coreClock != null ? coreClock : new RoundClock(this::getMonotonicMicros, this::getWallMicros);
-        this.pacer = new RoundPacer(roundClock, roundIntervalMicros, coreClock != null ? roundIntervalMicros / 4 : 0);
+        this.roundClock = coreClock != null
+                ? coreClock
+                : new RoundClock(this::getMonotonicMicros, this::getWallMicros, intervals);
+        this.pacer = new RoundPacer(roundClock, coreClock != null ? UPSTREAM_LEAD_FRACTION : 0);
         this.barrier = new RoundBarrier(roundClock, pacer);
         this.fatalErrorHandler = fatalErrorHandler;
         this.parallelRunner =
@@ -83,18 +87,18 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     /** Like {@link #start}. {@code cycleListener} runs on the thread after each cycle, when its sockets are flushed. */
     public static EventLoopScheduler startWithCycleListener(
             String name, Runnable cycleListener, Consumer<Throwable> fatalErrorHandler) {
-        return new EventLoopScheduler(name, cycleListener, 0, null, fatalErrorHandler);
+        return new EventLoopScheduler(name, cycleListener, UNPACED, null, fatalErrorHandler);
     }
 
-    /** Starts a thread that runs one round per {@code intervalMicros} while it is busy. */
+    /** Starts a thread that runs one round per interval while it is busy. */
     public static EventLoopScheduler startWithRounds(
-            String name, long intervalMicros, Consumer<Throwable> fatalErrorHandler) {
-        return new EventLoopScheduler(name, () -> {}, intervalMicros, null, fatalErrorHandler);
+            String name, RoundIntervals intervals, Consumer<Throwable> fatalErrorHandler) {
+        return new EventLoopScheduler(name, () -> {}, intervals, null, fatalErrorHandler);
     }
 
     /** Starts a thread whose rounds precede this one's by a quarter of the interval, so that the requests which it forwards join them. */
     public EventLoopScheduler startUpstreamThread(String threadName) {
-        return new EventLoopScheduler(threadName, () -> {}, getRoundIntervalMicros(), roundClock, fatalErrorHandler);
+        return new EventLoopScheduler(threadName, () -> {}, UNPACED, roundClock, fatalErrorHandler);
     }
 
     public RoundClock getRoundClock() {
@@ -130,6 +134,10 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     public long getWallMicros() {
         Instant now = Instant.now();
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    }
+
+    public long getBusyMicros() {
+        return eventLoop.getBusyTimer().getBusyNanos() / 1000;
     }
 
     @Override
@@ -224,7 +232,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public long getRoundIntervalMicros() {
-        return pacer.getIntervalMicros();
+        return roundClock.getIntervalMicros();
     }
 
     /** From now on, a busy thread reads {@code channel} only in its rounds. Call it on this thread. Idempotent. */

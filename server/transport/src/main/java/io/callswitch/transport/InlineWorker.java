@@ -87,6 +87,7 @@ final class InlineWorker implements Worker, AutoCloseable {
     }
 
     private Runnable runInline(Supplier<Runnable> task) {
+        loop.getBusyTimer().stop();
         inlineStartNanos = System.nanoTime();
         loopPermit.release();
         try {
@@ -101,6 +102,7 @@ final class InlineWorker implements Worker, AutoCloseable {
                 loopPermit.acquireUninterruptibly();
                 loop.takeOwnership();
             }
+            loop.getBusyTimer().start();
         }
     }
 

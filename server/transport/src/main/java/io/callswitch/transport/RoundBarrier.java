@@ -1,6 +1,5 @@
 package io.callswitch.transport;
 
-import io.callswitch.transport.proto.RoundMarker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,7 +18,6 @@ public final class RoundBarrier {
     private static final int MIN_CONSECUTIVE_ROUND_COUNT = 3;
 
     private static final int TIMEOUTS_PER_INTERVAL = 3;
-    private static final int MIN_ROUND_TRIP_SAMPLE_COUNT = 5;
 
     private final RoundClock clock;
     private final RoundPacer pacer;
@@ -27,9 +25,6 @@ public final class RoundBarrier {
     private Phase phase = Phase.BETWEEN_ROUNDS;
     private boolean releaseRequested;
     private boolean separateSyncRequested;
-
-    /** The round trip to the nearest follower. */
-    private long roundTripMicros;
 
     /** The nominal time of the latest round, of any node, that has ended since the previous sync. */
     private long pendingRoundTime;
@@ -69,7 +64,7 @@ public final class RoundBarrier {
     /** Sends the markers that follow the entries of a round, or of a late release. */
     void sendMarkers(boolean late) {
         if (!late) {
-            updateRoundTrip();
+
             addEndedRound(pacer.getRoundTime());
         }
         for (int index = activeLinks.size() - 1; index >= 0; index--) {
@@ -83,18 +78,6 @@ public final class RoundBarrier {
         phase = Phase.BETWEEN_ROUNDS;
         releaseRequested = false;
         separateSyncRequested = false;
-    }
-
-    private void updateRoundTrip() {
-        long minMicros = Long.MAX_VALUE;
-        for (Link link : activeLinks) {
-            if (link.hasEntries) {
-                minMicros = Math.min(minMicros, link.getRoundTripMicros());
-            }
-        }
-        if (minMicros != Long.MAX_VALUE) {
-            roundTripMicros = minMicros;
-        }
     }
 
     /** Returns whether a sync needs no round. A paced thread syncs only after one, its own or a peer's. */
@@ -131,21 +114,17 @@ public final class RoundBarrier {
 
     private void addEndedRound(long roundTime) {
         pendingRoundTime = Math.max(pendingRoundTime, roundTime);
-        deadlineMicros = Math.min(
-                deadlineMicros,
-                clock.getMonotonicMicros() + getTimeoutMicros() + Math.min(roundTripMicros, getTimeoutMicros()) / 2);
+        deadlineMicros = Math.min(deadlineMicros, clock.getMonotonicMicros() + getTimeoutMicros());
     }
 
     private long getTimeoutMicros() {
-        return pacer.getIntervalMicros() / TIMEOUTS_PER_INTERVAL;
+        return clock.getIntervalMicros() / TIMEOUTS_PER_INTERVAL;
     }
 
     /** What this node and one peer have told each other about their rounds. */
     public final class Link {
         private final Consumer<RoundMarker> sender;
         private boolean active;
-        private long minRoundTripMicros = Long.MAX_VALUE;
-        private long roundTripSampleCount;
 
         // The local rounds.
         private boolean hasEntries;
@@ -160,16 +139,6 @@ public final class RoundBarrier {
 
         private Link(Consumer<RoundMarker> sender) {
             this.sender = sender;
-        }
-
-        /** Only the least sample counts, because a busy thread adds to the others. */
-        public void addRoundTripSample(long micros) {
-            minRoundTripMicros = Math.min(minRoundTripMicros, micros);
-            roundTripSampleCount++;
-        }
-
-        private long getRoundTripMicros() {
-            return roundTripSampleCount < MIN_ROUND_TRIP_SAMPLE_COUNT ? 0 : minRoundTripMicros;
         }
 
         public void onReplicationSent() {
@@ -196,13 +165,13 @@ public final class RoundBarrier {
 
         public void onMarkerReceived(RoundMarker marker) {
             activate();
-            awaitsRelease &= !marker.getReleased();
-            owesRelease |= marker.getAwaitsRelease();
-            releaseRequested |= marker.getRequestsRelease();
-            separateSyncRequested |= marker.getRequestsRelease() && !marker.getAwaitsRelease();
-            if (marker.getRoundTime() != 0) {
-                announcedRoundTime = marker.getNextRoundTime();
-                addEndedRound(marker.getRoundTime());
+            awaitsRelease &= !marker.released();
+            owesRelease |= marker.awaitsRelease();
+            releaseRequested |= marker.requestsRelease();
+            separateSyncRequested |= marker.requestsRelease() && !marker.awaitsRelease();
+            if (marker.roundTime() != 0) {
+                announcedRoundTime = marker.nextRoundTime();
+                addEndedRound(marker.roundTime());
             }
         }
 
@@ -229,15 +198,14 @@ public final class RoundBarrier {
             if (startsSync) {
                 boolean awaits = hasRequests && announcedRoundTime != 0;
                 awaitsRelease |= awaits;
-                sender.accept(RoundMarker.newBuilder()
-                        .setRoundTime(pacer.getRoundTime())
-                        .setNextRoundTime(nextRoundAnnounced ? pacer.getNextRoundTime() : 0)
-                        .setRequestsRelease(hasRequests)
-                        .setAwaitsRelease(awaits)
-                        .setReleased(owesRelease)
-                        .build());
+                sender.accept(new RoundMarker(
+                        pacer.getRoundTime(),
+                        nextRoundAnnounced ? pacer.getNextRoundTime() : 0,
+                        hasRequests,
+                        awaits,
+                        owesRelease));
             } else if (owesRelease) {
-                sender.accept(RoundMarker.newBuilder().setReleased(true).build());
+                sender.accept(RoundMarker.RELEASED);
             }
             hasEntries = false;
             hasRequests = false;

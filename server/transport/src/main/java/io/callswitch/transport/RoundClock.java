@@ -3,7 +3,7 @@ package io.callswitch.transport;
 import java.util.function.LongSupplier;
 
 /**
- * The clock on which rounds are aligned. It is the wall clock, shifted to that of one reference node if echoes show that the
+ * The clock on which rounds are aligned, and their interval. It is the wall clock, shifted to that of one reference node if echoes show that the
  * two differ. Only efficiency depends on it. Any thread may read it, and one adds the samples.
  */
 public final class RoundClock {
@@ -12,21 +12,37 @@ public final class RoundClock {
 
     private final LongSupplier monotonicClock;
     private final LongSupplier wallClock;
+    private final RoundIntervals intervals;
     private long minOffsetMicros = Long.MIN_VALUE / 2;
     private long maxOffsetMicros = Long.MAX_VALUE / 2;
     private volatile long offsetMicros;
+    private volatile boolean distant;
 
-    RoundClock(LongSupplier monotonicClock, LongSupplier wallClock) {
+    public RoundClock(LongSupplier monotonicClock, LongSupplier wallClock, RoundIntervals intervals) {
+        this.intervals = intervals;
         this.monotonicClock = monotonicClock;
         this.wallClock = wallClock;
     }
 
-    long getMonotonicMicros() {
+    public long getMonotonicMicros() {
         return monotonicClock.getAsLong();
     }
 
     public long getTimeMicros() {
         return wallClock.getAsLong() + offsetMicros;
+    }
+
+    long getIntervalMicros() {
+        return distant ? intervals.distantMicros() : intervals.nearMicros();
+    }
+
+    public boolean isDistant() {
+        return distant;
+    }
+
+    /** Selects one of the {@link RoundIntervals}. */
+    public void setDistant(boolean distant) {
+        this.distant = distant;
     }
 
     /** Records that the reference's clock showed {@code referenceMicros} at some instant of the last {@code roundTripMicros}. */

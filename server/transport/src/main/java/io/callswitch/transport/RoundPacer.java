@@ -13,8 +13,7 @@ final class RoundPacer {
     private static final int MAX_EMPTY_ROUND_COUNT = 4;
 
     private final RoundClock clock;
-    private final long intervalMicros;
-    private final long leadMicros;
+    private final double leadFraction;
     private final TokenBucket unpacedRounds;
     private boolean paced;
     private boolean requested;
@@ -23,16 +22,12 @@ final class RoundPacer {
     private long nextRoundTime;
     private long deadlineMicros;
 
-    /** Paced rounds start {@code leadMicros} before the multiples of the interval. */
-    RoundPacer(RoundClock clock, long intervalMicros, long leadMicros) {
+    /** Paced rounds start {@code leadFraction} of the interval before its multiples. */
+    RoundPacer(RoundClock clock, double leadFraction) {
         this.clock = clock;
-        this.intervalMicros = intervalMicros;
-        this.leadMicros = leadMicros;
-        this.unpacedRounds = new TokenBucket(BURST_ROUND_COUNT, INTERVALS_PER_UNPACED_ROUND * intervalMicros);
-    }
-
-    long getIntervalMicros() {
-        return intervalMicros;
+        this.leadFraction = leadFraction;
+        this.unpacedRounds =
+                new TokenBucket(BURST_ROUND_COUNT, INTERVALS_PER_UNPACED_ROUND * clock.getIntervalMicros());
     }
 
     boolean isPaced() {
@@ -89,7 +84,8 @@ final class RoundPacer {
     }
 
     private void scheduleNextRound(long nowMicros) {
-        long wallMicros = clock.getTimeMicros() + leadMicros;
+        long intervalMicros = clock.getIntervalMicros();
+        long wallMicros = clock.getTimeMicros() + (long) (leadFraction * intervalMicros);
         // The two clocks are not read at the same instant, so a round can start just before its time.
         roundTime = Math.floorDiv(wallMicros + intervalMicros / 8, intervalMicros) * intervalMicros;
         nextRoundTime = roundTime + intervalMicros;

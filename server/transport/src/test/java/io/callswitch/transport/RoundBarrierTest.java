@@ -2,7 +2,6 @@ package io.callswitch.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.transport.proto.RoundMarker;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -97,10 +96,12 @@ class RoundBarrierTest {
 
         first.barrier
                 .createLink(_ -> {})
-                .onMarkerReceived(RoundMarker.newBuilder()
-                        .setRoundTime(first.pacer.getRoundTime())
-                        .setRequestsRelease(true)
-                        .build());
+                .onMarkerReceived(new RoundMarker(
+                        first.pacer.getRoundTime(),
+                        0,
+                        /* requestsRelease= */ true,
+                        /* awaitsRelease= */ false,
+                        /* released= */ false));
         assertThat(first.barrier.needsLateRelease()).isTrue();
         first.barrier.setPhase(RoundBarrier.Phase.RELEASING);
         first.link.onReplicationSent();
@@ -132,8 +133,9 @@ class RoundBarrierTest {
 
     private final class Node {
         long skewMicros;
-        final RoundClock clock = new RoundClock(() -> nowMicros, () -> nowMicros + skewMicros);
-        final RoundPacer pacer = new RoundPacer(clock, INTERVAL_MICROS, 0);
+        final RoundClock clock = new RoundClock(
+                () -> nowMicros, () -> nowMicros + skewMicros, RoundIntervals.createFixed(INTERVAL_MICROS));
+        final RoundPacer pacer = new RoundPacer(clock, 0);
         final RoundBarrier barrier = new RoundBarrier(clock, pacer);
         final int peerIndex = 1 - nodes.size();
         final RoundBarrier.Link link =

@@ -23,8 +23,8 @@ class RoundPacingTest {
     private final List<String> steps = new CopyOnWriteArrayList<>();
 
     @AutoClose
-    private final EventLoopScheduler scheduler =
-            EventLoopScheduler.startWithRounds("core", INTERVAL_MICROS, error -> steps.add("fatal " + error));
+    private final EventLoopScheduler scheduler = EventLoopScheduler.startWithRounds(
+            "core", RoundIntervals.createFixed(INTERVAL_MICROS), error -> steps.add("fatal " + error));
 
     @Test
     void runsAtMostOneRoundPerIntervalAfterABurst() {

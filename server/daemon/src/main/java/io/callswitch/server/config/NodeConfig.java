@@ -8,6 +8,7 @@ import io.callswitch.assembly.NodeSettings;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.transport.HostPort;
+import io.callswitch.transport.RoundIntervals;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.peer.NodeSecrets;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
@@ -95,7 +97,7 @@ public record NodeConfig(
                 "quotas",
                 new Quotas(10_000, 10_000),
                 "threads",
-                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), Duration.ofMillis(3)),
+                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), /* roundInterval= */ null),
                 "log_level",
                 Level.INFO,
                 "internal",
@@ -211,11 +213,19 @@ public record NodeConfig(
         }
     }
 
-    /** The thread count of a gateway, and the interval of a busy node's rounds. */
-    public record Threads(int deliveryCount, Duration roundInterval) {
+    /** The thread count of a gateway, and the interval of a busy node's rounds, which adapts to the network if it is null. */
+    public record Threads(int deliveryCount, @Nullable Duration roundInterval) {
         public Threads {
             checkRange(deliveryCount, 1, 256, "delivery_count");
-            checkRange(roundInterval, Duration.ZERO, MAX_ROUND_INTERVAL, "round_interval");
+            if (roundInterval != null) {
+                checkRange(roundInterval, Duration.ZERO, MAX_ROUND_INTERVAL, "round_interval");
+            }
+        }
+
+        public RoundIntervals toRoundIntervals() {
+            return roundInterval == null
+                    ? RoundIntervals.DEFAULT
+                    : RoundIntervals.createFixed(TimeUnit.MICROSECONDS.convert(roundInterval));
         }
     }
 }

@@ -1,20 +1,26 @@
 package io.callswitch.transport.peer;
 
 import com.google.protobuf.MessageLite;
+import io.callswitch.runtime.Messages;
+import io.callswitch.transport.DirectOutput;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.FlushTask;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a cycle's frames for one socket, and flushes them with one system call. */
 final class FrameWriter {
-    private static final int BATCH_BYTES = ReusableBuffer.CAPACITY_BYTES;
+    private static final int INITIAL_BATCH_BYTES = 4096;
+    private static final int MAX_BATCH_BYTES = ReusableBuffer.CAPACITY_BYTES;
+    private static final int MAX_RETAINED_BYTES = 1024 * 1024;
 
     private final Channel socket;
     private final FlushTask flushTask;
-    private final ByteBuffer batch = ByteBuffer.allocate(BATCH_BYTES);
+    private ByteBuffer batch = ByteBuffer.allocate(INITIAL_BATCH_BYTES);
+    private @Nullable DirectOutput directOutput;
 
     FrameWriter(Channel socket, EventLoopScheduler scheduler) {
         this.socket = socket;
@@ -26,40 +32,51 @@ final class FrameWriter {
         return batch.position() + getQueuedBytes();
     }
 
+    /** Bypasses the pipeline from now on. The TLS handshake, if any, must have finished. */
+    void enableDirectOutput() {
+        directOutput = new DirectOutput(socket);
+    }
+
     void writeFrame(int channelNumber, MessageLite message) {
-        int frameBytes = Frames.HEADER_BYTES + message.getSerializedSize();
+        Messages.putMessage(startFrame(channelNumber, message.getSerializedSize()), message);
+    }
+
+    /** Returns the heap buffer to which the caller appends the {@code payloadBytes} of a new frame. */
+    ByteBuffer startFrame(int channelNumber, int payloadBytes) {
+        int frameBytes = Frames.HEADER_BYTES + payloadBytes;
+        if (batch.position() + frameBytes > MAX_BATCH_BYTES) {
+            flushFrames();
+        }
         if (batch.remaining() < frameBytes) {
-            submitFrames(batch);
+            batch = ByteBuffer.allocate(Math.max(2 * batch.capacity(), batch.position() + frameBytes))
+                    .put(batch.flip());
         }
         flushTask.requestFlush();
-        if (frameBytes <= BATCH_BYTES) {
-            Frames.writeFrame(batch, channelNumber, message);
-        } else {
-            ByteBuffer frame = ByteBuffer.allocate(frameBytes);
-            Frames.writeFrame(frame, channelNumber, message);
-            submitFrames(frame);
-        }
+        return batch.putInt(payloadBytes).put((byte) channelNumber);
     }
 
     void flushFrames() {
-        submitFrames(batch);
-        socket.flush();
+        int byteCount = batch.position();
+        if (byteCount == 0) {
+            return;
+        }
+        // Behind a queue, each small write would hold a whole reusable buffer.
+        ByteBuf bytes = byteCount <= MAX_BATCH_BYTES && getQueuedBytes() == 0
+                ? ReusableBuffer.acquireBuffer()
+                : socket.alloc().directBuffer(byteCount);
+        bytes.writeBytes(batch.array(), batch.arrayOffset(), byteCount);
+        batch = batch.capacity() > MAX_RETAINED_BYTES ? ByteBuffer.allocate(INITIAL_BATCH_BYTES) : batch.clear();
+        if (directOutput != null) {
+            directOutput.sendBytes(bytes, bytes::retain);
+            directOutput.completeSend();
+        } else if (socket.isActive()) {
+            socket.writeAndFlush(bytes.retain(), socket.voidPromise());
+        }
+        bytes.release();
     }
 
     private long getQueuedBytes() {
         ChannelOutboundBuffer queue = socket.unsafe().outboundBuffer();
         return queue == null ? 0 : queue.totalPendingWriteBytes();
-    }
-
-    private void submitFrames(ByteBuffer frames) {
-        int byteCount = frames.position();
-        if (byteCount > 0 && socket.isActive()) {
-            // Behind a queue, each small write would hold a whole reusable buffer.
-            ByteBuf output = byteCount <= BATCH_BYTES && getQueuedBytes() == 0
-                    ? ReusableBuffer.acquireBuffer()
-                    : socket.alloc().directBuffer(byteCount);
-            socket.write(output.writeBytes(frames.array(), frames.arrayOffset(), byteCount), socket.voidPromise());
-        }
-        frames.clear();
     }
 }

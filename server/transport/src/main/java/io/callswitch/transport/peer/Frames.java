@@ -6,10 +6,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Messages;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 
 /**
- * The frame format: a big-endian 32-bit payload length, an 8-bit channel number and a Protocol Buffers payload.
+ * The frame format: a big-endian 32-bit payload length, an 8-bit channel number and a payload.
  * Payloads pass through arrays, because the array codecs save more than the copy costs (journal/peer-transport.md).
  */
 final class Frames {
@@ -18,13 +17,12 @@ final class Frames {
     /** Carries the handshake, and afterwards pings. */
     static final int CONTROL_CHANNEL = 0;
 
-    private Frames() {}
+    /** The only channel whose payload is not Protocol Buffers. */
+    static final int MARKER_CHANNEL = 255;
 
-    /** Appends one frame to the heap buffer {@code target}, which must have room for it. */
-    static void writeFrame(ByteBuffer target, int channelNumber, MessageLite message) {
-        target.putInt(message.getSerializedSize()).put((byte) channelNumber);
-        Messages.putMessage(target, message);
-    }
+    static final int CHANNEL_COUNT = 256;
+
+    private Frames() {}
 
     /** Parses {@code payload}, through {@code reusedArray} unless that is too small or the result may keep its memory. */
     static <M extends MessageLite> M parsePayload(ByteBuf payload, Channel<M> channel, byte[] reusedArray)

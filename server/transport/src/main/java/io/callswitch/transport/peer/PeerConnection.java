@@ -6,9 +6,8 @@ import io.callswitch.runtime.Release;
 import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.RoundBarrier;
+import io.callswitch.transport.RoundMarker;
 import io.callswitch.transport.proto.ControlFrame;
-import io.callswitch.transport.proto.EchoReply;
-import io.callswitch.transport.proto.RoundMarker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -25,13 +24,14 @@ final class PeerConnection extends ByteToMessageDecoder {
     private final EventLoopScheduler scheduler;
     private final NetworkSettings settings;
     private final Handshake handshake;
+    private final RoundAlignment alignment;
     private final Listener listener;
     private final FrameWriter writer;
     private final RoundBarrier.Link roundLink;
     private boolean authenticated;
     private boolean closed;
     private boolean sentInInterval;
-    private boolean sentMarkerInInterval;
+    private boolean trunk;
     private int idleIntervalCount;
 
     /** Receives a connection's events. */
@@ -39,9 +39,6 @@ final class PeerConnection extends ByteToMessageDecoder {
         void onAuthenticated(PeerConnection connection);
 
         void onFrame(PeerConnection connection, int channelNumber, ByteBuf payload) throws IOException;
-
-        /** Returns whether this node aligns its rounds on that peer's clock. */
-        boolean isClockReference(PeerConnection connection);
 
         void onFailed(PeerConnection connection, Throwable cause);
 
@@ -54,14 +51,18 @@ final class PeerConnection extends ByteToMessageDecoder {
             EventLoopScheduler scheduler,
             NetworkSettings settings,
             Handshake handshake,
+            RoundAlignment alignment,
             Listener listener) {
         this.socket = socket;
         this.scheduler = scheduler;
         this.settings = settings;
         this.handshake = handshake;
+        this.alignment = alignment;
         this.listener = listener;
         this.writer = new FrameWriter(socket, scheduler);
-        this.roundLink = scheduler.getRoundBarrier().createLink(this::sendRoundMarker);
+        this.roundLink = scheduler
+                .getRoundBarrier()
+                .createLink(marker -> marker.writeTo(writer.startFrame(Frames.MARKER_CHANNEL, RoundMarker.BYTES)));
     }
 
     String getPeerId() {
@@ -82,6 +83,10 @@ final class PeerConnection extends ByteToMessageDecoder {
 
     boolean isDialer() {
         return handshake.isDialer();
+    }
+
+    boolean isTrunk() {
+        return trunk;
     }
 
     long getUnsentBytes() {
@@ -168,14 +173,18 @@ final class PeerConnection extends ByteToMessageDecoder {
             if (authenticated) {
                 idleIntervalCount = 0;
                 ConnectionLimiter.markAuthenticated(socket);
-                if (Trunks.isTrunk(getPeerId())) {
+                writer.enableDirectOutput();
+                trunk = Trunks.isTrunk(getPeerId());
+                if (trunk) {
                     scheduler.paceReads(socket);
                 }
                 scheduler.runGuarded(() -> listener.onAuthenticated(this));
             }
+        } else if (channelNumber == Frames.MARKER_CHANNEL && !trunk) {
+            roundLink.onMarkerReceived(RoundMarker.readFrom(payload));
         } else if (channelNumber != Frames.CONTROL_CHANNEL) {
             listener.onFrame(this, channelNumber, payload);
-        } else if (!Trunks.isTrunk(getPeerId())) {
+        } else if (!trunk) {
             handleControlFrame(ControlFrame.parseFrom(ByteBufUtil.getBytes(payload)));
         }
     }
@@ -190,14 +199,14 @@ final class PeerConnection extends ByteToMessageDecoder {
                     "nothing received for " + settings.maxIdleIntervals() + " ping intervals"));
             return;
         }
-        if (sentMarkerInInterval || (authenticated && listener.isClockReference(this))) {
+        if (authenticated && alignment.isReference(getPeerId())) {
             sendControlFrame(ControlFrame.newBuilder()
-                    .setEchoRequestMicros(scheduler.getMonotonicMicros())
+                    .setEchoRequest(alignment.createRequest())
                     .build());
         } else if (authenticated && !sentInInterval) {
             sendControlFrame(ControlFrame.getDefaultInstance());
         }
-        sentMarkerInInterval = false;
+
         sentInInterval = false;
         scheduler.schedule(settings.pingIntervalMicros(), this::checkLiveness);
     }
@@ -206,30 +215,14 @@ final class PeerConnection extends ByteToMessageDecoder {
         writer.writeFrame(Frames.CONTROL_CHANNEL, message);
     }
 
-    private void sendRoundMarker(RoundMarker marker) {
-        sentMarkerInInterval = true;
-        sendControlFrame(ControlFrame.newBuilder().setRoundMarker(marker).build());
-    }
-
     private void handleControlFrame(ControlFrame frame) {
         switch (frame.getBodyCase()) {
-            case ROUND_MARKER -> roundLink.onMarkerReceived(frame.getRoundMarker());
-            case ECHO_REQUEST_MICROS ->
+            case ECHO_REQUEST ->
                 sendControlFrame(ControlFrame.newBuilder()
-                        .setEchoReply(EchoReply.newBuilder()
-                                .setRequestMicros(frame.getEchoRequestMicros())
-                                .setRoundClockMicros(scheduler.getRoundClock().getTimeMicros()))
+                        .setEchoReply(alignment.answerRequest(getPeerId(), frame.getEchoRequest()))
                         .build());
-            case ECHO_REPLY -> handleEchoReply(frame.getEchoReply());
+            case ECHO_REPLY -> alignment.handleReply(getPeerId(), frame.getEchoReply());
             case BODY_NOT_SET -> {}
-        }
-    }
-
-    private void handleEchoReply(EchoReply reply) {
-        long roundTripMicros = scheduler.getMonotonicMicros() - reply.getRequestMicros();
-        roundLink.addRoundTripSample(roundTripMicros);
-        if (listener.isClockReference(this)) {
-            scheduler.getRoundClock().addSample(reply.getRoundClockMicros(), roundTripMicros);
         }
     }
 

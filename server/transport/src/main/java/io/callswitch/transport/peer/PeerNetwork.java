@@ -45,10 +45,11 @@ public final class PeerNetwork implements Network {
     private final PeerCredentials credentials;
     private final NetworkSettings settings;
     private final PeerFormats formats;
+    private final RoundAlignment alignment;
     private final Map<String, HostPort> dialAddresses;
     private final @Nullable Supplier<TlsIdentity> tls;
     private final String processId = UUID.randomUUID().toString();
-    private final Map<Integer, Registration<?>> registrationsByChannel = new HashMap<>();
+    private final @Nullable Registration<?>[] registrationsByChannel = new Registration<?>[Frames.CHANNEL_COUNT];
     private final Map<String, PeerConnection> connections = new HashMap<>();
     private final Map<String, PeerDialer> dialers = new HashMap<>();
     private final List<ConnectionListener> listeners = new CopyOnWriteArrayList<>();
@@ -69,6 +70,7 @@ public final class PeerNetwork implements Network {
         this.credentials = credentials;
         this.settings = settings;
         this.formats = new PeerFormats(scheduler, settings.release(), this::closeConnection);
+        this.alignment = new RoundAlignment(scheduler.getRoundClock(), credentials.peerId());
         this.dialAddresses = dialAddresses;
         this.tls = credentials.tls();
     }
@@ -100,7 +102,7 @@ public final class PeerNetwork implements Network {
 
     @Override
     public <M extends MessageLite> void registerReceiver(Channel<M> channel, Receiver<M> receiver) {
-        registrationsByChannel.put(channel.id().getNumber(), new Registration<>(channel, receiver));
+        registrationsByChannel[channel.id().getNumber()] = new Registration<>(channel, receiver);
     }
 
     @Override
@@ -176,13 +178,13 @@ public final class PeerNetwork implements Network {
     private void addConnectionHandler(io.netty.channel.Channel socket, @Nullable String dialedId) {
         socket.config().setRecvByteBufAllocator(ReusableBuffer.createReadAllocator());
         var handshake = new Handshake(credentials, formats, processId, dialedId);
-        socket.pipeline().addLast(new PeerConnection(socket, scheduler, settings, handshake, new ConnectionEvents()));
+        socket.pipeline()
+                .addLast(new PeerConnection(socket, scheduler, settings, handshake, alignment, new ConnectionEvents()));
     }
 
     @SuppressWarnings("unchecked") // A channel id has one message type.
     private <M extends MessageLite> void deliverLocally(Channel<M> channel, M message) {
-        var registration =
-                (Registration<M>) registrationsByChannel.get(channel.id().getNumber());
+        var registration = (Registration<M>) registrationsByChannel[channel.id().getNumber()];
         if (registration != null) {
             registration.receiver().onMessage(credentials.peerId(), message);
         }
@@ -218,6 +220,9 @@ public final class PeerNetwork implements Network {
                 return;
             }
             connections.put(peerId, connection);
+            if (!connection.isTrunk() && !Trunks.isTrunk(credentials.peerId())) {
+                alignment.addNode(peerId);
+            }
             LOGGER.debug("Connected to {}", connection);
             listeners.forEach(listener -> listener.onConnected(peerId));
         }
@@ -225,30 +230,13 @@ public final class PeerNetwork implements Network {
         @Override
         public void onFrame(PeerConnection connection, int channelNumber, ByteBuf payload) throws IOException {
             String peerId = connection.getPeerId();
-            if (channelNumber != Channel.Id.TRUNK.getNumber() && Trunks.isTrunk(peerId)) {
+            if (channelNumber != Channel.Id.TRUNK.getNumber() && connection.isTrunk()) {
                 throw new ProtocolException("a trunk may not use channel " + channelNumber);
             }
-            Registration<?> registration = registrationsByChannel.get(channelNumber);
+            Registration<?> registration = registrationsByChannel[channelNumber];
             if (registration != null) {
                 deliverPayload(registration, peerId, payload);
             }
-        }
-
-        /** The reference is the connected node with the lowest id, unless that is this one. */
-        @Override
-        public boolean isClockReference(PeerConnection connection) {
-            String peerId = connection.getPeerId();
-            if (peerId.compareTo(credentials.peerId()) > 0
-                    || Trunks.isTrunk(peerId)
-                    || Trunks.isTrunk(credentials.peerId())) {
-                return false;
-            }
-            for (String otherId : connections.keySet()) {
-                if (otherId.compareTo(peerId) < 0 && !Trunks.isTrunk(otherId)) {
-                    return false;
-                }
-            }
-            return true;
         }
 
         @Override
@@ -277,6 +265,7 @@ public final class PeerNetwork implements Network {
                 return;
             }
             LOGGER.info("Disconnected from {}", connection);
+            alignment.removeNode(peerId);
             formats.onDisconnected(peerId);
             listeners.forEach(listener -> listener.onDisconnected(peerId));
             PeerDialer dialer = dialers.get(peerId);

@@ -8,9 +8,9 @@ import io.netty.util.concurrent.FastThreadLocal;
 
 /** One direct buffer per thread for its peer sockets' reads and writes, which stays in the cache and needs no allocator. */
 final class ReusableBuffer {
-    static final int CAPACITY_BYTES = 64 * 1024;
+    static final int CAPACITY_BYTES = 128 * 1024;
 
-    private static final int MAX_READS_PER_CYCLE = 16;
+    private static final int MAX_READS_PER_CYCLE = 8;
 
     private static final FastThreadLocal<ByteBuf> BUFFER = new FastThreadLocal<>() {
         @Override
