@@ -3,6 +3,9 @@ package io.callswitch.client;
 import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.Consumers;
 import io.callswitch.client.model.Call;
+import io.callswitch.client.model.CallPage;
+import io.callswitch.client.model.CallQuery;
+import io.callswitch.client.model.CallSummary;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
@@ -39,6 +42,7 @@ public final class CallswitchClient implements AutoCloseable {
     // A larger request goes by HTTP, where exceeding the API's limit fails that request alone.
     private static final int MAX_PIPELINED_BYTES = 60 << 10;
     private static final Duration SNAPSHOT_DURATION = Duration.ofSeconds(10);
+    private static final Duration SEARCH_DURATION = Duration.ofSeconds(3);
 
     private final Settings settings;
     private final EventLoopGroup eventLoops;
@@ -111,6 +115,21 @@ public final class CallswitchClient implements AutoCloseable {
                 .thenApply(json -> new Snapshot(
                         json.path("offset").asLong(),
                         json.path("calls").valueStream().map(Call::new).toList()));
+    }
+
+    /** Returns one page of the retained calls that match {@code query}, live or closed. */
+    public CompletableFuture<CallPage> findCalls(CallQuery query) {
+        var path = Paths.createQuery("/v1/calls", Filter.ALL);
+        query.parameters().forEach(path::addParam);
+        return requests.sendHttp(
+                        settings.gateways(),
+                        settings.policy().withExpectedDuration(SEARCH_DURATION),
+                        HttpMethod.GET,
+                        path.toString(),
+                        null)
+                .thenApply(json -> new CallPage(
+                        json.path("calls").valueStream().map(CallSummary::new).toList(),
+                        json.path("next_after").stringValueOpt().orElse(null)));
     }
 
     /** Returns all of a call's retained events after {@code afterSequence}, and whether any have expired. */

@@ -23,6 +23,7 @@ import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.server.documents.ApiDocumentRoutes;
 import io.callswitch.server.documents.ConsoleRoutes;
+import io.callswitch.server.gateway.BackupRoutes;
 import io.callswitch.server.gateway.GatewayRoutes;
 import io.callswitch.server.gateway.JournalRoutes;
 import io.callswitch.server.http.HttpServer;
@@ -40,6 +41,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -194,7 +196,8 @@ final class NodeServer implements AutoCloseable {
         Gateway gateway = node.getGateway();
         if (gateway != null) {
             new ConsoleRoutes().register(router);
-            new GatewayRoutes(gateway).register(router);
+            new GatewayRoutes(gateway, Objects.requireNonNull(node.getHistory())).register(router);
+            new BackupRoutes(node.createBackupSource(config.cluster().id())).register(router);
             new JournalRoutes(core, gateway.getQueries(), node.getCallRequests()).register(router);
         }
         new ClusterRoutes(core, controller.getAdmin(), config.cluster().id()).register(router);

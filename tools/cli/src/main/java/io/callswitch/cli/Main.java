@@ -1,6 +1,7 @@
 package io.callswitch.cli;
 
 import io.callswitch.cli.application.CallCommand;
+import io.callswitch.cli.application.CallsCommand;
 import io.callswitch.cli.application.JournalCommand;
 import io.callswitch.cli.application.TailCommand;
 import io.callswitch.cli.cluster.AddNodeCommand;
@@ -58,6 +59,7 @@ import picocli.CommandLine.Command;
             RestoreCommand.class,
             TokenCommand.class,
             CallCommand.class,
+            CallsCommand.class,
             TailCommand.class,
             JournalCommand.class,
             BenchCommand.class,
