@@ -13,6 +13,7 @@ import type WebSocket from "ws";
 import { type CallControl, runCallScenario } from "./support/call-scenario.js";
 import { type AsyncApiDocument, CheckedChannels } from "./support/checked-channels.js";
 import { CheckedHttp, type OpenApiDocument } from "./support/checked-http.js";
+import { runPartitionScenario } from "./support/partition-scenario.js";
 
 const cluster = await startCluster({ gatewayCount: 1 });
 const gatewayUrl = cluster.gatewayUrls[0]!;
@@ -232,6 +233,8 @@ test("a subscription's lifecycle is as documented", async () => {
   await source.waitForMessage({ type: "superseded", reason: "delete" });
   await http.sendRequest("getSubscription", { parameters, expectedStatus: 404 });
 });
+
+test("partitions, barriers and standbys are as documented", () => runPartitionScenario(http, channels));
 
 test("the official CloudEvents SDK accepts every event, on both transports", async () => {
   const { offset } = await http.sendRequest<api.Snapshot>("getSnapshot");

@@ -1,7 +1,18 @@
 import { v7 as generateUuidV7 } from "uuid";
-import type { AcknowledgmentSender } from "./consumer/acknowledger.js";
-import type { EventHandler } from "./consumer/dispatcher.js";
-import { type ConsumerOptions, EventConsumer } from "./consumer/event-consumer.js";
+import type { DispatcherFactory } from "./consumer/dispatcher.js";
+import {
+  type ConsumerSource,
+  createBatchDispatchers,
+  createEventDispatchers,
+  EventConsumer,
+} from "./consumer/event-consumer.js";
+import type {
+  BatchHandler,
+  BatchOptions,
+  ConsumerOptions,
+  EventHandler,
+  SubscriptionOptions,
+} from "./consumer/options.js";
 import { CallswitchError } from "./errors.js";
 import type * as api from "./generated/schemas.js";
 import { Endpoints } from "./transport/endpoints.js";
@@ -176,12 +187,17 @@ export class CallswitchClient {
     return this.sendRequest("POST", "/v1/tickets", body, { ...options, idempotent: true });
   }
 
-  /** Passes each event of an existing subscription to `handler`, and acknowledges it after `handler` succeeds. */
-  consumeSubscription(name: string, handler: EventHandler, options: ConsumerOptions = {}): EventConsumer {
-    const path = formatResourcePath("subscriptions", name);
-    return this.#startConsumer(`${path}/events`, handler, options, (acknowledgment, requestOptions) =>
-      this.sendRequest("POST", `${path}/acks`, acknowledgment, { ...requestOptions, idempotent: true }),
-    );
+  /**
+   * Passes each event of an existing subscription to `handler`, and acknowledges it after `handler` succeeds. Different
+   * partitions call `handler` concurrently.
+   */
+  consumeSubscription(name: string, handler: EventHandler, options: SubscriptionOptions = {}): EventConsumer {
+    return this.#startSubscriptionConsumer(name, createEventDispatchers(handler, options), options);
+  }
+
+  /** The same as `consumeSubscription`, with one batch of each partition at a time. */
+  consumeSubscriptionBatches(name: string, handler: BatchHandler, options: BatchOptions = {}): EventConsumer {
+    return this.#startSubscriptionConsumer(name, createBatchDispatchers(handler, options), options);
   }
 
   /** Passes each matching event to `handler`, with no stored cursor. `afterOffset` overrides `afterTime`, which overrides `start`. */
@@ -193,7 +209,7 @@ export class CallswitchClient {
       start: options.start,
       after_time: options.afterTime,
     });
-    return this.#startConsumer(path, handler, options);
+    return this.#startConsumer(path, createEventDispatchers(handler, options), options);
   }
 
   /** Sends any other JSON request to a gateway, with failover. By default, only a `GET` counts as idempotent. */
@@ -241,21 +257,30 @@ export class CallswitchClient {
       : this.#requests.sendHttp(this.#commandNodes, "POST", path, body, options);
   }
 
+  #startSubscriptionConsumer(name: string, createDispatcher: DispatcherFactory, options: BatchOptions): EventConsumer {
+    const path = formatResourcePath("subscriptions", name);
+    return this.#startConsumer(`${path}/events`, createDispatcher, options, {
+      sendAcknowledgment: (acknowledgment, requestOptions) =>
+        this.sendRequest("POST", `${path}/acks`, acknowledgment, { ...requestOptions, idempotent: true }),
+      getSubscription: () => this.getSubscription(name),
+    });
+  }
+
   #startConsumer(
     path: string,
-    handler: EventHandler,
+    createDispatcher: DispatcherFactory,
     options: ConsumerOptions,
-    sendAcknowledgment?: AcknowledgmentSender,
+    subscription?: Pick<ConsumerSource, "sendAcknowledgment" | "getSubscription">,
   ): EventConsumer {
     if (this.#closed) throw new CallswitchError("aborted", "refused", "The client is closed");
     const source = {
       gateways: this.#gateways,
       headers: this.#requests.headers,
       getPath: () => Promise.resolve(appendQuery(path, { compression: options.compression })),
-      sendAcknowledgment,
+      ...subscription,
       onStopped: () => this.#consumers.delete(consumer),
     };
-    const consumer: EventConsumer = new EventConsumer(source, handler, options);
+    const consumer: EventConsumer = new EventConsumer(source, createDispatcher, options);
     this.#consumers.add(consumer);
     return consumer;
   }

@@ -1,6 +1,13 @@
 export { type CallQuery, CallswitchClient, type ClientOptions, generateRequestId, type Journal } from "./client.js";
-export type { EventHandler } from "./consumer/dispatcher.js";
-export type { ConsumerOptions, EventConsumer } from "./consumer/event-consumer.js";
+export type { EventConsumer } from "./consumer/event-consumer.js";
+export type {
+  BatchHandler,
+  BatchOptions,
+  ConsumerOptions,
+  EventHandler,
+  PartitionContext,
+  SubscriptionOptions,
+} from "./consumer/options.js";
 export { consumeWithTickets, type TicketConsumerOptions } from "./consumer/tickets.js";
 export { CallswitchError } from "./errors.js";
 export type * from "./generated/schemas.js";

@@ -1,8 +1,14 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { repeatUntilStopped, startCluster, waitUntil } from "@callswitch/testing";
-import { type CallEvent, CallswitchClient, consumeWithTickets, type EventConsumer } from "../src/index.js";
+import { countPartitionsByInstance, repeatUntilStopped, startCluster, waitUntil } from "@callswitch/testing";
+import {
+  type CallEvent,
+  CallswitchClient,
+  consumeWithTickets,
+  type EventConsumer,
+  type PartitionContext,
+} from "../src/index.js";
 import { Latch } from "./support/latch.js";
 import { listOffsets } from "./support/offsets.js";
 
@@ -252,4 +258,97 @@ test("a consumer renews its expired tickets with no gap, repeat or error", async
   await stopAtOffset(consumer, lastOffset);
   assert.deepEqual(offsets, listOffsets(afterOffset, lastOffset));
   assert.deepEqual(errors, []);
+});
+
+test("instances divide partitions evenly as they come and go, and handle each event once in causal order", async () => {
+  const { acked_offset } = await client.createSubscription("shared", { partitions: 6 });
+  const offsets: number[] = [];
+  const sequences = new Map<string, number>();
+  async function handleEvent(event: CallEvent): Promise<void> {
+    for (const source of event.type === "call.joined" ? event.data.sources : []) {
+      assert.equal(sequences.get(source.call_id), source.last_sequence);
+    }
+    await setTimeout(2);
+    sequences.set(event.call_id, event.sequence);
+    offsets.push(event.offset);
+  }
+  async function handleBatch(events: CallEvent[]): Promise<void> {
+    for (const event of events) await handleEvent(event);
+  }
+  const waitForShares = (expected: string) =>
+    waitUntil(
+      `the shares are ${expected}`,
+      async () => countPartitionsByInstance(await client.getSubscription("shared")) === expected,
+    );
+
+  const stopTraffic = repeatUntilStopped(runTransfer);
+  const first = client.consumeSubscription("shared", handleEvent);
+  await first.waitUntilReady();
+  const others = [
+    client.consumeSubscription("shared", handleEvent, { concurrency: 4 }),
+    client.consumeSubscriptionBatches("shared", handleBatch, { maxBatchDelayMs: 100 }),
+  ];
+  await waitForShares("2,2,2");
+  await first.stop();
+  await waitForShares("3,3");
+  await stopTraffic();
+  const lastOffset = await createCalls(1);
+  await Promise.all(
+    others.map((consumer) => waitUntil("an instance is done", () => consumer.processedOffset === lastOffset)),
+  );
+  await Promise.all(others.map((consumer) => consumer.stop()));
+
+  assert.deepEqual(
+    offsets.toSorted((left, right) => left - right),
+    listOffsets(acked_offset, lastOffset),
+  );
+});
+
+test("a barrier flushes a batch and requests its manual acknowledgment, and other events stay unacknowledged", async () => {
+  const { acked_offset } = await client.createSubscription("manual", { partitions: 2 });
+  const createCallIn = (partition: number) =>
+    waitUntil(`a call is in partition ${partition}`, async () => {
+      const { call_id } = await client.createCall(MANUAL_CALL);
+      return parseInt(call_id.slice(1)) % 2 === partition ? call_id : undefined;
+    });
+  const partitions: number[] = [];
+  const consumer = client.consumeSubscriptionBatches("manual", (_events, { partition }) => partitions.push(partition), {
+    manualAck: true,
+    maxBatchDelayMs: 600_000,
+    onAckRequested: (context) => requests.push(context),
+  });
+  const requests: PartitionContext[] = [];
+  await client.sendCommand(await createCallIn(0), { type: "bridge", other_call_id: await createCallIn(1) });
+  const context = await waitUntil("an acknowledgment is requested", () => requests[0]);
+  const readStates = async () => (await client.getSubscription("manual")).partition_states!;
+  await waitUntil("partition 0 waits", async () => (await readStates())[0]!.awaited_partition === 1);
+
+  assert.deepEqual(partitions, [1]);
+  assert.ok((await readStates())[1]!.acked_offset < context.processedOffset!);
+  context.acknowledge(context.processedOffset!);
+  await waitUntil("partition 0 continues", async () => (await readStates())[0]!.awaited_partition === undefined);
+  assert.ok((await readStates())[1]!.acked_offset > acked_offset);
+  await consumer.stop();
+});
+
+test("a standby takes over from the loaded offset, and a loaded offset below the cursor is an error", async () => {
+  const { acked_offset } = await client.createSubscription("redundant");
+  const active = client.consumeSubscriptionBatches("redundant", () => {}, { maxBatchDelayMs: 600_000 });
+  await active.waitUntilReady();
+  const offsets: number[] = [];
+  let storedOffset = 0;
+  const standby = client.consumeSubscription("redundant", ({ offset }) => offsets.push(offset), {
+    standby: true,
+    loadOffset: () => storedOffset,
+  });
+  await standby.waitUntilReady();
+  storedOffset = await createCalls(2);
+  const lastOffset = await createCalls(1);
+  await active.stop();
+  await stopAtOffset(standby, lastOffset);
+
+  assert.deepEqual(offsets, listOffsets(storedOffset, lastOffset));
+  await assert.rejects(client.consumeSubscription("redundant", () => {}, { loadOffset: () => acked_offset }).done, {
+    code: "cursor_conflict",
+  });
 });

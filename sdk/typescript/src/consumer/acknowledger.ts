@@ -1,11 +1,11 @@
-import type { Acknowledgment } from "../generated/schemas.js";
+import type { Acknowledgment, Subscription } from "../generated/schemas.js";
 import type { RequestOptions } from "../transport/retries.js";
 
 const ACKNOWLEDGMENT_TIMEOUT_MS = 10_000;
 /** Keeps a request below the limit of 64 KiB. */
 const MAX_CALLS_PER_REQUEST = 1000;
 
-export type AcknowledgmentSender = (acknowledgment: Acknowledgment, options: RequestOptions) => Promise<unknown>;
+export type AcknowledgmentSender = (acknowledgment: Acknowledgment, options: RequestOptions) => Promise<Subscription>;
 
 export interface Progress {
   consumerEpoch: number;
@@ -20,6 +20,10 @@ export class Acknowledger {
   #savedSequences = new Map<string, number>();
 
   constructor(private readonly sendAcknowledgment: AcknowledgmentSender) {}
+
+  get savedOffset(): number {
+    return this.#savedOffset;
+  }
 
   async saveProgress(
     { consumerEpoch, processedOffset, handledSequences }: Progress,

@@ -1,14 +1,28 @@
 import type { CallEvent } from "../generated/schemas.js";
+import type { PartitionContext } from "./options.js";
 
-/** Processes one event, and may return a promise. An exception or a rejection stops the consumer before that event. */
-export type EventHandler = (event: CallEvent) => unknown;
+export type DispatcherFactory = (
+  context: PartitionContext,
+  stopSignal: AbortSignal,
+  listener: DispatcherListener,
+) => Dispatcher;
+
+export interface DispatcherListener {
+  onFailure: (error: unknown) => void;
+  /** Reports handlers that have succeeded after `addEvents` resolved. */
+  onProgress: () => void;
+}
 
 /** Runs a handler on events. It starts no handler once its consumer is stopping. */
 export interface Dispatcher {
   /** The lowest offset that was added and is not handled. */
   readonly firstPendingOffset: number | undefined;
+  /** The offset of the last handled event, if the dispatcher supports manual acknowledgment. */
+  readonly lastHandledOffset?: number;
   /** Adds events in offset order, and resolves when the dispatcher can take more. */
   addEvents(events: CallEvent[]): Promise<void>;
+  /** Stops waiting for a fuller batch, for the events up to `offset`. */
+  flushThrough?(offset: number): void;
   /** Returns each call's last handled sequence, for the handled events above `firstPendingOffset`. */
   getHandledSequences(): Map<string, number>;
   /** Resolves when no handler is running. Call it only after `addEvents` has resolved. */

@@ -1,70 +1,78 @@
-import { CallswitchError, requireIntegers } from "../errors.js";
-import { waitForDelay } from "../transport/timers.js";
-import { Acknowledger, type AcknowledgmentSender } from "./acknowledger.js";
-import type { Dispatcher, EventHandler } from "./dispatcher.js";
+import { v4 as generateUuid } from "uuid";
+import { CallswitchError } from "../errors.js";
+import type { Subscription } from "../generated/schemas.js";
+import type { AcknowledgmentSender } from "./acknowledger.js";
+import { BatchDispatcher } from "./batch-dispatcher.js";
+import type { DispatcherFactory } from "./dispatcher.js";
+import {
+  type BatchHandler,
+  type BatchOptions,
+  type ConsumerOptions,
+  type EventHandler,
+  validateOptions,
+} from "./options.js";
 import { ParallelDispatcher } from "./parallel-dispatcher.js";
-import { type Connection, ResumingStream, type StreamSink, type StreamSource } from "./resuming-stream.js";
+import type { Assignment, StreamSource } from "./resuming-stream.js";
 import { SerialDispatcher } from "./serial-dispatcher.js";
+import { StreamConsumer } from "./stream-consumer.js";
 
-export interface ConsumerOptions {
-  /** Start after this offset. The default is a subscription's cursor, or else the newest offset. */
-  afterOffset?: number;
-  /** The number of handlers that may run at once, on causally unrelated events. The default, 1, keeps offset order. */
-  concurrency?: number;
-  /** The time between acknowledgments. The default is 1,000. */
-  ackIntervalMs?: number;
-  /** The time without data after which the consumer changes gateways. A gateway sends a heartbeat each second. The default is 5,000, or 1,200 with one URL. */
-  idleTimeoutMs?: number;
-  /** `zstd` saves bandwidth, but is off by default because it costs CPU (journal/typescript-sdk.md). Use it on a slow link. */
-  compression?: "none" | "zstd";
-  /** Called for each connection. If this or `onRetry` throws or rejects, the consumer stops with that error. */
-  onConnected?: (connection: Connection) => unknown;
-  /** Called for each failed connection or acknowledgment that the consumer will retry. The default logs a warning. */
-  onRetry?: (error: CallswitchError) => unknown;
-}
-
-interface ConsumerSource extends StreamSource {
+export interface ConsumerSource extends StreamSource {
   sendAcknowledgment?: AcknowledgmentSender;
+  getSubscription?: () => Promise<Subscription>;
   onStopped?(): void;
 }
 
-/** A running consumer. It passes each event to its handler once, and resumes on any gateway after a failure. */
+export function createEventDispatchers(handler: EventHandler, options: ConsumerOptions): DispatcherFactory {
+  if ("manualAck" in options) throw new TypeError("manualAck requires consumeSubscriptionBatches");
+  const { concurrency = 1 } = options;
+  return (_context, stopSignal, { onFailure }) =>
+    concurrency === 1
+      ? new SerialDispatcher(handler, stopSignal, onFailure)
+      : new ParallelDispatcher(handler, stopSignal, onFailure, concurrency);
+}
+
+export function createBatchDispatchers(handler: BatchHandler, options: BatchOptions): DispatcherFactory {
+  return (context, stopSignal, listener) =>
+    new BatchDispatcher(
+      (events) => handler(events, context),
+      stopSignal,
+      listener,
+      options.maxBatchSize,
+      options.maxBatchDelayMs,
+    );
+}
+
+/**
+ * A running consumer. It passes each event to its handler once, and resumes on any gateway after a failure. It shares a
+ * partitioned subscription with the other consumers of that name.
+ */
 export class EventConsumer {
   readonly #done: Promise<void>;
   #isDoneObserved = false;
-  readonly #stopController = new AbortController();
-  readonly #onRetry: (error: CallswitchError) => unknown;
-  readonly #stream: ResumingStream;
-  readonly #dispatcher: Dispatcher;
-  readonly #acknowledger: Acknowledger | undefined;
+  /** The latest stream of each partition. */
+  readonly #streams = new Map<number, StreamConsumer>();
   #resolveReadiness!: (connected: boolean) => void;
   readonly #readiness = new Promise<boolean>((resolve) => (this.#resolveReadiness = resolve));
-  #consumerEpoch = 0;
+  readonly #readyPartitions = new Set<number>();
+  #isStopping = false;
   #failure: { error: unknown } | undefined;
 
-  constructor(source: ConsumerSource, handler: EventHandler, options: ConsumerOptions) {
-    const { afterOffset, concurrency = 1, ackIntervalMs = 1000, idleTimeoutMs } = options;
-    requireIntegers(0, { afterOffset });
-    requireIntegers(1, { concurrency, ackIntervalMs, idleTimeoutMs });
-    const { signal } = this.#stopController;
-    const sink: StreamSink = {
-      getResumeOffset: () => this.processedOffset,
-      onEvents: (events) => this.#dispatcher.addEvents(events),
-      onConnected: (connection) => {
-        this.#consumerEpoch = connection.consumerEpoch;
-        this.#resolveReadiness(true);
-        this.#callListener(options.onConnected, connection);
-      },
-      onDisconnected: (error) => this.#callListener(this.#onRetry, error),
-    };
-    this.#onRetry = options.onRetry ?? ((error) => console.warn(`A callswitch consumer is retrying: ${error.message}`));
-    this.#stream = new ResumingStream(source, sink, idleTimeoutMs, afterOffset);
-    this.#dispatcher =
-      concurrency === 1
-        ? new SerialDispatcher(handler, signal, this.#stopWithFailure)
-        : new ParallelDispatcher(handler, signal, this.#stopWithFailure, concurrency);
-    this.#acknowledger = source.sendAcknowledgment && new Acknowledger(source.sendAcknowledgment);
-    this.#done = this.#consumeStream(ackIntervalMs).finally(() => source.onStopped?.());
+  constructor(
+    private readonly source: ConsumerSource,
+    private readonly createDispatcher: DispatcherFactory,
+    private readonly options: BatchOptions,
+  ) {
+    validateOptions(options);
+    const instance = { id: generateUuid(), attemptCount: 0 };
+    this.#done = this.#consumePartition({
+      partition: options.partition,
+      isShared: options.standby ?? false,
+      instance,
+    }).then(() => {
+      this.#resolveReadiness(false);
+      source.onStopped?.();
+      if (this.#failure) throw this.#failure.error;
+    });
     // An unhandled rejection would end a Node.js process.
     this.#done.catch((error: unknown) => {
       if (!this.#isDoneObserved) console.error("A callswitch consumer has stopped:", error);
@@ -81,13 +89,13 @@ export class EventConsumer {
     return this.#done;
   }
 
-  /** An offset through which every matching event is handled. Without `afterOffset`, undefined until connected. */
+  /** An offset through which every matching event of the held partitions is handled. Without `afterOffset`, undefined until connected. */
   get processedOffset(): number | undefined {
-    const pendingOffset = this.#dispatcher.firstPendingOffset;
-    return pendingOffset === undefined ? this.#stream.receivedOffset : pendingOffset - 1;
+    const offsets = [...this.#streams.values()].flatMap((stream) => stream.processedOffset ?? []);
+    return offsets.length === 0 ? undefined : Math.min(...offsets);
   }
 
-  /** Resolves once the first connection has fixed the starting offset. Rejects if the consumer ends before that. */
+  /** Resolves once each partition has its starting offset or waits as a standby. Rejects if the consumer ends before that. */
   async waitUntilReady(): Promise<void> {
     if (await this.#readiness) return;
     await this.done;
@@ -96,56 +104,54 @@ export class EventConsumer {
 
   /** Lets running handlers finish, acknowledges their events and returns `done`, which a handler must not await. */
   stop(): Promise<void> {
-    this.#stopController.abort();
+    this.#isStopping = true;
+    this.#streams.forEach((stream) => stream.stop());
     return this.#done;
   }
 
-  readonly #stopWithFailure = (error: unknown): void => {
-    this.#failure ??= { error };
-    this.#stopController.abort();
-  };
-
-  async #consumeStream(ackIntervalMs: number): Promise<void> {
-    await Promise.all([
-      this.#stream.readEvents(this.#stopController.signal).catch(this.#stopWithFailure),
-      this.#acknowledger && this.#acknowledgePeriodically(ackIntervalMs),
-    ]);
-    this.#resolveReadiness(false);
-    await this.#dispatcher.waitForHandlers();
-    // An epoch stays valid after a disconnect, so the last acknowledgment needs no stream.
-    await this.#saveProgress().catch(this.#stopWithFailure);
-    if (this.#failure) throw this.#failure.error;
-  }
-
-  async #acknowledgePeriodically(intervalMs: number): Promise<void> {
-    const { signal } = this.#stopController;
-    while (!signal.aborted) {
-      await waitForDelay(intervalMs, signal);
-      // A cursor that passed the after_offset of a connecting stream would cause cursor_conflict.
-      const { connection } = this.#stream;
-      if (!connection) continue;
-      await this.#saveProgress(signal).catch((error: CallswitchError) => {
-        // This consumer's own next connection also supersedes the acknowledgment's epoch.
-        if (signal.aborted || connection !== this.#stream.connection) return;
-        if (this.#stream.isTemporary(error)) this.#callListener(this.#onRetry, error);
-        else this.#stopWithFailure(error);
+  async #consumePartition(assignment: Assignment): Promise<void> {
+    while (!this.#isStopping) {
+      await this.#runStream(assignment).catch((error: unknown) => {
+        this.#failure ??= { error };
+        void this.stop();
       });
     }
   }
 
-  async #saveProgress(signal?: AbortSignal): Promise<void> {
-    const { processedOffset } = this;
-    if (this.#consumerEpoch === 0 || processedOffset === undefined) return;
-    const handledSequences = this.#dispatcher.getHandledSequences();
-    const progress = { consumerEpoch: this.#consumerEpoch, processedOffset, handledSequences };
-    await this.#acknowledger?.saveProgress(progress, signal);
+  async #runStream(assignment: Assignment): Promise<void> {
+    const partition = assignment.partition ?? 0;
+    const stream = new StreamConsumer(this.source, assignment, this.createDispatcher, this.options, () => {
+      if (this.#readyPartitions.add(partition).size === this.#streams.size) this.#resolveReadiness(true);
+    });
+    this.#streams.set(partition, stream);
+    try {
+      await stream.done;
+    } catch (error) {
+      if (assignment.isShared && stream.fatalErrorCode === "consumer_superseded") return;
+      if (assignment.partition !== undefined || stream.fatalErrorCode !== "invalid_request") throw error;
+      await this.#sharePartitions(assignment, error);
+    }
   }
 
-  #callListener<T>(listener: ((argument: T) => unknown) | undefined, argument: T): void {
+  /** A gateway refuses a stream that names none of several partitions. So a subscription with one partition needs no extra request. */
+  async #sharePartitions({ instance }: Assignment, refusal: unknown): Promise<void> {
+    let subscription: Subscription | undefined;
     try {
-      Promise.resolve(listener?.(argument)).catch(this.#stopWithFailure);
+      subscription = await this.source.getSubscription?.();
     } catch (error) {
-      this.#stopWithFailure(error);
+      if (error instanceof CallswitchError && error.retryable) return;
+      throw error;
     }
+    if (!(subscription && subscription.partitions > 1)) throw refusal;
+    if (this.options.afterOffset !== undefined) {
+      throw new TypeError(
+        `Subscription ${subscription.name} has an offset for each partition. Use loadOffset instead of afterOffset`,
+      );
+    }
+    await Promise.all(
+      Array.from({ length: subscription.partitions }, (_, partition) =>
+        this.#consumePartition({ partition, isShared: true, instance }),
+      ),
+    );
   }
 }

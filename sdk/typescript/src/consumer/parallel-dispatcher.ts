@@ -1,5 +1,6 @@
 import type { CallEvent } from "../generated/schemas.js";
-import type { Dispatcher, EventHandler } from "./dispatcher.js";
+import type { Dispatcher } from "./dispatcher.js";
+import type { EventHandler } from "./options.js";
 
 /** Reading pauses when this many events, handled or not, follow the first unhandled one. */
 const MAX_WINDOW_SIZE = 8192;

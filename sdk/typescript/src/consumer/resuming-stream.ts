@@ -1,4 +1,3 @@
-import { v4 as generateUuid } from "uuid";
 import { CallswitchError, convertFailure } from "../errors.js";
 import type { CallEvent, ControlMessage } from "../generated/schemas.js";
 import { parseJson } from "../json.js";
@@ -21,6 +20,15 @@ export interface StreamSource {
   getPath(): Promise<string>;
 }
 
+/** What a stream asks for when it connects. */
+export interface Assignment {
+  /** Undefined unless the subscription is known to be partitioned. */
+  partition: number | undefined;
+  /** Whether the stream waits for its partition, and releases it to other instances. */
+  isShared: boolean;
+  instance: { readonly id: string; attemptCount: number };
+}
+
 export interface Connection {
   url: string;
   /** 0 unless the stream is a subscription's. */
@@ -33,7 +41,12 @@ export interface StreamSink {
   getResumeOffset(): number | undefined;
   /** The stream reads no more until the promise resolves. */
   onEvents(events: CallEvent[]): Promise<void>;
+  /** Returns the offset to start after. The stream then reconnects, so that the gateway validates it. */
+  loadOffset?: (connection: Connection) => Promise<number>;
+  onStandby(): void;
   onConnected(connection: Connection): void;
+  onAckRequested(throughOffset: number): void;
+  onReleaseRequested(): void;
   onDisconnected(error: CallswitchError): void;
 }
 
@@ -41,17 +54,18 @@ export interface StreamSink {
 export class ResumingStream {
   /** The current connection, from its `ready` message until it fails. */
   connection: Connection | undefined;
-  readonly #instanceId = generateUuid();
-  #attemptCount = 0;
+
   #failureCount = 0;
   #retryHintMs = 0;
   #hasConnected = false;
+  #holdsPartition = false;
   readonly #usesShortTimeouts: boolean;
   readonly #timeoutMs: number;
 
   /** @param receivedOffset the offset through which every matching event was passed to `sink` */
   constructor(
     private readonly source: StreamSource,
+    private readonly assignment: Assignment,
     private readonly sink: StreamSink,
     idleTimeoutMs: number | undefined,
     public receivedOffset: number | undefined,
@@ -76,6 +90,7 @@ export class ResumingStream {
       attempt.abort();
       this.connection = undefined;
       if (stopSignal.aborted) return;
+      if (!failure) continue;
       if (!this.isTemporary(failure)) throw failure;
       // Only the end of a ticket is both temporary and `unauthorized`. That is no fault of the gateway.
       if (failure.code === "unauthorized") continue;
@@ -95,7 +110,8 @@ export class ResumingStream {
     return this.#usesShortTimeouts && this.#failureCount > 0 && this.#failureCount <= SHORT_ATTEMPT_COUNT;
   }
 
-  async #readConnection(url: string, attempt: AttemptController): Promise<never> {
+  /** Resolves if the next connection should start after a loaded offset. */
+  async #readConnection(url: string, attempt: AttemptController): Promise<undefined> {
     const idleTimeoutMs = this.#usesShortTimeouts ? SINGLE_URL_IDLE_TIMEOUT_MS : this.#timeoutMs;
     const reconnectTimeoutMs = this.#isShortAttempt() ? SHORT_ATTEMPT_TIMEOUT_MS : this.#timeoutMs;
     const path = await attempt.runWithTimeout(this.#timeoutMs, () => this.source.getPath());
@@ -108,16 +124,23 @@ export class ResumingStream {
       const messages = await attempt.runWithTimeout(idleTimeoutMs, readMessages);
       if (!messages) throw new CallswitchError("unavailable", "refused", `The stream from ${url} has ended`);
       await this.#handleMessages(url, messages);
+      if (this.connection && this.sink.loadOffset && this.receivedOffset === undefined) {
+        this.receivedOffset = await this.sink.loadOffset(this.connection);
+        return;
+      }
     }
   }
 
   async #openConnection(url: string, signal: AbortSignal): Promise<StreamReader> {
+    const { partition, isShared, instance } = this.assignment;
     const createAttemptUrl = () =>
       appendQuery(url, {
-        after_offset: this.sink.getResumeOffset(),
+        after_offset: this.sink.getResumeOffset() ?? this.receivedOffset,
         heartbeat_ms: this.#usesShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
-        instance_id: this.#instanceId,
-        attempt: ++this.#attemptCount,
+        instance_id: instance.id,
+        attempt: ++instance.attemptCount,
+        partition,
+        ...(isShared && { balance: "true", standby: String(!this.#holdsPartition) }),
       });
     // After a failed upgrade, the same request by HTTP gets the gateway's error.
     const reader = this.source.usesWebSocket ? await openWebSocketStream(createAttemptUrl(), signal) : undefined;
@@ -138,11 +161,22 @@ export class ResumingStream {
       } else if (message.type === "heartbeat") {
         offset = Math.max(offset ?? 0, message.scanned_offset);
       } else if (message.type === "ready") {
-        offset = this.receivedOffset ??= message.after_offset;
+        this.#holdsPartition = true;
         this.#failureCount = 0;
         this.#hasConnected = true;
         this.connection = { url, consumerEpoch: message.consumer_epoch, afterOffset: message.after_offset };
+        if (this.sink.loadOffset && this.receivedOffset === undefined) return;
+        offset = this.receivedOffset ??= message.after_offset;
         this.sink.onConnected(this.connection);
+      } else if (message.type === "standby") {
+        this.#failureCount = 0;
+        this.#hasConnected = true;
+        this.sink.onStandby();
+      } else if (message.type === "ack_request") {
+        offset = Math.max(offset ?? 0, message.through_offset);
+        this.sink.onAckRequested(message.through_offset);
+      } else if (message.type === "release_request") {
+        this.sink.onReleaseRequested();
       } else if (message.type === "superseded") {
         const detail = `Consumer epoch ${this.connection?.consumerEpoch} was superseded by a ${message.reason}`;
         throw new CallswitchError("consumer_superseded", "rejected", detail);

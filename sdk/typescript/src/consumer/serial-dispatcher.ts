@@ -1,5 +1,6 @@
 import type { CallEvent } from "../generated/schemas.js";
-import type { Dispatcher, EventHandler } from "./dispatcher.js";
+import type { Dispatcher } from "./dispatcher.js";
+import type { EventHandler } from "./options.js";
 
 /** Handles one event at a time, in offset order. */
 export class SerialDispatcher implements Dispatcher {

@@ -1,8 +1,8 @@
 import { CallswitchError } from "../errors.js";
 import { Endpoints } from "../transport/endpoints.js";
 import { IS_NODE } from "../transport/http.js";
-import type { EventHandler } from "./dispatcher.js";
-import { type ConsumerOptions, EventConsumer } from "./event-consumer.js";
+import { createEventDispatchers, EventConsumer } from "./event-consumer.js";
+import type { ConsumerOptions, EventHandler } from "./options.js";
 
 export interface TicketConsumerOptions extends Omit<ConsumerOptions, "compression"> {
   /** The URLs of gateways whose `http.cors_origins` lists the page's origin. */
@@ -31,7 +31,7 @@ export function consumeWithTickets(handler: EventHandler, options: TicketConsume
   }
   return new EventConsumer(
     { gateways: new Endpoints(options.urls), headers: {}, usesWebSocket, getPath },
-    handler,
+    createEventDispatchers(handler, options),
     options,
   );
 }

@@ -22,7 +22,21 @@ public final class Subscriptions {
 
     /** Creates a subscription, or returns the existing one with the same name and filter. */
     public CompletableFuture<Subscription> createSubscription(String name, Filter filter, Subscription.Start start) {
-        var body = Map.of("filter", filter.toMap(), "start", start.name().toLowerCase(Locale.ROOT));
+        return createSubscription(name, filter, start, 1, Subscription.Order.CAUSAL);
+    }
+
+    /** Creates a subscription whose partitions several consumers can share. */
+    public CompletableFuture<Subscription> createSubscription(
+            String name, Filter filter, Subscription.Start start, int partitionCount, Subscription.Order order) {
+        var body = Map.of(
+                "filter",
+                filter.toMap(),
+                "start",
+                start.name().toLowerCase(Locale.ROOT),
+                "partitions",
+                partitionCount,
+                "order",
+                order.name().toLowerCase(Locale.ROOT));
         return client.sendGatewayRequest("PUT", formatPath(name), body).thenApply(Subscription::new);
     }
 

@@ -13,9 +13,10 @@ final class AckPacer {
     private long sentOffset;
     private long sentNanos;
 
-    boolean isAckDue(long consumerEpoch, long offset, long ackedOffset, long nowNanos) {
+    boolean isAckDue(long consumerEpoch, long offset, long ackedOffset, long requestedOffset, long nowNanos) {
         return consumerEpoch != sentEpoch
                 || ackedOffset >= sentOffset
+                || Math.min(offset, requestedOffset) > sentOffset
                 || nowNanos - sentNanos >= (offset > sentOffset ? NEWER_OFFSET_DELAY_NANOS : RESEND_DELAY_NANOS);
     }
 

@@ -4,6 +4,8 @@ import io.callswitch.client.model.Filter;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,12 @@ public final class ConsumerBuilder {
     private Duration ackInterval = Duration.ofSeconds(1);
     private Executor executor;
     private int parallelism = 1;
+    private int partition = Assignment.NO_PARTITION;
+    private boolean standby;
+    private @Nullable OffsetLoader offsetLoader;
+    private boolean manualAck;
+    private int maxBatchSize = 500;
+    private Duration maxBatchDelay = Duration.ZERO;
     private @Nullable URI preferredGateway;
     private ConsumerListener listener = new ConsumerListener() {};
 
@@ -103,6 +111,52 @@ public final class ConsumerBuilder {
         return this;
     }
 
+    /**
+     * Waits while another instance holds the subscription, instead of superseding it, and waits again after losing it. A consumer of all
+     * partitions of a partitioned subscription always does so.
+     */
+    public ConsumerBuilder standby() {
+        requireSubscription("standby");
+        standby = true;
+        return this;
+    }
+
+    /** Consumes only this partition. The default is an even share of all partitions. */
+    public ConsumerBuilder partition(int partition) {
+        requireSubscription("partition");
+        if (partition < 0) {
+            throw new IllegalArgumentException("partition must not be negative, but is " + partition);
+        }
+        this.partition = partition;
+        return this;
+    }
+
+    /** Calls {@code loader} on the handler's executor whenever the consumer has taken a partition, and starts after its result. */
+    public ConsumerBuilder offsetLoader(OffsetLoader loader) {
+        requireSubscription("offsetLoader");
+        offsetLoader = loader;
+        return this;
+    }
+
+    /** Acknowledges only what a {@link BatchHandler} passes to {@link PartitionContext#acknowledge}, then or later. */
+    public ConsumerBuilder manualAck() {
+        requireSubscription("manualAck");
+        manualAck = true;
+        return this;
+    }
+
+    /** Limits the batches of {@link #startBatches}: to 500 events by default, with no wait for more. */
+    public ConsumerBuilder batchLimits(int maxSize, Duration maxDelay) {
+        if (maxSize < 1 || maxDelay.isNegative()) {
+            throw new IllegalArgumentException(
+                    "maxSize must be at least 1 and maxDelay must not be negative, but they are " + maxSize + " and "
+                            + maxDelay);
+        }
+        maxBatchSize = maxSize;
+        maxBatchDelay = maxDelay;
+        return this;
+    }
+
     /** Connects to this one of the client's gateways if it is healthy. The default is a random one. */
     public ConsumerBuilder preferredGateway(URI gatewayUrl) {
         this.preferredGateway = gatewayUrl;
@@ -114,22 +168,69 @@ public final class ConsumerBuilder {
         return this;
     }
 
-    /** Starts the consumer in the background. */
+    /** Starts the consumer in the background. Different partitions call {@code handler} concurrently. */
     public EventConsumer start(EventHandler handler) {
-        return consumers.startConsumer(
-                new ConsumerOptions(
-                        subscriptionName,
-                        filter,
-                        afterOffset,
-                        afterTime,
-                        startsAtEarliest,
-                        transport,
-                        usesCompression,
-                        ackInterval,
-                        executor,
-                        parallelism,
-                        preferredGateway,
-                        listener),
-                handler);
+        if (manualAck) {
+            throw new IllegalStateException("manualAck requires startBatches, whose handler has the PartitionContext");
+        }
+        Executor handlerExecutor = executor;
+        int handlerCount = parallelism;
+        return startConsumer((loop, context, results) -> handlerCount > 1
+                ? new ParallelDispatcher(loop, handlerExecutor, handlerCount, handler, results)
+                : new SerialDispatcher(
+                        loop,
+                        handlerExecutor,
+                        1,
+                        Duration.ZERO,
+                        (events, start, end) -> handler.handleEvent(events[start]),
+                        results));
+    }
+
+    /** The same as {@link #start}, with one batch of each partition at a time. */
+    public EventConsumer startBatches(BatchHandler handler) {
+        if (parallelism > 1) {
+            throw new IllegalStateException(
+                    "A batch handler has no parallelism within a partition, but parallelism is " + parallelism);
+        }
+        Executor handlerExecutor = executor;
+        int maxSize = maxBatchSize;
+        Duration maxDelay = maxBatchDelay;
+        return startConsumer((loop, context, results) -> new SerialDispatcher(
+                loop,
+                handlerExecutor,
+                maxSize,
+                maxDelay,
+                (events, start, end) -> handler.handleBatch(List.of(Arrays.copyOfRange(events, start, end)), context),
+                results));
+    }
+
+    private void requireSubscription(String option) {
+        if (subscriptionName == null) {
+            throw new IllegalStateException(option + " requires a subscription");
+        }
+    }
+
+    private EventConsumer startConsumer(Dispatcher.Factory dispatcherFactory) {
+        if ((afterOffset != EventConsumer.UNKNOWN_OFFSET || afterTime != null) && (standby || offsetLoader != null)) {
+            throw new IllegalStateException(
+                    "afterOffset and afterTime exclude standby and offsetLoader. Return the offset from an offsetLoader.");
+        }
+        return consumers.startConsumer(new ConsumerOptions(
+                subscriptionName,
+                filter,
+                afterOffset,
+                afterTime,
+                startsAtEarliest,
+                transport,
+                usesCompression,
+                ackInterval,
+                executor,
+                dispatcherFactory,
+                partition,
+                standby,
+                offsetLoader,
+                manualAck,
+                preferredGateway,
+                listener));
     }
 }

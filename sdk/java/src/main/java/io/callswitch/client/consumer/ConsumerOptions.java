@@ -18,6 +18,10 @@ record ConsumerOptions(
         boolean usesCompression,
         Duration ackInterval,
         Executor executor,
-        int parallelism,
+        Dispatcher.Factory dispatcherFactory,
+        int partition,
+        boolean standby,
+        @Nullable OffsetLoader offsetLoader,
+        boolean manualAck,
         @Nullable URI preferredGateway,
         ConsumerListener listener) {}

@@ -51,12 +51,12 @@ public final class Consumers {
         return CompletableFuture.allOf(completions).handle((ignored, failure) -> handlerExecutor.shutdownNow());
     }
 
-    synchronized EventConsumer startConsumer(ConsumerOptions options, EventHandler handler) {
+    synchronized EventConsumer startConsumer(ConsumerOptions options) {
         if (closed) {
             throw new IllegalStateException("The client is closed");
         }
         var consumer = new EventConsumer(
-                loops.next(), requests, selectGateways(options.preferredGateway()), policy, options, handler);
+                loops, new GatewayAccess(requests, selectGateways(options.preferredGateway()), policy), options);
         running.add(consumer);
         consumer.getCompletion().whenComplete((offset, failure) -> running.remove(consumer));
         consumer.start();

@@ -1,10 +1,19 @@
 package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.Event;
+import io.netty.channel.EventLoop;
 import java.util.OptionalLong;
 
 /** Passes received events to the handler and tracks which are unhandled. Confined to the consumer's event loop. */
 interface Dispatcher {
+    /** The stream is not read while this much is pending. */
+    long MAX_PENDING_BYTES = 2 << 20;
+
+    /** Creates the dispatcher of each stream of a consumer. */
+    interface Factory {
+        Dispatcher createDispatcher(EventLoop loop, PartitionContext context, Listener listener);
+    }
+
     /** Receives a dispatcher's results on the event loop. */
     interface Listener {
         void onProgress();
@@ -16,6 +25,12 @@ interface Dispatcher {
 
     /** Starts handlers for the events that are ready. */
     void dispatchEvents();
+
+    /** Stops waiting for a fuller batch, for the events up to {@code offset}. */
+    default void flushThrough(long offset) {}
+
+    /** Returns the highest offset for which the handler has returned, or 0. */
+    long getLastHandledOffset();
 
     /** Starts no further handler. */
     void stop();

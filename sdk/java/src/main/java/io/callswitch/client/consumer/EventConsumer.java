@@ -1,28 +1,21 @@
 package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.CallswitchException;
-import io.callswitch.client.model.Event;
+import io.callswitch.client.model.RequestIds;
 import io.callswitch.client.transport.Endpoint;
-import io.callswitch.client.transport.EndpointGroup;
-import io.callswitch.client.transport.Paths;
-import io.callswitch.client.transport.Requests;
-import io.callswitch.client.transport.RetryPolicy;
-import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.HttpMethod;
-import java.time.Duration;
-import java.util.Map;
+import io.netty.channel.EventLoopGroup;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A running consumer. It passes each event to its handler once, reconnects to any gateway after a failure, and
- * acknowledges what the handler has processed. Thread-safe.
+ * acknowledges what the handler has processed. It shares a partitioned subscription with the other consumers of that name. Thread-safe.
  */
 public final class EventConsumer implements AutoCloseable {
     /** The {@link CallswitchException#getCode code} with which a consumer stops when a newer one takes over. */
@@ -32,57 +25,29 @@ public final class EventConsumer implements AutoCloseable {
     public static final long UNKNOWN_OFFSET = -1;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(EventConsumer.class);
-    private static final long MAX_PENDING_BYTES = 2 << 20;
-    private static final Duration ACK_TIMEOUT = Duration.ofSeconds(5);
-    /** A shorter interval has a timer only while there is progress to acknowledge, so idle consumers cost nothing. */
-    private static final long MIN_PERIODIC_ACK_MILLIS = 250;
 
-    private final EventLoop loop;
-    private final Requests requests;
-    private final EndpointGroup gateways;
-    private final RetryPolicy ackPolicy;
+    private final EventLoopGroup loops;
+    private final GatewayAccess access;
     private final ConsumerOptions options;
-    private final ResumingStream stream;
-    private final Dispatcher dispatcher;
-    private final AckPacer ackPacer = new AckPacer();
+    private final Set<StreamConsumer> streams = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Long> readiness = new CompletableFuture<>();
     private final CompletableFuture<Long> completion = new CompletableFuture<>();
-    private volatile long processedOffset;
-    private long ackedOffset = UNKNOWN_OFFSET;
-    private @Nullable Future<?> ackTimer;
-    private boolean earlyAckScheduled;
-    private Future<?> ackRequest = CompletableFuture.completedFuture(true);
+
+    /** The lowest processed offset of the streams that have ended for good. */
+    private volatile long finalOffset = UNKNOWN_OFFSET;
+
+    // Guarded by this.
     private @Nullable Throwable failure;
-    private State state = State.RUNNING;
+    private boolean paused;
+    private boolean stopping;
 
-    private enum State {
-        RUNNING,
-        PAUSED,
-        WAITING_FOR_HANDLERS,
-        STOPPED
-    }
-
-    EventConsumer(
-            EventLoop loop,
-            Requests requests,
-            EndpointGroup gateways,
-            RetryPolicy policy,
-            ConsumerOptions options,
-            EventHandler handler) {
-        this.loop = loop;
-        this.requests = requests;
-        this.gateways = gateways;
-        this.ackPolicy = new RetryPolicy(ACK_TIMEOUT, policy.hedgeDelay().multipliedBy(4), true);
+    EventConsumer(EventLoopGroup loops, GatewayAccess access, ConsumerOptions options) {
+        this.loops = loops;
+        this.access = access;
         this.options = options;
-        this.processedOffset = options.afterOffset();
-        var callbacks = new Callbacks();
-        this.stream = new ResumingStream(loop, requests, gateways, policy.hedgeDelay(), options, callbacks);
-        this.dispatcher = options.parallelism() == 1
-                ? new SerialDispatcher(loop, options.executor(), handler, callbacks)
-                : new ParallelDispatcher(loop, options.executor(), options.parallelism(), handler, callbacks);
     }
 
-    /** Returns a future for the offset after which the first connection streams. */
+    /** Returns a future for the offset after which the first connection streams. With shared partitions, it completes once each streams or waits, with their lowest offset. */
     public CompletableFuture<Long> getReadiness() {
         return readiness.copy();
     }
@@ -95,231 +60,145 @@ public final class EventConsumer implements AutoCloseable {
         return completion.copy();
     }
 
-    /** Returns an offset through which every matching event has been handled. */
+    /** Returns an offset through which every matching event of the partitions that this consumer holds has been handled. */
     public long getProcessedOffset() {
-        return processedOffset;
+        return getLowerOffset(
+                streams.stream()
+                        .mapToLong(StreamConsumer::getProcessedOffset)
+                        .reduce(UNKNOWN_OFFSET, EventConsumer::getLowerOffset),
+                finalOffset);
     }
 
     /** Stops reading and dispatching events. The backlog waits on the gateway's disk. */
     public void pause() {
-        changeState(State.RUNNING, State.PAUSED);
+        setPaused(true);
     }
 
     public void resume() {
-        changeState(State.PAUSED, State.RUNNING);
+        setPaused(false);
     }
 
     /** Lets running handlers finish, acknowledges their events and disconnects. A handler may call this method. */
     public CompletableFuture<Long> stop() {
-        if (!completion.isDone()) {
-            dispatcher.stop();
-            loop.execute(() -> beginStop(null));
-        }
+        stopStreams(null);
+        completeIfStopped();
         return getCompletion();
     }
 
     /** Calls {@link #stop} and waits for it, so a handler must not call this method. */
     @Override
     public void close() {
-        stop().exceptionally(reportedByCompletion -> processedOffset).join();
+        stop().exceptionally(reportedByCompletion -> finalOffset).join();
     }
 
     void start() {
-        loop.execute(() -> {
-            stream.connect();
-            if (options.subscriptionName() != null) {
-                long intervalMillis = Math.max(options.ackInterval().toMillis(), MIN_PERIODIC_ACK_MILLIS);
-                ackTimer = loop.scheduleWithFixedDelay(
-                        this::acknowledgeProgress,
-                        ThreadLocalRandom.current().nextLong(intervalMillis),
-                        intervalMillis,
-                        TimeUnit.MILLISECONDS);
-            }
-        });
+        var assignment =
+                new Assignment(options.partition(), options.standby(), RequestIds.generateId(), new AtomicLong());
+        var unused = startStream(assignment).thenAccept(readiness::complete);
     }
 
     boolean usesGateway(Endpoint gateway) {
-        return stream.usesGateway(gateway);
+        return streams.stream().anyMatch(stream -> stream.usesGateway(gateway));
     }
 
     void failOverFrom(Endpoint gateway) {
-        loop.execute(() -> {
-            // A gateway that absorbs a reconnect storm is slow to answer a probe, and a failover would only overload
-            // another gateway.
-            if (stream.usesGateway(gateway) && (stream.isReady() || stream.isFailingBack())) {
-                stream.abortConnection("failed a liveness probe");
-            }
-        });
+        streams.forEach(stream -> stream.failOverFrom(gateway));
     }
 
-    private void changeState(State expected, State next) {
-        loop.execute(() -> {
-            if (state == expected) {
-                state = next;
-                advance();
-            }
-        });
-    }
-
-    private void advance() {
-        if (state == State.RUNNING) {
-            dispatcher.dispatchEvents();
+    /** Returns the stream's readiness. */
+    private synchronized CompletableFuture<Long> startStream(Assignment assignment) {
+        if (stopping) {
+            return new CompletableFuture<>();
         }
-        updateProcessedOffset();
-        scheduleEarlyAck();
-        stream.setReading(state == State.RUNNING && dispatcher.getPendingBytes() < MAX_PENDING_BYTES);
-        if (state == State.WAITING_FOR_HANDLERS && !dispatcher.isHandlerRunning()) {
-            finishStop();
+        var stream = new StreamConsumer(loops.next(), access, options, assignment);
+        streams.add(stream);
+        var unused = stream.getCompletion().whenComplete((offset, cause) -> handleStreamEnd(stream, assignment, cause));
+        stream.start();
+        stream.setPaused(paused);
+        return stream.getReadiness();
+    }
+
+    private void handleStreamEnd(StreamConsumer stream, Assignment assignment, @Nullable Throwable cause) {
+        String code = stream.getFatalErrorCode();
+        synchronized (this) {
+            if (!stopping && assignment.shared() && (cause == null || code.equals(SUPERSEDED))) {
+                var unused = startStream(assignment).thenAccept(stream.getReadiness()::complete);
+            } else if (cause != null
+                    && code.equals("invalid_request")
+                    && options.subscriptionName() != null
+                    && assignment.partition() == Assignment.NO_PARTITION) {
+                sharePartitions(assignment, cause);
+            } else {
+                finalOffset = getLowerOffset(finalOffset, stream.getProcessedOffset());
+                stopStreams(assignment.shared() && code.equals(SUPERSEDED) ? null : cause);
+            }
+            streams.remove(stream);
         }
+        completeIfStopped();
     }
 
-    private long updateProcessedOffset() {
-        long offset = dispatcher.findFirstPendingOffset().orElse(stream.getReceivedOffset() + 1) - 1;
-        processedOffset = offset;
-        return offset;
-    }
-
-    private void scheduleEarlyAck() {
-        long intervalMillis = options.ackInterval().toMillis();
-        if (intervalMillis < MIN_PERIODIC_ACK_MILLIS
-                && ackTimer != null
-                && !earlyAckScheduled
-                && processedOffset > ackedOffset) {
-            earlyAckScheduled = true;
-            var unused = loop.schedule(
-                    () -> {
-                        earlyAckScheduled = false;
-                        if (state == State.RUNNING || state == State.PAUSED) {
-                            acknowledgeProgress();
+    /** A gateway refuses a stream that names none of several partitions. So a subscription with one partition needs no extra request. */
+    private void sharePartitions(Assignment assignment, Throwable refusal) {
+        var unused = access.getSubscription(Objects.requireNonNull(options.subscriptionName()))
+                .whenComplete((subscription, error) -> {
+                    if (error != null
+                            && StreamConsumer.unwrapFailure(error) instanceof CallswitchException cause
+                            && cause.isRetryable()) {
+                        var unusedReadiness = startStream(assignment).thenAccept(readiness::complete);
+                    } else if (error != null || subscription.getPartitionCount() == 1) {
+                        stopStreams(error != null ? StreamConsumer.unwrapFailure(error) : refusal);
+                    } else if (options.afterOffset() != UNKNOWN_OFFSET || options.afterTime() != null) {
+                        stopStreams(
+                                new IllegalStateException(
+                                        "Subscription " + subscription.getName()
+                                                + " has an offset for each partition. Use offsetLoader or a seek instead of afterOffset or afterTime."));
+                    } else {
+                        var lowestOffset = CompletableFuture.completedFuture(UNKNOWN_OFFSET);
+                        for (int index = 0; index < subscription.getPartitionCount(); index++) {
+                            lowestOffset = lowestOffset.thenCombine(
+                                    startStream(assignment.sharePartition(index)), EventConsumer::getLowerOffset);
                         }
-                    },
-                    intervalMillis,
-                    TimeUnit.MILLISECONDS);
-        }
+                        var unusedReadiness = lowestOffset.thenAccept(readiness::complete);
+                    }
+                    completeIfStopped();
+                });
     }
 
-    /** Acknowledges only while connected: a cursor that passed a connecting stream's after_offset would conflict. */
-    private void acknowledgeProgress() {
-        if (!stream.isReady()
-                || !ackRequest.isDone()
-                || updateProcessedOffset() <= ackedOffset
-                || !ackPacer.isAckDue(stream.getConsumerEpoch(), processedOffset, ackedOffset, System.nanoTime())) {
-            return;
-        }
-        if (stream.trySendMessage(createAck())) {
-            ackPacer.recordSend(stream.getConsumerEpoch(), processedOffset, System.nanoTime());
-        } else {
-            ackRequest = postAck();
-        }
+    private synchronized void setPaused(boolean paused) {
+        this.paused = paused;
+        streams.forEach(stream -> stream.setPaused(paused));
     }
 
-    private Map<String, Long> createAck() {
-        return Map.of("consumer_epoch", stream.getConsumerEpoch(), "offset", processedOffset);
-    }
-
-    private CompletableFuture<Boolean> postAck() {
-        long offset = processedOffset;
-        String path =
-                Paths.formatResource("subscriptions", Objects.requireNonNull(options.subscriptionName())) + "/acks";
-        return requests.sendHttp(gateways, ackPolicy, HttpMethod.POST, path, createAck())
-                .handleAsync(
-                        (response, error) -> {
-                            if (error == null) {
-                                recordAck(response.path("acked_offset").asLong(offset));
-                            } else {
-                                LOGGER.debug("POST {} for offset {} failed: {}", path, offset, error.getMessage());
-                            }
-                            return error == null;
-                        },
-                        loop);
-    }
-
-    private void recordAck(long offset) {
-        if (offset > ackedOffset) {
-            ackedOffset = offset;
-            scheduleEarlyAck();
-            options.listener().onAcknowledged(offset);
-        }
-    }
-
-    private void beginStop(@Nullable Throwable cause) {
-        if (state == State.STOPPED) {
-            return;
-        }
-        state = State.WAITING_FOR_HANDLERS;
+    private synchronized void stopStreams(@Nullable Throwable cause) {
+        stopping = true;
         failure = failure == null ? cause : failure;
-        dispatcher.stop();
-        stream.close();
-        if (ackTimer != null) {
-            ackTimer.cancel(false);
-        }
-        advance();
+        streams.forEach(StreamConsumer::stop);
     }
 
-    private void finishStop() {
-        state = State.STOPPED;
-        // An epoch stays valid after a disconnect, so the last acknowledgment needs no stream.
-        if (stream.getConsumerEpoch() > 0 && options.subscriptionName() != null && processedOffset > ackedOffset) {
-            ackRequest = postAck().thenRun(this::complete);
-        } else {
-            complete();
+    /** Completes the futures outside the lock, because they run the application's callbacks. */
+    private void completeIfStopped() {
+        Throwable cause;
+        synchronized (this) {
+            if (!stopping || !streams.isEmpty() || completion.isDone()) {
+                return;
+            }
+            cause = failure;
         }
-    }
-
-    private void complete() {
-        if (failure == null) {
+        if (cause == null) {
             readiness.cancel(false);
-            completion.complete(processedOffset);
+            completion.complete(finalOffset);
         } else {
             LOGGER.warn(
                     "The consumer of {} stopped after offset {}: {}",
                     Objects.requireNonNullElse(options.subscriptionName(), "/v1/events"),
-                    processedOffset,
-                    failure.toString());
-            readiness.completeExceptionally(failure);
-            completion.completeExceptionally(failure);
+                    finalOffset,
+                    cause.toString());
+            readiness.completeExceptionally(cause);
+            completion.completeExceptionally(cause);
         }
     }
 
-    private final class Callbacks implements ResumingStream.Sink, Dispatcher.Listener {
-        @Override
-        public long getResumeOffset() {
-            return updateProcessedOffset();
-        }
-
-        @Override
-        public void onReady() {
-            readiness.complete(updateProcessedOffset());
-        }
-
-        @Override
-        public void onEvent(Event event) {
-            dispatcher.addEvent(event);
-        }
-
-        @Override
-        public void onReadComplete() {
-            advance();
-        }
-
-        @Override
-        public void onAcknowledged(long offset) {
-            recordAck(offset);
-        }
-
-        @Override
-        public void onFatalError(CallswitchException cause) {
-            beginStop(cause);
-        }
-
-        @Override
-        public void onProgress() {
-            advance();
-        }
-
-        @Override
-        public void onHandlerFailure(Throwable cause) {
-            beginStop(cause);
-        }
+    private static long getLowerOffset(long first, long second) {
+        return first == UNKNOWN_OFFSET || second == UNKNOWN_OFFSET ? Math.max(first, second) : Math.min(first, second);
     }
 }

@@ -31,6 +31,7 @@ final class ParallelDispatcher implements Dispatcher {
             new PriorityQueue<>(Comparator.comparingLong(task -> task.event.getOffset()));
     private final Map<String, Task> lastTaskByInteraction = new HashMap<>();
     private long pendingBytes;
+    private long lastHandledOffset;
     private int runningCount;
     private volatile boolean stopped;
 
@@ -85,6 +86,11 @@ final class ParallelDispatcher implements Dispatcher {
     }
 
     @Override
+    public long getLastHandledOffset() {
+        return lastHandledOffset;
+    }
+
+    @Override
     public long getPendingBytes() {
         return pendingBytes;
     }
@@ -111,6 +117,7 @@ final class ParallelDispatcher implements Dispatcher {
             return;
         }
         task.handled = true;
+        lastHandledOffset = Math.max(lastHandledOffset, task.event.getOffset());
         task.interactionIds.forEach(interactionId -> lastTaskByInteraction.remove(interactionId, task));
         for (Task dependent : task.dependents) {
             if (--dependent.predecessorCount == 0) {

@@ -4,7 +4,6 @@ import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.CallswitchException.Outcome;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.model.Json;
-import io.callswitch.client.model.RequestIds;
 import io.callswitch.client.transport.Endpoint;
 import io.callswitch.client.transport.EndpointGroup;
 import io.callswitch.client.transport.MessageConnection;
@@ -34,7 +33,8 @@ final class ResumingStream implements MessageConnection.Listener {
     private final Sink sink;
     private final Failback failback;
     private final ReconnectPolicy policy;
-    private final String instanceId = RequestIds.generateId();
+    private final Assignment assignment;
+    private final ConsumerListener listener;
     private @Nullable MessageConnection connection;
     private volatile @Nullable Endpoint gateway;
     private @Nullable Future<?> timer;
@@ -54,7 +54,13 @@ final class ResumingStream implements MessageConnection.Listener {
         /** Returns the offset through which every event is handled, where a new connection starts. */
         long getResumeOffset();
 
+        void onStandby();
+
         void onReady();
+
+        void onAckRequested(long throughOffset);
+
+        void onReleaseRequested();
 
         void onEvent(Event event);
 
@@ -72,6 +78,8 @@ final class ResumingStream implements MessageConnection.Listener {
             EndpointGroup gateways,
             Duration failoverTimeout,
             ConsumerOptions options,
+            Assignment assignment,
+            ConsumerListener listener,
             Sink sink) {
         this.loop = loop;
         this.requests = requests;
@@ -81,6 +89,8 @@ final class ResumingStream implements MessageConnection.Listener {
         this.failback = new Failback(gateways.endpoints().get(initialIndex));
         this.policy = new ReconnectPolicy(gateways, failoverTimeout);
         this.options = options;
+        this.assignment = assignment;
+        this.listener = listener;
         this.sink = sink;
         this.receivedOffset = options.afterOffset();
     }
@@ -100,6 +110,14 @@ final class ResumingStream implements MessageConnection.Listener {
             policy.recordReadyTimeout();
             abortConnection("did not start the stream in " + timeoutMillis + " ms");
         });
+    }
+
+    /** Replaces the connection by one that starts after {@code offset}, which the gateway validates. */
+    void restartAfter(long offset) {
+        close();
+        receivedOffset = offset;
+        gateway = null;
+        connect();
     }
 
     /** Closes the connection and cancels any reconnect. */
@@ -213,7 +231,7 @@ final class ResumingStream implements MessageConnection.Listener {
         long connectingMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - failureNanos);
         setTimer(policy.takeDelayMillis(failure, failed, connectingMillis), this::connect);
         sink.onReadComplete();
-        options.listener().onDisconnected(failure);
+        listener.onDisconnected(failure);
     }
 
     private void handleControlMessage(JsonNode message) {
@@ -222,13 +240,24 @@ final class ResumingStream implements MessageConnection.Listener {
             case "heartbeat" -> {
                 policy.recordDelivery();
                 long scannedOffset = message.path("scanned_offset").asLong(0);
-                connectionOffset = Math.max(connectionOffset, scannedOffset);
-                receivedOffset = Math.max(receivedOffset, connectionOffset);
+                skipThrough(scannedOffset);
                 sink.onReadComplete();
                 if (sink.getResumeOffset() == receivedOffset && connectionOffset == receivedOffset) {
-                    options.listener().onCaughtUp(scannedOffset);
+                    listener.onCaughtUp(scannedOffset);
                 }
             }
+            case "standby" -> {
+                policy.recordReady();
+                policy.recordDelivery();
+                scheduleIdleCheck();
+                sink.onStandby();
+            }
+            case "ack_request" -> {
+                long throughOffset = message.path("through_offset").asLong();
+                skipThrough(throughOffset);
+                sink.onAckRequested(throughOffset);
+            }
+            case "release_request" -> sink.onReleaseRequested();
             case "acked" -> sink.onAcknowledged(message.path("acked_offset").asLong());
             case "superseded" ->
                 failPermanently(
@@ -245,16 +274,20 @@ final class ResumingStream implements MessageConnection.Listener {
         }
     }
 
+    private void skipThrough(long offset) {
+        connectionOffset = Math.max(connectionOffset, offset);
+        receivedOffset = Math.max(receivedOffset, connectionOffset);
+    }
+
     private void handleReady(JsonNode message) {
         ready = true;
         policy.recordReady();
         consumerEpoch = message.path("consumer_epoch").asLong(0);
         long afterOffset = message.path("after_offset").asLong();
-        connectionOffset = Math.max(connectionOffset, afterOffset);
-        receivedOffset = Math.max(receivedOffset, connectionOffset);
+        skipThrough(afterOffset);
         Objects.requireNonNull(connection).setReading(reading);
         scheduleIdleCheck();
-        options.listener().onConnected(Objects.requireNonNull(gateway).getUrl(), consumerEpoch, afterOffset);
+        listener.onConnected(Objects.requireNonNull(gateway).getUrl(), consumerEpoch, afterOffset);
         sink.onReady();
     }
 
@@ -277,12 +310,11 @@ final class ResumingStream implements MessageConnection.Listener {
     private void returnToInitialGateway() {
         close();
         setTimer(0, this::connect);
-        options.listener()
-                .onDisconnected(CallswitchException.createLocal(
-                        "unavailable",
-                        Outcome.REFUSED,
-                        "The stream left gateway " + gateway + " for its initial gateway",
-                        null));
+        listener.onDisconnected(CallswitchException.createLocal(
+                "unavailable",
+                Outcome.REFUSED,
+                "The stream left gateway " + gateway + " for its initial gateway",
+                null));
     }
 
     private void failPermanently(String code, String detail) {
@@ -301,8 +333,7 @@ final class ResumingStream implements MessageConnection.Listener {
             query.addParam("start", "earliest");
         }
         if (name != null) {
-            query.addParam("instance_id", instanceId);
-            query.addParam("attempt", Long.toString(attemptCount));
+            assignment.addQueryParameters(query, consumerEpoch > 0);
         }
         if (gateways.hasSingleUrl()) {
             query.addParam("heartbeat_ms", Long.toString(ReconnectPolicy.SINGLE_URL_HEARTBEAT_MILLIS));

@@ -2,25 +2,45 @@ package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.Event;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Handles events one at a time in offset order, with one executor task for each batch. */
+/** Handles one event or one batch at a time, in offset order. One executor task handles all events that are pending when it starts. */
 final class SerialDispatcher implements Dispatcher {
     private final EventLoop loop;
     private final Executor executor;
-    private final EventHandler handler;
+    private final RangeHandler handler;
+    private final int maxBatchSize;
+    private final long maxDelayNanos;
     private final Listener listener;
     private final ArrayDeque<Event> pending = new ArrayDeque<>();
     private long pendingBytes;
+    private long flushOffset;
+    private @Nullable Future<?> flushTimer;
     private boolean running;
     private volatile long handledOffset;
     private volatile boolean stopped;
 
-    SerialDispatcher(EventLoop loop, Executor executor, EventHandler handler, Listener listener) {
+    /** Handles the elements of {@code events} from {@code startIndex} to before {@code endIndex}. */
+    interface RangeHandler {
+        void handleRange(Event[] events, int startIndex, int endIndex) throws Exception;
+    }
+
+    SerialDispatcher(
+            EventLoop loop,
+            Executor executor,
+            int maxBatchSize,
+            Duration maxDelay,
+            RangeHandler handler,
+            Listener listener) {
+        this.maxBatchSize = maxBatchSize;
+        this.maxDelayNanos = maxDelay.toNanos();
         this.loop = loop;
         this.executor = executor;
         this.handler = handler;
@@ -30,6 +50,15 @@ final class SerialDispatcher implements Dispatcher {
     @Override
     public void addEvent(Event event) {
         pending.add(event);
+        if (maxDelayNanos > 0 && flushTimer == null) {
+            flushTimer = loop.schedule(
+                    () -> {
+                        flushThrough(event.getOffset());
+                        listener.onProgress();
+                    },
+                    maxDelayNanos,
+                    TimeUnit.NANOSECONDS);
+        }
         pendingBytes += event.getBytes().length;
     }
 
@@ -38,6 +67,16 @@ final class SerialDispatcher implements Dispatcher {
         if (running || stopped || pending.isEmpty()) {
             return;
         }
+        if (maxDelayNanos > 0
+                && pending.size() < maxBatchSize
+                && pendingBytes < MAX_PENDING_BYTES
+                && pending.getFirst().getOffset() > flushOffset) {
+            return;
+        }
+        if (flushTimer != null) {
+            flushTimer.cancel(false);
+            flushTimer = null;
+        }
         running = true;
         Event[] batch = pending.toArray(new Event[0]);
         try {
@@ -45,6 +84,16 @@ final class SerialDispatcher implements Dispatcher {
         } catch (RejectedExecutionException rejection) {
             finishBatch(rejection);
         }
+    }
+
+    @Override
+    public void flushThrough(long offset) {
+        flushOffset = Math.max(flushOffset, offset);
+    }
+
+    @Override
+    public long getLastHandledOffset() {
+        return handledOffset;
     }
 
     @Override
@@ -81,9 +130,10 @@ final class SerialDispatcher implements Dispatcher {
 
     private @Nullable Throwable runHandler(Event[] batch) {
         try {
-            for (int index = 0; index < batch.length && !stopped; index++) {
-                handler.handleEvent(batch[index]);
-                handledOffset = batch[index].getOffset();
+            for (int index = 0; index < batch.length && !stopped; index += maxBatchSize) {
+                int endIndex = index + Math.min(maxBatchSize, batch.length - index);
+                handler.handleRange(batch, index, endIndex);
+                handledOffset = batch[endIndex - 1].getOffset();
             }
             return null;
         } catch (Throwable failure) {

@@ -14,6 +14,16 @@ public record Subscription(JsonNode json) {
         EARLIEST
     }
 
+    /** Whether an event waits until its ancestors in other partitions are acknowledged, or only each call's own order holds. */
+    public enum Order {
+        CAUSAL,
+        CALL
+    }
+
+    public int getPartitionCount() {
+        return json.path("partitions").asInt(1);
+    }
+
     public String getName() {
         return json.path("name").asString();
     }

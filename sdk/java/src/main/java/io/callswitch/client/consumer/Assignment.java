@@ -1,0 +1,31 @@
+package io.callswitch.client.consumer;
+
+import io.netty.handler.codec.http.QueryStringEncoder;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What a stream asks for when it connects.
+ *
+ * @param partition {@link #NO_PARTITION} unless the subscription is known to be partitioned
+ * @param shared whether the stream waits for its partition, and releases it to other instances
+ * @param attemptCount the connections of all streams with this {@code instanceId}
+ */
+record Assignment(int partition, boolean shared, String instanceId, AtomicLong attemptCount) {
+    static final int NO_PARTITION = -1;
+
+    Assignment sharePartition(int index) {
+        return new Assignment(index, /* shared= */ true, instanceId, attemptCount);
+    }
+
+    void addQueryParameters(QueryStringEncoder query, boolean holdsPartition) {
+        query.addParam("instance_id", instanceId);
+        query.addParam("attempt", Long.toString(attemptCount.incrementAndGet()));
+        if (partition != NO_PARTITION) {
+            query.addParam("partition", Integer.toString(partition));
+        }
+        if (shared) {
+            query.addParam("balance", "true");
+            query.addParam("standby", Boolean.toString(!holdsPartition));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.callswitch.client.consumer;
+
+import io.callswitch.client.model.Subscription;
+import io.callswitch.client.transport.EndpointGroup;
+import io.callswitch.client.transport.Paths;
+import io.callswitch.client.transport.Requests;
+import io.callswitch.client.transport.RetryPolicy;
+import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** The gateways of one consumer, and how it sends requests to them. */
+record GatewayAccess(Requests requests, EndpointGroup gateways, RetryPolicy policy) {
+    private static final Duration ACK_TIMEOUT = Duration.ofSeconds(5);
+
+    CompletableFuture<JsonNode> postAck(String subscriptionName, Map<String, Long> ack) {
+        var ackPolicy = new RetryPolicy(ACK_TIMEOUT, policy.hedgeDelay().multipliedBy(4), true);
+        return requests.sendHttp(
+                gateways,
+                ackPolicy,
+                HttpMethod.POST,
+                Paths.formatResource("subscriptions", subscriptionName) + "/acks",
+                ack);
+    }
+
+    CompletableFuture<Subscription> getSubscription(String name) {
+        return requests.sendHttp(gateways, policy, HttpMethod.GET, Paths.formatResource("subscriptions", name), null)
+                .thenApply(Subscription::new);
+    }
+}

@@ -1,0 +1,261 @@
+import { CallswitchError, requireIntegers } from "../errors.js";
+import { waitForDelay } from "../transport/timers.js";
+import { Acknowledger, type AcknowledgmentSender } from "./acknowledger.js";
+import type { Dispatcher, DispatcherFactory } from "./dispatcher.js";
+import type { BatchOptions, PartitionContext } from "./options.js";
+import {
+  type Assignment,
+  type Connection,
+  ResumingStream,
+  type StreamSink,
+  type StreamSource,
+} from "./resuming-stream.js";
+
+/** A shared partition goes to another instance after five of these intervals without an acknowledgment. */
+const KEEPALIVE_INTERVAL_MS = 1000;
+/** How often progress is checked while an acknowledgment is requested, because handlers do not report each event. */
+const PROGRESS_POLL_MS = 5;
+/** How long a stop waits for manual acknowledgments. */
+const MANUAL_ACK_TIMEOUT_MS = 2000;
+
+/** Consumes one stream, or one partition until it is released. */
+export class StreamConsumer implements PartitionContext {
+  /** Resolves after `stop` or a release of the partition. */
+  readonly done: Promise<void>;
+  /** The code of the gateway's error that ended the stream. A handler's exception has none. */
+  fatalErrorCode: string | undefined;
+  readonly #stopController = new AbortController();
+  readonly #closeController = new AbortController();
+  #ackDelayController = new AbortController();
+  readonly #stream: ResumingStream;
+  readonly #dispatcher: Dispatcher;
+  readonly #sendAcknowledgment: AcknowledgmentSender | undefined;
+  #dispatching = Promise.resolve();
+  /** Every matching event up to here was passed to the dispatcher. */
+  #dispatchedOffset: number | undefined;
+  #isAssigned = false;
+  #consumerEpoch = 0;
+  #manualAckOffset = 0;
+  #requestedOffset = 0;
+  /** The lowest requested offset for which `onAckRequested` was not called. */
+  #unreportedRequestOffset: number | undefined;
+  #failure: { error: unknown } | undefined;
+
+  /** @param onReady called once the stream has started, or waits as a standby */
+  constructor(
+    source: StreamSource & { sendAcknowledgment?: AcknowledgmentSender },
+    private readonly assignment: Assignment,
+    createDispatcher: DispatcherFactory,
+    private readonly options: BatchOptions,
+    onReady: () => void,
+  ) {
+    const { sendAcknowledgment } = source;
+    this.#sendAcknowledgment =
+      sendAcknowledgment &&
+      ((acknowledgment, requestOptions) =>
+        sendAcknowledgment({ ...acknowledgment, partition: assignment.partition }, requestOptions));
+    this.#dispatchedOffset = options.afterOffset;
+    this.#stream = new ResumingStream(
+      source,
+      assignment,
+      this.#createSink(onReady),
+      options.idleTimeoutMs,
+      options.afterOffset,
+    );
+    this.#dispatcher = createDispatcher(this, this.#stopController.signal, {
+      onFailure: this.#stopWithFailure,
+      onProgress: this.#handleProgress,
+    });
+    this.done = this.#consumeStream();
+  }
+
+  get partition(): number {
+    return this.assignment.partition ?? 0;
+  }
+
+  get processedOffset(): number | undefined {
+    const pendingOffset = this.#dispatcher.firstPendingOffset;
+    return pendingOffset === undefined ? this.#dispatchedOffset : pendingOffset - 1;
+  }
+
+  readonly acknowledge = (offset: number): void => {
+    requireIntegers(0, { offset });
+    this.#manualAckOffset = Math.max(this.#manualAckOffset, Math.min(offset, this.#dispatchedOffset ?? 0));
+    this.#handleProgress();
+  };
+
+  stop(): void {
+    this.#stopController.abort();
+    this.#ackDelayController.abort();
+    // A shared partition stays connected until its last acknowledgment, so that its next consumer repeats nothing.
+    if (!this.assignment.isShared || this.#consumerEpoch === 0) this.#closeController.abort();
+  }
+
+  /** The offset through which the application has finished every event. */
+  get #finishedOffset(): number {
+    const processedOffset = this.processedOffset ?? 0;
+    return this.#awaitsManualAck ? Math.min(processedOffset, this.#manualAckOffset) : processedOffset;
+  }
+
+  get #awaitsManualAck(): boolean {
+    return this.options.manualAck === true && this.#manualAckOffset < (this.#dispatcher.lastHandledOffset ?? 0);
+  }
+
+  #createSink(onReady: () => void): StreamSink {
+    const { loadOffset } = this.options;
+    return {
+      getResumeOffset: () => this.processedOffset,
+      loadOffset:
+        loadOffset &&
+        (async ({ consumerEpoch, afterOffset }) => {
+          this.#consumerEpoch = consumerEpoch;
+          try {
+            const offset = await loadOffset(this.partition, afterOffset);
+            requireIntegers(0, { "The result of loadOffset": offset ?? NaN });
+            return offset;
+          } catch (error) {
+            this.#stopWithFailure(error);
+            return afterOffset;
+          }
+        }),
+      onEvents: async (events) => {
+        if (this.#stopController.signal.aborted)
+          return waitForDelay(KEEPALIVE_INTERVAL_MS, this.#closeController.signal);
+        this.#dispatchedOffset = this.#stream.receivedOffset;
+        await (this.#dispatching = this.#dispatcher.addEvents(events));
+        this.#handleProgress();
+      },
+      onStandby: onReady,
+      onConnected: (connection) => {
+        this.#handleConnection(connection);
+        onReady();
+      },
+      onAckRequested: (offset) => {
+        this.#requestedOffset = Math.max(this.#requestedOffset, offset);
+        this.#unreportedRequestOffset ??= offset;
+        this.#dispatcher.flushThrough?.(offset);
+        this.#handleProgress();
+      },
+      onReleaseRequested: () => this.stop(),
+      onDisconnected: (error) => this.#reportRetry(error),
+    };
+  }
+
+  #handleConnection(connection: Connection): void {
+    this.#consumerEpoch = connection.consumerEpoch;
+    this.#dispatchedOffset ??= this.#stream.receivedOffset;
+    if (this.#stopController.signal.aborted) return;
+    if (!this.#isAssigned) this.#callListener(this.options.onAssigned, this);
+    this.#isAssigned = true;
+    this.#callListener(this.options.onConnected, connection);
+  }
+
+  readonly #handleProgress = (): void => {
+    if (this.#requestedOffset > 0) this.#ackDelayController.abort();
+  };
+
+  readonly #stopWithFailure = (error: unknown): void => {
+    this.#failure ??= { error };
+    this.stop();
+  };
+
+  readonly #stopWithGatewayError = (error: unknown): void => {
+    if (!this.#failure && error instanceof CallswitchError) this.fatalErrorCode = error.code;
+    this.#stopWithFailure(error);
+  };
+
+  async #consumeStream(): Promise<void> {
+    const send = this.#sendAcknowledgment;
+    const acknowledger = send && new Acknowledger(send);
+    const reading = Promise.all([
+      this.#stream.readEvents(this.#closeController.signal).catch(this.#stopWithGatewayError),
+      send && this.assignment.isShared && this.#sendKeepalives(send),
+    ]);
+    await (acknowledger ? this.#acknowledgeUntilStopped(acknowledger) : reading);
+    await this.#dispatching;
+    await this.#dispatcher.waitForHandlers();
+    if (!this.#failure && this.#awaitsManualAck) await this.#waitForManualAck();
+    // An epoch stays valid after a disconnect, so the last acknowledgment needs no stream.
+    if (acknowledger) await this.#saveProgress(acknowledger).catch(this.#stopWithGatewayError);
+    this.#closeController.abort();
+    await reading;
+    if (this.#isAssigned) await this.options.onReleased?.(this);
+    if (this.#failure) throw this.#failure.error;
+  }
+
+  async #waitForManualAck(): Promise<void> {
+    this.#callListener(this.options.onAckRequested, this);
+    const timeout = AbortSignal.timeout(MANUAL_ACK_TIMEOUT_MS);
+    while (this.#awaitsManualAck && !timeout.aborted) await waitForDelay(PROGRESS_POLL_MS, timeout);
+  }
+
+  async #acknowledgeUntilStopped(acknowledger: Acknowledger): Promise<void> {
+    const { signal } = this.#stopController;
+    const { ackIntervalMs = 1000 } = this.options;
+    let delayMs = ackIntervalMs;
+    while (!signal.aborted) {
+      if (delayMs > 0) await waitForDelay(delayMs, (this.#ackDelayController = new AbortController()).signal);
+      if (signal.aborted) return;
+      this.#reportAckRequest();
+      const isSaved = await this.#sendWhileConnected(() => this.#saveProgress(acknowledger, signal), signal);
+      if (acknowledger.savedOffset >= this.#requestedOffset) this.#requestedOffset = 0;
+      const isDue = isSaved && this.#finishedOffset > acknowledger.savedOffset;
+      delayMs = this.#requestedOffset === 0 ? ackIntervalMs : isDue ? 0 : PROGRESS_POLL_MS;
+    }
+  }
+
+  #reportAckRequest(): void {
+    const processedOffset = this.processedOffset ?? 0;
+    if (processedOffset < (this.#unreportedRequestOffset ?? Infinity)) return;
+    this.#unreportedRequestOffset = this.#requestedOffset > processedOffset ? this.#requestedOffset : undefined;
+    this.#callListener(this.options.onAckRequested, this);
+  }
+
+  /** The response also has a release request, which on the stream can wait behind a slow handler's backlog. */
+  async #sendKeepalives(send: AcknowledgmentSender): Promise<void> {
+    const { signal } = this.#closeController;
+    while (!signal.aborted) {
+      await this.#sendWhileConnected(async () => {
+        const state = await send({ consumer_epoch: this.#consumerEpoch, offset: 0 }, { signal });
+        if (state.release_requested) this.stop();
+      }, signal);
+      await waitForDelay(KEEPALIVE_INTERVAL_MS, signal);
+    }
+  }
+
+  /** Returns whether `send` succeeded. A cursor that passed the after_offset of a connecting stream would cause cursor_conflict. */
+  async #sendWhileConnected(send: () => Promise<void>, signal: AbortSignal): Promise<boolean> {
+    const { connection } = this.#stream;
+    if (!connection) return false;
+    try {
+      await send();
+      return true;
+    } catch (error) {
+      // This consumer's own next connection also supersedes the acknowledgment's epoch.
+      if (signal.aborted || connection !== this.#stream.connection) return false;
+      if (error instanceof CallswitchError && this.#stream.isTemporary(error)) this.#reportRetry(error);
+      else this.#stopWithGatewayError(error);
+      return false;
+    }
+  }
+
+  async #saveProgress(acknowledger: Acknowledger, signal?: AbortSignal): Promise<void> {
+    if (this.#consumerEpoch === 0) return;
+    const handledSequences = this.#dispatcher.getHandledSequences();
+    const progress = { consumerEpoch: this.#consumerEpoch, processedOffset: this.#finishedOffset, handledSequences };
+    await acknowledger.saveProgress(progress, signal);
+  }
+
+  #reportRetry(error: CallswitchError): void {
+    if (this.options.onRetry) this.#callListener(this.options.onRetry, error);
+    else console.warn(`A callswitch consumer is retrying: ${error.message}`);
+  }
+
+  #callListener<T>(listener: ((argument: T) => unknown) | undefined, argument: T): void {
+    try {
+      Promise.resolve(listener?.(argument)).catch(this.#stopWithFailure);
+    } catch (error) {
+      this.#stopWithFailure(error);
+    }
+  }
+}
