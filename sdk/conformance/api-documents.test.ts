@@ -147,6 +147,51 @@ test("calls, journals and snapshots are as documented", async () => {
   assert.equal(snapshot.calls.length, 1);
 });
 
+test("the call history and a replay from a time are as documented", async () => {
+  const { calls, has_more } = await http.sendRequest<api.CallPage>("findCalls", { parameters: { limit: 1000 } });
+  assert.deepEqual(
+    [new Set(calls.map(({ status }) => status)), has_more],
+    [new Set(["active", "ended", "superseded"]), false],
+  );
+  const { next_after } = await http.sendRequest<api.CallPage>("findCalls", { parameters: { limit: 2 } });
+  const rest = await http.sendRequest<api.CallPage>("findCalls", { parameters: { after: next_after!, limit: 1 } });
+  assert.equal(rest.calls[0]?.call_id, calls[2]!.call_id);
+  for (const query of ["agent_ids=a", "number=", "queue=a&queue=b", "from_time=yesterday", "limit=0", "after=x"]) {
+    const response = await fetch(`${gatewayUrl}/v1/calls?${query}`, {
+      headers: { authorization: `Bearer ${cluster.token}` },
+    });
+    assert.equal(response.status, 400, query);
+  }
+
+  const after_time = calls[2]!.started_at!;
+  const whole = await channels.openWebSocket("streamEvents", { parameters: { after_offset: 0, heartbeat_ms: 100 } });
+  await whole.waitForMessage({ type: "heartbeat" });
+  const { offset } = (whole.serverMessages as api.CallEvent[]).find(({ time }) => time > after_time)!;
+  const source = await channels.openEventSource("streamEvents", { parameters: { after_time } });
+  await source.waitForMessage({ type: "ready", after_offset: offset - 1 });
+  const resumed = await channels.openWebSocket("streamEvents", { parameters: { after_time, after_offset: offset } });
+  await resumed.waitForMessage({ type: "ready", after_offset: offset });
+  const parameters = { name: "replay" };
+  await http.sendRequest("createSubscription", { parameters });
+  const moved = await http.sendRequest<api.Subscription>("seekSubscription", {
+    parameters,
+    body: { time: after_time },
+  });
+  assert.equal(moved.acked_offset, offset - 1);
+  await http.sendRequest("deleteSubscription", { parameters });
+});
+
+test("a backup has the calls' events, and a token's hash instead of its secret", async () => {
+  const { call_id } = await createManualCall();
+  await waitUntil("the state has the live call", async () =>
+    (await http.sendRequest<string>("readBackupState")).includes(call_id),
+  );
+  assert.ok(!(await http.sendRequest<string>("readBackupState")).includes(cluster.token));
+  assert.ok(
+    (await http.sendRequest<string>("readBackupEvents", { parameters: { after_offset: 0 } })).includes(call_id),
+  );
+});
+
 test("a compressed WebSocket has the events of a plain one", async () => {
   async function readEvents(compression: string): Promise<unknown[]> {
     const stream = await channels.openWebSocket("streamEvents", { parameters: { after_offset: 0, compression } });
