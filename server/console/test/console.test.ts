@@ -133,6 +133,13 @@ test("finds a call, and shows its attributes as text, its lineage and its live t
     ...successors,
   ]);
   assert.equal(await getPanel("Joins and splits").locator("path").count(), 4);
+  const getBox = (name: string) => getPanel("Joins and splits").getByRole("link", { name, exact: true });
+  assert.deepEqual((await getBox(bridged.call_id).locator("text").allTextContents()).slice(1), [
+    "superseded, bridge",
+    "+15550177",
+    "Agent a17 (2041)",
+  ]);
+  await getBox(successors[0]!).getByText("live, blind transfer").waitFor();
   assert.ok(await getRow("call.joined").locator("pre").isVisible());
   assert.equal(await page.locator("main img, main b").count(), 0);
 
@@ -167,6 +174,17 @@ test("finds ended calls by a punctuated number and by time, in pages", async () 
   await page.getByText("No call matches.").waitFor();
   await page.goBack();
   await getRow("+14155550142").waitFor();
+});
+
+test("shows the parties and causes of an ended call", async () => {
+  const { call_id } = await client.createCall({ type: "originate", to: "busy", agent_id: "a18" });
+  await page.goto(`${consoleUrl}/#/calls?id=${call_id}`);
+  await getPanel("Parties").getByText("user busy").waitFor();
+  assert.deepEqual(await getPanel("Parties").locator("td").allTextContents(), [
+    "busy",
+    "a18",
+    "user busy (17): hangup by phone",
+  ]);
 });
 
 test("loads a long journal in steps", async () => {
@@ -250,4 +268,12 @@ test("reports an unreachable gateway, and recovers with it", async () => {
   assert.ok(await page.getByText("Out of date").isVisible());
   await cluster.restartNode(consoleUrl);
   await page.getByRole("alert").waitFor({ state: "hidden" });
+});
+
+test("counts the offline calls while no majority is up", async () => {
+  await cluster.killNode("switch-2");
+  await getPanel("Offline calls")
+    .getByText(/^40,00\d$/)
+    .waitFor();
+  await getPanel("Live calls").waitFor({ state: "detached" });
 });

@@ -1,5 +1,6 @@
 /** @import { Call, CallEvent, Leg } from "@callswitch/sdk" */
 import { ignoreNotFound, sendRequest } from "./api.js";
+import { getCallStatus, listParties } from "./call-summary.js";
 import { renderCallLink, renderPanel, renderRow, renderStatus, renderTable, renderTruncated } from "./components.js";
 import { createElement, updateChildren } from "./dom.js";
 import { formatFields, formatUtcTime, formatValue } from "./format.js";
@@ -11,6 +12,13 @@ const LEG_COLUMNS = [
   { title: "Leg", render: (leg) => leg.leg_id },
   { title: "Party", render: (leg) => leg.agent_id ?? (leg.direction === "inbound" ? leg.from : leg.to) ?? "" },
   { title: "State", render: (leg) => renderStatus(leg.state) },
+];
+
+/** @type {import("./components.js").Column<import("./call-summary.js").Party>[]} */
+const PARTY_COLUMNS = [
+  { title: "Number", render: (party) => party.number },
+  { title: "Agent", render: (party) => party.agentId },
+  { title: "End", render: (party) => party.ending },
 ];
 
 /** @type {import("./components.js").Column<CallEvent>[]} */
@@ -79,12 +87,14 @@ export function createCallView(callId) {
 
       /** @type {Call | undefined} */
       const call = await sendRequest("GET", `/v1/calls/${encodeURIComponent(callId)}`).catch(ignoreNotFound);
-      updateChildren(
-        state,
-        ...(call
-          ? renderCall(call)
-          : [renderPanel("State", "No switch node has this call. Its id is wrong, or it closed too long ago.")]),
-      );
+      const journal = lineage.journals.get(callId);
+      const closedPanels = journal?.closed
+        ? [renderPanel("Parties", renderTable(PARTY_COLUMNS, listParties(journal)))]
+        : [];
+      const journalState = journal?.closed
+        ? renderStatus(getCallStatus(journal))
+        : "No switch node has this call. Its id is wrong, or it closed too long ago.";
+      updateChildren(state, ...(call ? renderCall(call) : [renderPanel("State", journalState)]), ...closedPanels);
     },
   };
 }

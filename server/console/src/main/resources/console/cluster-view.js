@@ -32,7 +32,7 @@ export function createClusterView() {
     /** @type {ClusterStatus} */
     const status = await sendRequest("GET", "/v1/cluster");
     const warnings = status.warnings.map((text) => createElement("p", { class: "notice warning" }, text));
-    updateChildren(summary, renderFigures(status), ...warnings);
+    updateChildren(summary, renderFigures(status, await countOfflineCalls(status)), ...warnings);
     nodeTable.showStatus(status);
   }
 
@@ -90,14 +90,31 @@ function computePercentiles(previous, current, name) {
   return [0.5, 0.99].map((quantile) => estimateQuantileMs(previous.metrics, current.metrics, name, quantile));
 }
 
-/** @param {ClusterStatus} status */
-function renderFigures({ nodes, shard_count, offline_shard_count, feed_leader }) {
+/**
+ * Only owners report their calls, so this subtracts those from the live calls in the gateway's copy of the feed.
+ * @param {ClusterStatus} status
+ * @returns {Promise<number | null>} null if the gateway cannot tell
+ */
+async function countOfflineCalls({ nodes, offline_shard_count }) {
+  if (offline_shard_count === 0) return 0;
+  const snapshot = await sendRequest("GET", "/v1/snapshot", { limit: "1" }).catch(() => null);
+  return snapshot && Math.max(0, snapshot.call_count - sumField(nodes, "call_count"));
+}
+
+/**
+ * @param {ClusterStatus} status
+ * @param {number | null} offlineCallCount
+ */
+function renderFigures({ nodes, shard_count, offline_shard_count, feed_leader }, offlineCallCount) {
   const onlineCount = nodes.filter((node) => node.status === "online").length;
   return createElement(
     "div",
     { class: "columns figures" },
-    renderFigure("Live calls", formatSum(nodes, "call_count")),
-    renderFigure("Consumers", formatSum(nodes, "consumer_count")),
+    ...(offline_shard_count < shard_count
+      ? [renderFigure("Live calls", formatCount(sumField(nodes, "call_count")))]
+      : []),
+    ...(offline_shard_count > 0 ? [renderFigure("Offline calls", formatCount(offlineCallCount), "critical")] : []),
+    renderFigure("Consumers", formatCount(sumField(nodes, "consumer_count"))),
     renderFigure(
       "Nodes online",
       `${onlineCount} of ${nodes.length}`,
@@ -116,8 +133,8 @@ function renderFigures({ nodes, shard_count, offline_shard_count, feed_leader })
  * @param {ClusterNode[]} nodes
  * @param {"call_count" | "consumer_count"} field
  */
-function formatSum(nodes, field) {
-  return formatCount(nodes.reduce((sum, node) => sum + node[field], 0));
+function sumField(nodes, field) {
+  return nodes.reduce((sum, node) => sum + node[field], 0);
 }
 
 /**

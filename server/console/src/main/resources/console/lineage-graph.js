@@ -1,13 +1,15 @@
 /** @import { Journal } from "./lineage.js" */
+import { getCallStatus, listParties } from "./call-summary.js";
 import { formatCallUrl } from "./components.js";
 import { createSvgElement } from "./dom.js";
 
 /** @typedef {{journal: Journal, x: number, y: number}} Box */
 
-const BOX_WIDTH = 156;
-const BOX_HEIGHT = 48;
-const COLUMN_WIDTH = 216;
-const ROW_HEIGHT = 64;
+const BOX_WIDTH = 224;
+const BOX_HEIGHT = 82;
+const COLUMN_WIDTH = 272;
+const ROW_HEIGHT = 98;
+const MAX_LINE_LENGTH = 26;
 const MARGIN = 2;
 
 /**
@@ -91,7 +93,15 @@ function renderEdge(source, target) {
  * @param {Box} box
  * @param {string} selectedCallId
  */
-function renderBox({ journal: { callId, events }, x, y }, selectedCallId) {
+function renderBox({ journal, x, y }, selectedCallId) {
+  const { callId, events } = journal;
+  const parties = listParties(journal);
+  const numbers = parties.filter(({ agentId }) => !agentId).map(({ number }) => number);
+  const agents = parties
+    .filter(({ agentId }) => agentId)
+    .map(({ agentId, number }) => (number === agentId ? agentId : `${agentId} (${number})`));
+  const lines = [numbers.join(", "), agents.length > 0 ? `Agent ${agents.join(", ")}` : ""].filter(Boolean);
+  const status = getCallStatus(journal);
   const [first] = events;
   const reason = first?.type === "call.created" || first?.type === "call.joined" ? first.data.reason : "";
   return createSvgElement(
@@ -99,6 +109,18 @@ function renderBox({ journal: { callId, events }, x, y }, selectedCallId) {
     { href: formatCallUrl(callId), "aria-label": callId, "aria-current": String(callId === selectedCallId) },
     createSvgElement("rect", { x, y, width: BOX_WIDTH, height: BOX_HEIGHT, rx: 8 }),
     createSvgElement("text", { x: x + 12, y: y + 20, "font-weight": 700 }, callId),
-    createSvgElement("text", { x: x + 12, y: y + 37, class: "muted" }, reason.replace("_", " ")),
+    createSvgElement(
+      "text",
+      { x: x + 12, y: y + 37, class: status === "live" ? "healthy" : "muted" },
+      [status, reason.replace("_", " ")].filter(Boolean).join(", "),
+    ),
+    ...lines.map((line, index) =>
+      createSvgElement(
+        "text",
+        { x: x + 12, y: y + 54 + 17 * index },
+        line.length > MAX_LINE_LENGTH ? `${line.slice(0, MAX_LINE_LENGTH - 1)}…` : line,
+      ),
+    ),
+    createSvgElement("title", {}, lines.join("\n")),
   );
 }

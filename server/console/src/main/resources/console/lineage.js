@@ -9,6 +9,7 @@ import { ignoreNotFound, sendRequest } from "./api.js";
  * @property {string[]} successorIds
  * @property {boolean} truncated whether retention has removed some of the events
  * @property {boolean} closed whether `events` ends with the call's last event
+ * @property {boolean} complete whether the last read reached the end of the journal
  */
 
 /** A conference gets a new call at each join and leave, so a lineage has no size limit of its own. */
@@ -68,6 +69,7 @@ export class Lineage {
     journal.successorIds = page.successors;
     journal.closed = page.successors.length > 0 || journal.events.at(-1)?.type === "call.ended";
     [...journal.predecessorIds, ...journal.successorIds].forEach((callId) => this.#addCall(callId));
+    journal.complete = !page.has_more;
     return page.has_more;
   }
 
@@ -83,6 +85,7 @@ export class Lineage {
         successorIds: [],
         truncated: false,
         closed: false,
+        complete: false,
       });
   }
 }
