@@ -48,6 +48,10 @@ public final class FeedEvent {
         return result;
     }
 
+    WireMessage getEncoded() {
+        return encoded;
+    }
+
     FilterKeys getKeys() {
         FilterKeys result = keys;
         if (result == null) {

@@ -20,9 +20,12 @@ final class LiveFanOut {
     /** Keeps the pages that arrive while a causal stream waits for an acknowledgment, at ten times the peak rate. */
     private static final int WAITING_RECENT_BYTES_FACTOR = 16;
 
+    /** The speed of rendering, and of each encoder, in encoded events. */
+    private static final int PREPARED_BYTES_PER_MICROSECOND = 180;
+
     private final LoopContext context;
     private final DeliverySettings settings;
-    private final StreamGroups groups = new StreamGroups();
+    private final StreamGroups groups;
     private final BarrierScanners scanners = new BarrierScanners();
     private final PageCache recentPages;
     private final Queue<RenderedPage> pendingPages = new ArrayDeque<>();
@@ -32,8 +35,9 @@ final class LiveFanOut {
 
     private final AtomicBoolean fanOutRequested = new AtomicBoolean();
 
+    /** The encoders that the latest fan-out applied to whole pages. */
     private final Set<PageEncoder> fanOutEncoders = new LinkedHashSet<>();
-    private volatile List<PageEncoder> latestEncoders = List.of();
+
     private int delayedStreamCount;
     private long pendingBytes;
     private long sentBytes;
@@ -48,6 +52,7 @@ final class LiveFanOut {
         this.context = context;
         this.settings = context.settings();
         this.offset = offset;
+        groups = new StreamGroups(context.scheduler().getMonotonicMicros());
         recentPages = new PageCache(
                 () -> (long) settings.recentBytes() * (delayedStreamCount > 0 ? WAITING_RECENT_BYTES_FACTOR : 1));
         fanOutTask = new CycleEndTask(context.scheduler(), this::runFanOut);
@@ -79,11 +84,6 @@ final class LiveFanOut {
     @Nullable
     EventPage findRecentPage(long eventOffset) {
         return recentPages.findPage(eventOffset);
-    }
-
-    /** Returns the encoders that the latest fan-out applied to whole pages. Thread-safe. */
-    List<PageEncoder> getLatestEncoders() {
-        return latestEncoders;
     }
 
     void recordEncoder(PageEncoder encoder) {
@@ -167,10 +167,12 @@ final class LiveFanOut {
         if (!pages.isEmpty()) {
             scanners.scanLivePages(pages);
             if (!groups.isEmpty()) {
-                sendPages(pages, fanOutBytes / pages.size() >= settings.getLargePageBytes() ? pages : List.of());
+                boolean large = fanOutBytes / pages.size() >= settings.getLargePageBytes();
+                preparePages(pages, large ? List.copyOf(fanOutEncoders) : List.of());
+                fanOutEncoders.clear();
+                sendPages(pages, large ? pages : List.of());
             }
-            latestEncoders = List.copyOf(fanOutEncoders);
-            fanOutEncoders.clear();
+
             if (active) {
                 // Runs after the sinks' own end-of-cycle tasks, which write to the sockets.
                 context.scheduler().runAtCycleEnd(() -> pages.forEach(this::recordLatency));
@@ -194,6 +196,22 @@ final class LiveFanOut {
     private void recordLatency(RenderedPage page) {
         DeliveryMetrics.recordLatency(
                 context.metrics().latency, page, context.scheduler().getWallMicros());
+    }
+
+    /** Renders and encodes the pages that no other loop has rendered, on several threads if that takes long. */
+    private void preparePages(List<RenderedPage> pages, List<PageEncoder> encoders) {
+        long byteCount = 0;
+        for (RenderedPage page : pages) {
+            byteCount += page.isRendered() ? 0 : page.getByteCount() * (1 + encoders.size());
+        }
+        int partCount = context.scheduler().countParallelParts(byteCount / PREPARED_BYTES_PER_MICROSECOND);
+        if (partCount > 1) {
+            context.scheduler().runInParallel(Math.max(partCount, pages.size()), index -> {
+                if (index < pages.size()) {
+                    pages.get(index).prepare(encoders);
+                }
+            });
+        }
     }
 
     private void sendPages(List<RenderedPage> pages, List<RenderedPage> sharedPages) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A page whose events are all rendered once, by the first thread that needs them. Thread-safe. */
 final class RenderedPage extends EventPage {
+    private static final ThreadLocal<EventJson> RENDERERS = ThreadLocal.withInitial(EventJson::new);
+
     /** Not a monitor, because a contended one keeps its object alive in young collections; see journal/json-rendering.md. */
     private final Lock lock = new ReentrantLock();
 
@@ -29,6 +31,10 @@ final class RenderedPage extends EventPage {
         this.expectedEncoders = expectedEncoders;
     }
 
+    boolean isRendered() {
+        return events != null;
+    }
+
     List<FeedEvent> getEvents() {
         List<FeedEvent> rendered = events;
         return rendered != null ? rendered : callLocked(this::renderEvents);
@@ -36,8 +42,12 @@ final class RenderedPage extends EventPage {
 
     @Override
     void prepare() {
+        prepare(expectedEncoders);
+    }
+
+    void prepare(List<PageEncoder> encoders) {
         getEvents();
-        expectedEncoders.forEach(this::encodeOnce);
+        encoders.forEach(this::encodeOnce);
     }
 
     /** The caller must not modify the result. */
@@ -85,7 +95,7 @@ final class RenderedPage extends EventPage {
         List<FeedEvent> rendered = events;
         if (rendered == null) {
             rendered = new ArrayList<>(getEventCount());
-            var renderer = new EventJson();
+            EventJson renderer = RENDERERS.get();
             for (int index = 0; index < getEventCount(); index++) {
                 rendered.add(new FeedEvent(getFirstOffset() + index, getEncodedEvent(index), renderer));
                 jsonByteCount += rendered.getLast().getJson().length;

@@ -10,13 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The live streams of one loop, grouped by filter, so that equal filters are matched and framed once. */
 final class StreamGroups {
     /** The key of the one group that is not in the index. */
     private static final String UNFILTERED_KEY = "unfiltered";
 
-    private final FilterIndex<Group> index = new FilterIndex<>();
+    private final FilterIndex<Group> index;
 
     /** The key is the filter, or the stream's own matcher if the filter follows lineage, which is a stream's state. */
     private final Map<Object, Group> groups = new LinkedHashMap<>();
@@ -32,14 +33,27 @@ final class StreamGroups {
         final EventMatcher matcher;
         final boolean decidedByIndex;
         final Map<Partition, List<EventStream>> streams = new LinkedHashMap<>(2);
+
+        /** The value of {@link Partition#ALL} while that is the only key of {@code streams}, whose entries are cache misses. */
+        @Nullable
+        List<EventStream> onlyStreams;
+
         Runnable removeFromIndex = () -> {};
-        List<FeedEvent> matches = new ArrayList<>();
+        List<FeedEvent> matches = List.of();
         long lastVisitedOffset;
 
         Group(EventMatcher matcher) {
             this.matcher = matcher;
             decidedByIndex = matcher.isDecidedByIndex();
         }
+
+        void updateOnlyStreams() {
+            onlyStreams = streams.size() == 1 ? streams.get(Partition.ALL) : null;
+        }
+    }
+
+    StreamGroups(long hashSeed) {
+        index = new FilterIndex<>(hashSeed);
     }
 
     boolean isEmpty() {
@@ -61,12 +75,14 @@ final class StreamGroups {
         group.streams
                 .computeIfAbsent(stream.getPartition(), _ -> new ArrayList<>(1))
                 .add(stream);
+        group.updateOnlyStreams();
     }
 
     void removeStream(EventStream stream) {
         Group group = Objects.requireNonNull(groups.get(getKey(stream)));
         group.streams.computeIfPresent(
                 stream.getPartition(), (_, streams) -> streams.remove(stream) && streams.isEmpty() ? null : streams);
+        group.updateOnlyStreams();
         if (group.streams.isEmpty()) {
             groups.remove(getKey(stream));
             groupsWithClosedCalls.remove(group);
@@ -79,6 +95,7 @@ final class StreamGroups {
         forgetClosedCalls();
         Group unfiltered = groups.get(UNFILTERED_KEY);
         if (unfiltered != null) {
+            unfiltered.matches = new ArrayList<>();
             pages.forEach(page -> unfiltered.matches.addAll(page.getEvents()));
             matchedGroups.add(unfiltered);
         }
@@ -87,13 +104,17 @@ final class StreamGroups {
         }
         List<Match> matches = new ArrayList<>(matchedGroups.size());
         for (Group group : matchedGroups) {
-            group.streams.forEach((partition, streams) -> {
-                List<FeedEvent> events = partition.selectEvents(group.matches);
-                if (!events.isEmpty()) {
-                    matches.add(new Match(events, streams));
-                }
-            });
-            group.matches = new ArrayList<>();
+            if (group.onlyStreams != null) {
+                matches.add(new Match(group.matches, group.onlyStreams));
+            } else {
+                group.streams.forEach((partition, streams) -> {
+                    List<FeedEvent> events = partition.selectEvents(group.matches);
+                    if (!events.isEmpty()) {
+                        matches.add(new Match(events, streams));
+                    }
+                });
+            }
+            group.matches = List.of();
         }
         matchedGroups.clear();
         return matches;
@@ -101,7 +122,7 @@ final class StreamGroups {
 
     private void matchFilters(RenderedPage page) {
         for (FeedEvent event : page.getEvents()) {
-            index.visitCandidates(event.getKeys(), group -> matchEvent(group, event));
+            index.visitCandidates(event.getEncoded(), group -> matchEvent(group, event));
             while (!extendedGroups.isEmpty()) {
                 indexGroup(extendedGroups.removeLast());
             }
@@ -115,6 +136,7 @@ final class StreamGroups {
         group.lastVisitedOffset = event.getOffset();
         if (group.decidedByIndex || applyMatcher(group, event.getKeys())) {
             if (group.matches.isEmpty()) {
+                group.matches = new ArrayList<>();
                 matchedGroups.add(group);
             }
             group.matches.add(event);

@@ -1,10 +1,12 @@
 package io.callswitch.transport;
 
+import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the parts of one large task between the calling thread and helper threads. Each thread claims the next part when
@@ -30,7 +32,13 @@ final class ParallelRunner implements AutoCloseable {
         helpers = new ForkJoinPool(
                 Math.max(1, threadCount - 1),
                 pool -> {
-                    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+                    var thread = new ForkJoinWorkerThread(pool) {
+                        // An idle helper ends, and its thread-local values must release their native memory.
+                        @Override
+                        protected void onTermination(@Nullable Throwable failure) {
+                            FastThreadLocal.removeAll();
+                        }
+                    };
                     thread.setName(name);
                     return thread;
                 },

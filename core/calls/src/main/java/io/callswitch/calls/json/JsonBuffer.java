@@ -35,6 +35,10 @@ final class JsonBuffer {
         bytes = new byte[capacity];
     }
 
+    void clear() {
+        length = 0;
+    }
+
     /** Returns the content and clears the buffer. */
     byte[] takeBytes() {
         byte[] content = Arrays.copyOf(bytes, length);

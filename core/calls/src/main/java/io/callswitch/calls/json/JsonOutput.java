@@ -41,6 +41,7 @@ final class JsonOutput {
 
     void startDocument() {
         usedIndexCount = 0;
+        buffer.clear();
         buffer.appendByte('{');
     }
 

@@ -1,14 +1,19 @@
 package io.callswitch.delivery.filter;
 
+import io.callswitch.calls.WireEvent;
+import io.callswitch.calls.json.EventJson;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
+import io.callswitch.protocol.wire.WireMessage;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -18,11 +23,19 @@ import java.util.function.Consumer;
  * @param <T> the value that is stored with a filter
  */
 public final class FilterIndex<T> {
-    private final PostingLists<String, T> byCallId = new PostingLists<>();
-    private final PostingLists<String, T> byInteractionId = new PostingLists<>();
-    private final PostingLists<String, T> byAgentId = new PostingLists<>();
-    private final PostingLists<String, T> byQueue = new PostingLists<>();
-    private final PostingLists<EventType, T> byType = new PostingLists<>();
+    private final PostingLists<T> byCallId;
+    private final PostingLists<T> byInteractionId;
+    private final PostingLists<T> byAgentId;
+    private final PostingLists<T> byQueue;
+    private final Map<EventType, List<T>> byType = new EnumMap<>(EventType.class);
+
+    public FilterIndex(long hashSeed) {
+        byCallId = new PostingLists<>(hashSeed);
+        byInteractionId = new PostingLists<>(hashSeed);
+        byAgentId = new PostingLists<>(hashSeed);
+        byQueue = new PostingLists<>(hashSeed);
+        EnumSet.allOf(EventType.class).forEach(type -> byType.put(type, new ArrayList<>()));
+    }
 
     /** Indexes {@code value} by the calls that {@code matcher} follows now. Returns the action that removes it. */
     public Runnable addFilter(EventMatcher matcher, T value) {
@@ -38,69 +51,39 @@ public final class FilterIndex<T> {
             }
             case AGENT -> byAgentId.addValue(filter.getAgentIdsList(), value);
             case QUEUE -> byQueue.addValue(filter.getQueuesList(), value);
-            case TYPE ->
-                byType.addValue(matcher.matchesAll() ? EnumSet.allOf(EventType.class) : matcher.getTypes(), value);
+            case TYPE -> {
+                Set<EventType> types = matcher.matchesAll() ? byType.keySet() : matcher.getTypes();
+                types.forEach(type -> getTypeValues(type).add(value));
+                yield () -> types.forEach(type -> getTypeValues(type).remove(value));
+            }
         };
     }
 
     /** Visits the value of every filter that {@code event} may match, some of them more than once. */
-    public void visitCandidates(FilterKeys event, Consumer<T> visitor) {
-        byType.visitValues(event.type(), visitor);
-        visitCall(event.call(), visitor);
-        visitCalls(event.sources(), visitor);
-        visitCalls(event.targets(), visitor);
+    public void visitCandidates(WireMessage event, Consumer<T> visitor) {
+        getTypeValues(WireEvent.readType(event)).forEach(visitor);
+        byCallId.visitValues(event, Event.CALL_ID_FIELD_NUMBER, visitor);
+        byInteractionId.visitValues(event, Event.INTERACTION_ID_FIELD_NUMBER, visitor);
+        byQueue.visitValues(event, Event.QUEUE_FIELD_NUMBER, visitor);
+        byQueue.visitValues(event, Event.OTHER_QUEUE_FIELD_NUMBER, visitor);
+        byAgentId.visitValues(event, Event.AGENT_IDS_FIELD_NUMBER, visitor);
+        visitRelatedCalls(event, Event.SOURCES_FIELD_NUMBER, visitor);
+        visitRelatedCalls(event, Event.TARGETS_FIELD_NUMBER, visitor);
     }
 
-    private void visitCalls(List<FilterKeys.Call> calls, Consumer<T> visitor) {
-        for (int index = 0; index < calls.size(); index++) {
-            visitCall(calls.get(index), visitor);
+    private void visitRelatedCalls(WireMessage event, int field, Consumer<T> visitor) {
+        if (!event.hasField(field)) {
+            return;
         }
-    }
-
-    private void visitCall(FilterKeys.Call call, Consumer<T> visitor) {
-        if (!byCallId.isEmpty()) {
-            byCallId.visitValues(call.callId(), visitor);
-        }
-        if (!byInteractionId.isEmpty()) {
-            byInteractionId.visitValues(call.interactionId(), visitor);
-        }
-        byQueue.visitValues(call.queue(), visitor);
-        if (!call.otherQueue().isEmpty()) {
-            byQueue.visitValues(call.otherQueue(), visitor);
-        }
-        for (int index = 0; index < call.agentIds().size(); index++) {
-            byAgentId.visitValues(call.agentIds().get(index), visitor);
+        for (WireMessage call : event.listMessages(field, EventJson.MAX_FIELD_NUMBER)) {
+            byCallId.visitValues(call, RelatedCall.CALL_ID_FIELD_NUMBER, visitor);
+            byInteractionId.visitValues(call, RelatedCall.INTERACTION_ID_FIELD_NUMBER, visitor);
+            byQueue.visitValues(call, RelatedCall.QUEUE_FIELD_NUMBER, visitor);
+            byAgentId.visitValues(call, RelatedCall.AGENT_IDS_FIELD_NUMBER, visitor);
         }
     }
 
-    private static final class PostingLists<K, T> {
-        private final Map<K, List<T>> valuesByKey = new HashMap<>();
-
-        Runnable addValue(Collection<K> keys, T value) {
-            keys.forEach(key ->
-                    valuesByKey.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(value));
-            return () -> keys.forEach(key -> removeValue(key, value));
-        }
-
-        boolean isEmpty() {
-            return valuesByKey.isEmpty();
-        }
-
-        void visitValues(K key, Consumer<T> visitor) {
-            List<T> values = isEmpty() ? null : valuesByKey.get(key);
-            if (values != null) {
-                for (int index = 0; index < values.size(); index++) {
-                    visitor.accept(values.get(index));
-                }
-            }
-        }
-
-        private void removeValue(K key, T value) {
-            List<T> values = Objects.requireNonNull(valuesByKey.get(key));
-            values.remove(value);
-            if (values.isEmpty()) {
-                valuesByKey.remove(key);
-            }
-        }
+    private List<T> getTypeValues(EventType type) {
+        return Objects.requireNonNull(byType.get(type));
     }
 }

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventMatcherTest {
     @Test
@@ -79,13 +81,14 @@ class EventMatcherTest {
                 .isTrue();
     }
 
-    @Test
-    void indexVisitsOnlyTheFiltersOfAnEventsAgents() {
-        var index = new FilterIndex<Integer>();
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "agent-é-", "agent-of-site-", "an-agent-of-the-main-site-"})
+    void indexVisitsOnlyTheFiltersOfAnEventsAgents(String prefix) {
+        var index = new FilterIndex<Integer>(/* hashSeed= */ 1);
         List<Runnable> removals = IntStream.range(0, 7000)
                 .mapToObj(agent -> index.addFilter(
                         new EventMatcher(Filter.newBuilder()
-                                .addAgentIds("a" + agent)
+                                .addAgentIds(prefix + agent)
                                 .addQueues("sales")
                                 .build()),
                         agent))
@@ -94,13 +97,20 @@ class EventMatcherTest {
         List<Integer> visited = new ArrayList<>();
 
         index.visitCandidates(
-                readKeys(createEvent(createCall("c1", "sales", "a17", "a18", "a19"), 2, EventType.LEG_HELD)),
+                encodeEvent(createEvent(
+                        createCall("c1", "sales", prefix + 17, prefix + 18, prefix + 19, prefix + 7000, prefix + "1\0"),
+                        2,
+                        EventType.LEG_HELD)),
                 visited::add);
 
         assertThat(visited).containsExactly(17, 19);
     }
 
     private static FilterKeys readKeys(Event event) {
-        return FilterKeys.fromEvent(WireMessage.wrapContent(event.toByteString(), EventJson.MAX_FIELD_NUMBER));
+        return FilterKeys.fromEvent(encodeEvent(event));
+    }
+
+    private static WireMessage encodeEvent(Event event) {
+        return WireMessage.wrapContent(event.toByteString(), EventJson.MAX_FIELD_NUMBER);
     }
 }

@@ -76,11 +76,12 @@ class SnapshotAndStreamTest {
 
     /** An event must pass the index of live streams, the signature of replays and the matcher of both. */
     private static boolean deliverEvent(EventMatcher matcher, Event event) {
-        var keys = FilterKeys.fromEvent(WireMessage.wrapContent(event.toByteString(), EventJson.MAX_FIELD_NUMBER));
-        var index = new FilterIndex<EventMatcher>();
+        var encoded = WireMessage.wrapContent(event.toByteString(), EventJson.MAX_FIELD_NUMBER);
+        var keys = FilterKeys.fromEvent(encoded);
+        var index = new FilterIndex<EventMatcher>(/* hashSeed= */ 1);
         index.addFilter(matcher, matcher);
         var candidates = new ArrayList<EventMatcher>();
-        index.visitCandidates(keys, candidates::add);
+        index.visitCandidates(encoded, candidates::add);
         if (candidates.isEmpty()
                 || !matcher.isCandidate(matcher.getIndexedField().computeSignature(keys))) {
             return false;

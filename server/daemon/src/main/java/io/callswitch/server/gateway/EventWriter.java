@@ -10,31 +10,30 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the events that one delivery thread sends in a cycle, and then frames, compresses, encrypts and writes them.
- * Workers share that work once it takes long. The delivery thread waits for them, so no state of a stream needs a lock.
+ * Its helper threads share a large amount of that work. The delivery thread waits for them, so no state of a stream needs a lock.
  */
 final class EventWriter {
-    /** The streams of one filter form tasks of this size, so that workers can share them. Each task frames the events. */
-    private static final int MAX_PLAIN_STREAMS_PER_TASK = 16;
+    /** The streams of one filter form tasks of this length, so that threads can share them. Each task frames the events. */
+    private static final long MAX_PLAIN_TASK_MICROS = 250;
 
-    private static final int MAX_ENCODED_STREAMS_PER_TASK = 256;
+    private static final long MAX_ENCODING_TASK_MICROS = 2500;
+    private static final long MICROS_PER_WRITE = 8;
+    private static final int WRITTEN_BYTES_PER_MICROSECOND = 3000;
+    private static final int ENCODED_BYTES_PER_MICROSECOND = 250;
     private static final ScratchBuffer FRAMES = new ScratchBuffer();
 
-    private final ParallelRunner runner;
+    private final Scheduler scheduler;
     private final CycleEndTask flushTask;
     private List<WriteTask> tasks = new ArrayList<>();
     private long flushNumber = 1;
+    private long pendingMicros;
 
-    EventWriter(Scheduler scheduler, int workerCount) {
-        runner = new ParallelRunner(
-                Stream.generate(() -> scheduler.createWorker("delivery-writer"))
-                        .limit(workerCount)
-                        .toList(),
-                scheduler::getMonotonicMicros);
+    EventWriter(Scheduler scheduler, int unused) {
+        this.scheduler = scheduler;
         flushTask = new CycleEndTask(scheduler, () -> flushIfPending(flushNumber));
     }
 
@@ -45,7 +44,9 @@ final class EventWriter {
      * @param pages the results of {@link StreamFormat#getPageEncoder} for {@code events}, or none
      */
     long addWrite(DirectOutput output, StreamFormat format, List<FeedEvent> events, List<byte[]> pages) {
-        obtainTask(format, events, pages).outputs.add(output);
+        WriteTask task = obtainTask(format, events, pages);
+        task.outputs.add(output);
+        pendingMicros += task.microsPerWrite;
         flushTask.requestRun();
         return flushNumber;
     }
@@ -57,20 +58,33 @@ final class EventWriter {
         List<WriteTask> flushedTasks = tasks;
         tasks = new ArrayList<>(flushedTasks.size());
         flushNumber++;
-        runner.runTasks(flushedTasks);
+        int partCount = flushedTasks.size() == 1 ? 1 : scheduler.countParallelParts(pendingMicros);
+        pendingMicros = 0;
+        scheduler.runInParallel(partCount, part -> {
+            for (int index = part; index < flushedTasks.size(); index += partCount) {
+                flushedTasks.get(index).run();
+            }
+        });
         flushedTasks.forEach(WriteTask::completeSends);
     }
 
     @SuppressWarnings("ReferenceEquality") // Streams with the same events receive the same list, one after the other.
     private WriteTask obtainTask(StreamFormat format, List<FeedEvent> events, List<byte[]> pages) {
-        int maxStreamCount = format.isPlain() ? MAX_PLAIN_STREAMS_PER_TASK : MAX_ENCODED_STREAMS_PER_TASK;
+        long maxTaskMicros = format.isPlain() ? MAX_PLAIN_TASK_MICROS : MAX_ENCODING_TASK_MICROS;
         for (int index = tasks.size() - 1; index >= 0 && tasks.get(index).events == events; index--) {
             WriteTask task = tasks.get(index);
-            if (task.format.equals(format) && task.outputs.size() < maxStreamCount) {
+            if (task.format.equals(format) && task.outputs.size() * task.microsPerWrite < maxTaskMicros) {
                 return task;
             }
         }
-        var task = new WriteTask(format, events, pages);
+        long byteCount = 0;
+        for (int index = 0; index < events.size(); index++) {
+            byteCount += events.get(index).getJson().length;
+        }
+        if (!format.isPlain() && pages.isEmpty()) {
+            pendingMicros += byteCount / ENCODED_BYTES_PER_MICROSECOND;
+        }
+        var task = new WriteTask(format, events, pages, MICROS_PER_WRITE + byteCount / WRITTEN_BYTES_PER_MICROSECOND);
         tasks.add(task);
         return task;
     }
@@ -79,12 +93,14 @@ final class EventWriter {
         final StreamFormat format;
         final List<FeedEvent> events;
         final List<byte[]> pages;
+        final long microsPerWrite;
         final List<DirectOutput> outputs = new ArrayList<>(1);
 
         /** The one copy of the frames for all sockets that did not accept them whole. */
         private @Nullable ByteBuf sharedCopy;
 
-        WriteTask(StreamFormat format, List<FeedEvent> events, List<byte[]> pages) {
+        WriteTask(StreamFormat format, List<FeedEvent> events, List<byte[]> pages, long microsPerWrite) {
+            this.microsPerWrite = microsPerWrite;
             this.format = format;
             this.events = events;
             this.pages = pages;

@@ -1,6 +1,5 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.FeedEvent;
 import io.callswitch.delivery.PageEncoder;
 import io.callswitch.server.http.Json;
@@ -9,7 +8,6 @@ import io.callswitch.transport.ScratchBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
@@ -21,10 +19,6 @@ import tools.jackson.core.JsonGenerator;
  *     message
  */
 record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) implements PageEncoder {
-    private static final int OFFSET_VALUE_INDEX = "{\"offset\":".length();
-    private static final byte[] ID_FIELD = "id: ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] DATA_FIELD = "\ndata: ".getBytes(StandardCharsets.US_ASCII);
-    private static final int MESSAGE_END = ('\n' << Byte.SIZE) | '\n';
     private static final ScratchBuffer UNCOMPRESSED = new ScratchBuffer();
     private static final ScratchBuffer PAGE = new ScratchBuffer();
 
@@ -70,12 +64,14 @@ record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) 
         });
         ByteBuf frame = reserveTransportHeader(allocator.directBuffer());
         ByteBuf message = compressed ? UNCOMPRESSED.getEmptyBuffer() : frame;
+        var buffer = new MessageBuffer(message);
         if (usesTextFrames()) {
-            writeTextFrame(message, json);
+            buffer.addTextFrame(json);
         } else {
             ByteBufUtil.writeAscii(message, eventStreamFields + "event: " + type);
-            writeDataField(message, json);
+            buffer.addDataField(json);
         }
+        buffer.flush();
         if (compressed) {
             FrameCompressor.writeFrame(frame, message);
         }
@@ -88,16 +84,18 @@ record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) 
 
     private void writePage(ByteBuf target, List<FeedEvent> events) {
         ByteBuf messages = compressed ? UNCOMPRESSED.getEmptyBuffer() : target;
+        var buffer = new MessageBuffer(messages);
         for (int index = 0; index < events.size(); index++) {
             FeedEvent event = events.get(index);
             byte[] json = cloudEvents ? CloudEventJson.renderCloudEvent(event) : event.getJson();
             if (usesTextFrames()) {
-                writeTextFrame(messages, json);
+                buffer.addTextFrame(json);
             } else {
-                writeIdField(messages, event.getJson());
-                writeDataField(messages, json);
+                buffer.addIdField(event.getJson());
+                buffer.addDataField(json);
             }
         }
+        buffer.flush();
         if (compressed) {
             FrameCompressor.writeFrame(target, messages);
         }
@@ -109,24 +107,5 @@ record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) 
 
     private ByteBuf addTransportHeader(ByteBuf frames) {
         return webSocket && compressed ? WebSocketFrames.prependBinaryHeader(frames) : frames;
-    }
-
-    private static void writeTextFrame(ByteBuf target, byte[] json) {
-        WebSocketFrames.writeTextHeader(target, json.length);
-        target.writeBytes(json);
-    }
-
-    /** Copies the digits of the offset, which {@link EventJson} renders first. */
-    private static void writeIdField(ByteBuf target, byte[] eventJson) {
-        int endIndex = OFFSET_VALUE_INDEX;
-        while (eventJson[endIndex] != ',') {
-            endIndex++;
-        }
-        target.writeBytes(ID_FIELD).writeBytes(eventJson, OFFSET_VALUE_INDEX, endIndex - OFFSET_VALUE_INDEX);
-    }
-
-    /** Ends the current line, and then the server-sent event. */
-    private static void writeDataField(ByteBuf target, byte[] json) {
-        target.writeBytes(DATA_FIELD).writeBytes(json).writeShort(MESSAGE_END);
     }
 }

@@ -15,25 +15,32 @@ public final class WebSocketFrames {
 
     /** Writes the RFC 6455 header of an unmasked, unfragmented text frame. */
     public static void writeTextHeader(ByteBuf target, int payloadLength) {
-        writeLength(target.writeByte(FINAL_TEXT_FRAME), payloadLength);
+        byte[] header = new byte[MAX_HEADER_BYTES];
+        target.writeBytes(header, 0, putTextHeader(header, 0, payloadLength));
+    }
+
+    /** Puts the same header at {@code start}, and returns its end. */
+    public static int putTextHeader(byte[] target, int start, int payloadLength) {
+        return putHeader(target, start, FINAL_TEXT_FRAME, payloadLength);
     }
 
     /** Makes {@code payload} a binary frame. Its reader index must be at least {@link #MAX_HEADER_BYTES}. */
     public static ByteBuf prependBinaryHeader(ByteBuf payload) {
-        int length = payload.readableBytes();
-        int end = payload.writerIndex();
-        int start = payload.readerIndex() - (length < LENGTH_IN_16_BITS ? 2 : length <= 0xFFFF ? 4 : MAX_HEADER_BYTES);
-        writeLength(payload.setIndex(start, start).writeByte(FINAL_BINARY_FRAME), length);
-        return payload.writerIndex(end);
+        byte[] header = new byte[MAX_HEADER_BYTES];
+        int headerBytes = putHeader(header, 0, FINAL_BINARY_FRAME, payload.readableBytes());
+        int start = payload.readerIndex() - headerBytes;
+        return payload.setBytes(start, header, 0, headerBytes).readerIndex(start);
     }
 
-    private static void writeLength(ByteBuf target, int payloadLength) {
-        if (payloadLength < LENGTH_IN_16_BITS) {
-            target.writeByte(payloadLength);
-        } else if (payloadLength <= 0xFFFF) {
-            target.writeByte(LENGTH_IN_16_BITS).writeShort(payloadLength);
-        } else {
-            target.writeByte(LENGTH_IN_64_BITS).writeLong(payloadLength);
+    private static int putHeader(byte[] target, int start, int firstByte, int payloadLength) {
+        int lengthBytes = payloadLength < LENGTH_IN_16_BITS ? 0 : payloadLength <= 0xFFFF ? Short.BYTES : Long.BYTES;
+        int end = start;
+        target[end++] = (byte) firstByte;
+        target[end++] =
+                (byte) (lengthBytes == Long.BYTES ? LENGTH_IN_64_BITS : Math.min(payloadLength, LENGTH_IN_16_BITS));
+        for (int index = lengthBytes - 1; index >= 0; index--) {
+            target[end++] = (byte) ((long) payloadLength >>> (index * Byte.SIZE));
         }
+        return end;
     }
 }
