@@ -42,7 +42,8 @@ select_jdk() {
 
 # Prints a load generator's JVM options. Its collector pauses and page faults would count as the cluster's latency.
 print_generator_options() {
-  local collector="ShenandoahGC -XX:ShenandoahGCMode=generational"
+  local collector="ShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UnlockExperimentalVMOptions"
+  collector+=" -XX:ShenandoahGenerationalMaxTenuringAge=1 -XX:ShenandoahControlIntervalMin=10"
   if [[ $(<"$JAVA_HOME/release") == *'IMPLEMENTOR="Oracle'* ]]; then
     collector=ZGC # Oracle's builds have no Shenandoah.
   fi

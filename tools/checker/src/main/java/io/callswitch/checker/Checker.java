@@ -2,6 +2,7 @@ package io.callswitch.checker;
 
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class Checker {
     private static final long NOT_STARTED = Long.MIN_VALUE;
-    private static final int PARALLEL_BATCH_SIZE = 2048;
+    private static final int PARALLEL_BATCH_SIZE = 1024;
     private static final int MAX_DELIVERY_BATCH_SIZE = 128;
 
     private final Findings findings = new Findings();
@@ -251,9 +252,9 @@ public final class Checker {
     }
 
     /** Submits an event to the rules if it is the next one. */
-    void offerEvent(long offset, int contentHash, byte[] json) {
+    void offerEvent(long offset, int contentHash, byte[] bytes, int start, int end) {
         if (submittedOffset == offset - 1) {
-            submitEvent(offset, new Input.FeedEvent(json, contentHash));
+            submitEvent(offset, new Input.FeedEvent(Arrays.copyOfRange(bytes, start, end), contentHash));
         }
     }
 

@@ -80,12 +80,17 @@ public final class ConsumerRecorder {
         advancePosition(afterOffset);
     }
 
-    /** Records an event's JSON exactly as received, without its framing. The caller must not modify it afterwards. */
+    /** Records an event's JSON exactly as received, without its framing.  */
     public void recordEvent(byte[] json) {
-        long offset = PublicJson.parseOffset(json);
-        int contentHash = PublicJson.hashContent(json);
+        recordEvent(json, 0, json.length);
+    }
+
+    /** Does the same for the JSON from {@code start} to {@code end}. */
+    public void recordEvent(byte[] bytes, int start, int end) {
+        long offset = PublicJson.parseOffset(bytes, start, end);
+        int contentHash = PublicJson.hashContent(bytes, start, end);
         if (unfiltered) {
-            checker.offerEvent(offset, contentHash, json);
+            checker.offerEvent(offset, contentHash, bytes, start, end);
         }
         if (orderedDeliveries != null) {
             recordOrdinal(offset, orderedDeliveries.takeOrdinal());

@@ -13,11 +13,15 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Passes batches of inputs through the {@link Stages}. Batches are parsed in parallel. Every other stage takes them in
- * order, while the other stages work on other batches. Thread-safe: only the thread that completes a batch takes the lock.
+ * Passes batches of inputs through the {@link Stages}. While one thread keeps up, it runs all stages. Otherwise batches
+ * are parsed in parallel, and every other stage takes them in order, while the other stages work on other batches.
+ * Thread-safe: only the thread that completes a batch takes the lock.
  */
 final class Pipeline {
     private static final int MAX_BATCHES_IN_FLIGHT = 1024;
+
+    /** What one stage makes of this many inputs is still in the processor's cache for the next. */
+    private static final int SLICE_SIZE = 32;
 
     private final Stages stages;
     private final Executor executor;
@@ -27,6 +31,10 @@ final class Pipeline {
     private final List<OrderedStage> legStages;
     private final OrderedStage filterStage;
     private final OrderedStage historyStage;
+
+    /** In an order that respects their dependencies. */
+    private final List<OrderedStage> orderedStages = new ArrayList<>();
+
     private final ArrayDeque<CompletableFuture<Void>> batchesInFlight = new ArrayDeque<>();
     private final Queue<Input> waitingInputs = new ConcurrentLinkedQueue<>();
     private final AtomicLong inputCount = new AtomicLong();
@@ -64,21 +72,41 @@ final class Pipeline {
             batch.add(input);
         }
         if (!batch.isEmpty()) {
-
-            var parsed = CompletableFuture.runAsync(() -> batch.forEach(stages::parseInput), executor);
-            var callsChecked = callStage.addBatch(batch, parsed);
-            var legUpdatesReady = CompletableFuture.allOf(callsChecked, commandStage.addBatch(batch, parsed));
-            var legsChecked = legStages.stream()
-                    .map(stage -> stage.addBatch(batch, legUpdatesReady))
-                    .toArray(CompletableFuture<?>[]::new);
-            batchesInFlight.add(CompletableFuture.allOf(
-                    CompletableFuture.allOf(legsChecked),
-                    filterStage.addBatch(batch, callsChecked),
-                    historyStage.addBatch(batch, parsed)));
+            while (!batchesInFlight.isEmpty() && batchesInFlight.element().isDone()) {
+                batchesInFlight.remove().join();
+            }
+            batchesInFlight.add(batchesInFlight.isEmpty() ? runOnOneThread(batch) : runOnManyThreads(batch));
         }
         while (batchesInFlight.size() > maxRemainingCount) {
             batchesInFlight.remove().join();
         }
+    }
+
+    private CompletableFuture<Void> runOnOneThread(List<Input> batch) {
+        var checked = CompletableFuture.runAsync(
+                () -> {
+                    for (int start = 0; start < batch.size(); start += SLICE_SIZE) {
+                        List<Input> slice = batch.subList(start, Math.min(batch.size(), start + SLICE_SIZE));
+                        slice.forEach(stages::parseInput);
+                        orderedStages.forEach(stage -> slice.forEach(stage.step));
+                    }
+                },
+                executor);
+        orderedStages.forEach(stage -> stage.lastBatch = checked);
+        return checked;
+    }
+
+    private CompletableFuture<Void> runOnManyThreads(List<Input> batch) {
+        var parsed = CompletableFuture.runAsync(() -> batch.forEach(stages::parseInput), executor);
+        var callsChecked = callStage.addBatch(batch, parsed);
+        var legUpdatesReady = CompletableFuture.allOf(callsChecked, commandStage.addBatch(batch, parsed));
+        var legsChecked = legStages.stream()
+                .map(stage -> stage.addBatch(batch, legUpdatesReady))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(
+                CompletableFuture.allOf(legsChecked),
+                filterStage.addBatch(batch, callsChecked),
+                historyStage.addBatch(batch, parsed));
     }
 
     private final class OrderedStage {
@@ -87,6 +115,7 @@ final class Pipeline {
 
         OrderedStage(Consumer<Input> step) {
             this.step = step;
+            orderedStages.add(this);
         }
 
         CompletableFuture<Void> addBatch(List<Input> batch, CompletableFuture<Void> previousStage) {

@@ -28,12 +28,15 @@ final class PublicJson {
 
     /** Returns the offset with which an event starts, or 0 if it starts otherwise. */
     static long parseOffset(byte[] json) {
-        int index = OFFSET_PREFIX.length;
-        if (json.length < OFFSET_PREFIX.length
-                || !Arrays.equals(json, 0, index, OFFSET_PREFIX, 0, OFFSET_PREFIX.length)) {
+        return parseOffset(json, 0, json.length);
+    }
+
+    static long parseOffset(byte[] json, int eventStart, int eventEnd) {
+        int index = eventStart + OFFSET_PREFIX.length;
+        if (index > eventEnd || !Arrays.equals(json, eventStart, index, OFFSET_PREFIX, 0, OFFSET_PREFIX.length)) {
             return 0;
         }
-        int end = Math.min(json.length, index + MAX_OFFSET_DIGITS);
+        int end = Math.min(eventEnd, index + MAX_OFFSET_DIGITS);
         long offset = 0;
         for (; index < end && json[index] >= '0' && json[index] <= '9'; index++) {
             offset = offset * 10 + json[index] - '0';
@@ -41,9 +44,9 @@ final class PublicJson {
         return offset;
     }
 
-    static int hashContent(byte[] json) {
+    static int hashContent(byte[] json, int start, int end) {
         var checksum = new CRC32C();
-        checksum.update(json);
+        checksum.update(json, start, end - start);
         return (int) checksum.getValue();
     }
 }

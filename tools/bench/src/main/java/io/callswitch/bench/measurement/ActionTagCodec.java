@@ -1,5 +1,6 @@
 package io.callswitch.bench.measurement;
 
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /**
@@ -30,8 +31,15 @@ public record ActionTagCodec(char clockId) {
 
     /** Returns this run's action tag in an event's JSON, or {@link #ABSENT}. */
     public long findTag(byte[] json) {
-        int start = json.length - EVENT_SUFFIX_LENGTH - LENGTH;
-        if (start < 0 || json[start] != MARKER || parseDigits(json, start + 1, CLOCK_DIGIT_COUNT) != clockId) {
+        return findTag(ByteBuffer.wrap(json));
+    }
+
+    public long findTag(ByteBuffer event) {
+        byte[] json = event.array();
+        int start = event.limit() - EVENT_SUFFIX_LENGTH - LENGTH;
+        if (start < event.position()
+                || json[start] != MARKER
+                || parseDigits(json, start + 1, CLOCK_DIGIT_COUNT) != clockId) {
             return ABSENT;
         }
         return parseDigits(json, start + 1 + CLOCK_DIGIT_COUNT, VALUE_DIGIT_COUNT);

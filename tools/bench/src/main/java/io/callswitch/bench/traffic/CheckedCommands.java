@@ -6,7 +6,6 @@ import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
-import io.callswitch.client.model.Json;
 import io.callswitch.client.model.RequestIds;
 import io.callswitch.transport.EventLoopScheduler;
 import java.util.concurrent.CompletableFuture;
@@ -82,12 +81,11 @@ final class CheckedCommands {
         var _ = response.whenComplete((result, error) -> scheduler.runGuarded(() -> {
             pendingCount--;
             if (error == null) {
-                checker.recordResponse(requestId, 200, Json.MAPPER.writeValueAsBytes(result.json()));
+                checker.recordResponse(requestId, 200, result.json());
                 onSuccess.accept(result);
             } else if (error.getCause() instanceof CallswitchException failure) {
                 if (failure.getStatus() != 0) {
-                    checker.recordResponse(
-                            requestId, failure.getStatus(), Json.MAPPER.writeValueAsBytes(failure.getProblem()));
+                    checker.recordResponse(requestId, failure.getStatus(), failure.getProblem());
                 }
                 onFailure.accept(failure);
             } else {

@@ -14,7 +14,9 @@ import java.util.function.ToIntFunction;
 
 /** All generator threads of a run. */
 public final class Traffic implements AutoCloseable {
-    private static final int EVENTS_PER_SECOND_PER_THREAD = 15_000;
+    /** A thread that is less busy is less often late, which is worth its wake-ups only where cores are idle. */
+    private static final int EVENTS_PER_SECOND_PER_THREAD =
+            Runtime.getRuntime().availableProcessors() > 8 ? 15_000 : 27_000;
 
     private final TrafficPlan plan;
     private final List<Generator> generators = new ArrayList<>();
