@@ -32,7 +32,7 @@ final class EventWriter {
     private long flushNumber = 1;
     private long pendingMicros;
 
-    EventWriter(Scheduler scheduler, int unused) {
+    EventWriter(Scheduler scheduler) {
         this.scheduler = scheduler;
         flushTask = new CycleEndTask(scheduler, () -> flushIfPending(flushNumber));
     }

@@ -55,10 +55,7 @@ public final class GatewayRoutes {
     public GatewayRoutes(Gateway gateway, CallHistory history) {
         this.gateway = gateway;
         this.history = history;
-        gateway.getLoops()
-                .forEach(loop -> eventWriters.put(
-                        loop.getScheduler(),
-                        new EventWriter(loop.getScheduler(), gateway.getLoops().size())));
+        gateway.getLoops().forEach(loop -> eventWriters.put(loop.getScheduler(), new EventWriter(loop.getScheduler())));
     }
 
     public void register(Router router) {
