@@ -32,7 +32,10 @@ public final class Bench {
         this.samplesFile = samplesFile;
         this.options = options;
         this.listener = listener;
-        workload = Workloads.loadWorkload(options.workload());
+        workload = Workloads.loadWorkload(options.workload())
+                .partitionUnfilteredGroups(
+                        options.subscriptionPartitionCount(),
+                        options.partition().count());
         faults = options.injectFaults() ? workload.faults() : List.of();
     }
 

@@ -1,6 +1,7 @@
 package io.callswitch.bench;
 
 import io.callswitch.bench.traffic.Partition;
+import io.callswitch.bench.workload.ConsumerGroup;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LaunchException;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param injectFaults false to leave the workload's faults out
  * @param historyFile where to record everything that the checker sees
  * @param startTime when the traffic starts, or null to start it once the consumers are connected
+ * @param subscriptionPartitionCount the partitions of each unfiltered consumer that the workload does not partition
  */
 public record BenchOptions(
         String workload,
@@ -29,7 +31,8 @@ public record BenchOptions(
         boolean injectFaults,
         @Nullable Path historyFile,
         Partition partition,
-        @Nullable Instant startTime) {
+        @Nullable Instant startTime,
+        int subscriptionPartitionCount) {
     private static final Duration MAX_START_DISTANCE = Duration.ofMinutes(60);
 
     public BenchOptions {
@@ -43,6 +46,10 @@ public record BenchOptions(
                 && Duration.between(Instant.now(), startTime).abs().compareTo(MAX_START_DISTANCE) > 0) {
             throw new LaunchException("The start time must be within " + MAX_START_DISTANCE.toMinutes()
                     + " minutes of now, " + Instant.now() + ", but is " + startTime + ".");
+        }
+        if (subscriptionPartitionCount < 1 || subscriptionPartitionCount > ConsumerGroup.MAX_PARTITION_COUNT) {
+            throw new LaunchException("A subscription has 1 to " + ConsumerGroup.MAX_PARTITION_COUNT
+                    + " partitions, not " + subscriptionPartitionCount + ".");
         }
         if (threadCount < 1 || threadCount > 256) {
             throw new LaunchException("The thread count must be from 1 to 256, but is " + threadCount + ".");
@@ -69,7 +76,8 @@ public record BenchOptions(
                 injectFaults,
                 historyFile,
                 Partition.WHOLE,
-                null);
+                null,
+                1);
     }
 
     /** The cluster to load. */

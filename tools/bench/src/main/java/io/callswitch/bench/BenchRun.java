@@ -66,7 +66,7 @@ final class BenchRun implements AutoCloseable {
                 cluster.getSwitchNodeIds().size(),
                 Objects.requireNonNullElse(options.durationSeconds(), TrafficPlan.sumPhaseSeconds(workload)),
                 options.partition());
-        consumers = new ConsumerFleet(cluster, plan, clock, checker, options.threadCount());
+        consumers = new ConsumerFleet(cluster, plan, clock, checker, options.threadCount(), options.startTime());
         traffic = new Traffic(cluster, plan, clock, checker, options.threadCount(), options.seed());
         metrics = new ServerMetrics(cluster);
         injector = new FaultInjector(cluster, plan.scale(), traffic, consumers, checker, metrics, clock, listener);
@@ -173,6 +173,9 @@ final class BenchRun implements AutoCloseable {
         waitUntil("every consumer to reach offset " + headOffset, () -> checker.hasDeliveredThrough(headOffset));
         try {
             // Other clients may still cause events, and the checker needs each one that a filtered consumer got.
+            if (consumers.sharesSubscriptions()) {
+                waitForOtherProcesses();
+            }
             consumers.stopAllButHistoryConsumer();
             long deliveredOffset = checker.getHighestDeliveredOffset();
             waitUntil(
@@ -182,6 +185,17 @@ final class BenchRun implements AutoCloseable {
             errors.add("Cannot read the subscriptions' cursors: " + failure.getMessage());
         }
         return checker.finish(headOffset);
+    }
+
+    /** Their partitions may wait for this process's acknowledgments for as long as their traffic runs. */
+    private void waitForOtherProcesses() {
+        long deadlineMicros = clock.getMicros() + RunClock.toMicros(PROGRESS_TIMEOUT_SECONDS);
+        long headOffset;
+        do {
+            headOffset = checker.getHeadOffset();
+            clock.sleepFor(MAX_PARTITION_SKEW_SECONDS);
+        } while ((checker.getHeadOffset() > headOffset || !checker.hasDeliveredThrough(headOffset))
+                && clock.getMicros() < deadlineMicros);
     }
 
     /** Waits for as long as events keep arriving. Returns false, and records an error, if {@code condition} stays false. */

@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The SDK and the load generator against real processes, with TLS. */
@@ -132,6 +133,14 @@ class RunningClusterTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void sharesPartitionsAndHandlesEachEventOnceInCausalOrder(StreamTransport transport) {
+        try (var client = configureTrustingClient().build()) {
+            new SharedSubscriptionScenario(client, transport).run();
+        }
+    }
+
     @Test
     void refusesUntrustedCertificate() {
         try (var client = configureClient().build()) {
@@ -206,16 +215,18 @@ class RunningClusterTest {
 
     @Test
     void dividesAWorkloadAmongConcurrentPartitions() throws IOException {
-        String file = writeWorkload("{extends: demo, fill_seconds: 1, warm_up_seconds: 0, faults: []}");
+        String file = writeWorkload(
+                "{extends: demo, fill_seconds: 1, warm_up_seconds: 0, faults: [], consumers: {partitioned: {count: 3, partitions: 4}}}");
         Instant startTime = Instant.now().plusSeconds(2);
         List<BenchResult> results = Stream.of(new Partition(1, 2), new Partition(2, 2))
-                .map(partition -> new BenchOptions(file, getTarget(), 0.2, 2.0, 1, 1, true, null, partition, startTime))
+                .map(partition ->
+                        new BenchOptions(file, getTarget(), 0.2, 2.0, 1, 1, true, null, partition, startTime, 1))
                 .gather(Gatherers.mapConcurrent(2, options -> Bench.runWorkload(options, new BenchListener() {})))
                 .toList();
 
         assertThat(results).allSatisfy(result -> {
             assertThat(result.passed()).as(TextReport.formatResult(result)).isTrue();
-            assertThat(result.consumerCount()).isEqualTo(12);
+            assertThat(result.consumerCount()).isEqualTo(12 + 6);
             assertThat(result.checked().phones()).isPositive();
         });
         List<BenchResult> reread = new ArrayList<>();
@@ -231,7 +242,7 @@ class RunningClusterTest {
                 .allSatisfy(role -> assertThat(
                                 List.of(role.cpuMicros(), role.syncs(), role.socketWrites(), role.allocatedBytes()))
                         .allMatch(cost -> cost > 0));
-        assertThat(merged.consumerCount()).isEqualTo(24);
+        assertThat(merged.consumerCount()).isEqualTo(24 + 12);
         assertThat(merged.checked().unverifiedByCause()).isEmpty();
         assertThat(merged.commandLatencyMs().max())
                 .isEqualTo(Math.max(

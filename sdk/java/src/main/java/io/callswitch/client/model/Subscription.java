@@ -28,6 +28,16 @@ public record Subscription(JsonNode json) {
         return json.path("name").asString();
     }
 
+    public long getAckedOffset(int partition) {
+        return getPartitionCount() == 1
+                ? getAckedOffset()
+                : json.path("partition_states")
+                        .required(partition)
+                        .path("acked_offset")
+                        .asLong();
+    }
+
+    /** Returns the lowest cursor of the partitions. */
     public long getAckedOffset() {
         return json.path("acked_offset").asLong();
     }

@@ -12,21 +12,18 @@ import java.util.function.Consumer;
 
 /** One consumer whose connections, events and acknowledgments are recorded in the checker. */
 final class CheckedConsumer {
-    final String name;
-    final String groupName;
+    final StreamSpecification specification;
     final ConsumerRecorder recorder;
     final EventConsumer consumer;
     private volatile long lastConnectionMicros;
 
     CheckedConsumer(
-            String name,
-            String groupName,
+            StreamSpecification specification,
             ConsumerRecorder recorder,
             RunClock clock,
             ConsumerBuilder builder,
             Consumer<Event> measurement) {
-        this.name = name;
-        this.groupName = groupName;
+        this.specification = specification;
         this.recorder = recorder;
         var listener = new ConsumerListener() {
             @Override

@@ -6,64 +6,62 @@ import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.ConsumerGroup;
 import io.callswitch.checker.Checker;
-import io.callswitch.checker.EventFilter;
 import io.callswitch.client.CallswitchClient;
-import io.callswitch.client.Subscriptions;
 import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Filter;
-import io.callswitch.client.model.Subscription;
 import io.callswitch.launcher.ClientSchedulers;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.transport.EventLoopScheduler;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** All consumers of a run, spread over a few threads. The one from which the feed is counted has the first to itself. */
 public final class ConsumerFleet implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ConsumerFleet.class);
+
     private static final int CONCURRENT_REQUEST_COUNT = 100;
 
     private final TargetCluster cluster;
     private final TrafficPlan plan;
     private final RunClock clock;
     private final Checker checker;
-    private final Subscriptions subscriptions;
+    private final @Nullable Instant startTime;
+    private final RunSubscriptions subscriptions;
     private final OtherCallsStalls otherCallsStalls;
     private final FeedObserver observer;
     private final List<ConsumerThread> threads = new ArrayList<>();
     private final List<CheckedConsumer> consumers = new ArrayList<>();
-    private final Map<String, Long> startOffsetsBySubscription = new ConcurrentHashMap<>();
+
     // An abandoned subscription would extend the cluster's retention.
     private final Thread cleanupHook = new Thread(this::deleteSubscriptions, "delete-subscriptions");
 
     private record ConsumerThread(
             EventLoopScheduler scheduler, CallswitchClient client, DeliveryStatistics statistics) {}
 
-    private record Specification(String name, String groupName, ConsumerGroup group, Filter filter, boolean live) {
-        boolean canSupplyHistory() {
-            return live && group.receivesAllEvents();
-        }
-    }
-
-    public ConsumerFleet(TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int threadCount) {
+    public ConsumerFleet(
+            TargetCluster cluster,
+            TrafficPlan plan,
+            RunClock clock,
+            Checker checker,
+            int threadCount,
+            @Nullable Instant startTime) {
+        this.startTime = startTime;
         this.cluster = cluster;
         this.plan = plan;
         this.clock = clock;
         this.checker = checker;
-        subscriptions = cluster.getClient().getSubscriptions();
+        subscriptions = new RunSubscriptions(cluster);
         otherCallsStalls = new OtherCallsStalls(cluster.getSwitchNodeIds());
         observer = new FeedObserver(clock, otherCallsStalls);
         for (int index = 0; index <= threadCount; index++) {
@@ -79,16 +77,7 @@ public final class ConsumerFleet implements AutoCloseable {
     /** Creates the subscriptions, and returns once every consumer is connected. */
     public void connectConsumers() {
         Runtime.getRuntime().addShutdownHook(cleanupHook);
-        List<Specification> specifications = new ArrayList<>();
-        plan.workload()
-                .consumers()
-                .forEach((groupName, group) -> GroupFilters.createFilters(group, plan)
-                        .forEach(filter -> specifications.add(new Specification(
-                                cluster.getRunId() + "-" + specifications.size(),
-                                groupName,
-                                group,
-                                filter,
-                                plan.workload().isLiveGroup(groupName)))));
+        List<StreamSpecification> specifications = StreamSpecification.listStreams(plan, cluster.getRunId(), startTime);
         // The first consumer is live and unfiltered, and starts at the lowest offset, where the history begins.
         specifications.sort(Comparator.comparing(specification -> !specification.canSupplyHistory()));
         if (specifications.isEmpty() || !specifications.getFirst().canSupplyHistory()) {
@@ -96,30 +85,31 @@ public final class ConsumerFleet implements AutoCloseable {
                     + " has no unfiltered consumer. Use fewer partitions, or more unfiltered consumers.");
         }
         FeedStart.findOffset(cluster.getClient()).ifPresent(checker::recordFeedStart);
-        long historyOffset = createCursor(specifications.getFirst()).join();
+        long historyOffset =
+                subscriptions.createCursor(specifications.getFirst()).join();
         runInBatches(
                 specifications.stream()
                         .skip(1)
                         .filter(specification -> !specification.group().ephemeral())
                         .toList(),
-                this::createCursor);
+                subscriptions::createCursor);
         // Otherwise the unfiltered consumers of every partition would start at the same gateway.
         int firstPlacementIndex = (plan.partition().number() - 1)
                 * (int) specifications.stream()
-                        .filter(Specification::canSupplyHistory)
+                        .filter(StreamSpecification::canSupplyHistory)
                         .count();
         runInBatches(
                 specifications,
                 specification -> startConsumer(
                                 specification,
                                 firstPlacementIndex,
-                                startOffsetsBySubscription.getOrDefault(specification.name(), historyOffset))
+                                subscriptions.getStartOffset(specification, historyOffset))
                         .getReadiness());
     }
 
     public List<EventConsumer> listGroup(String groupName) {
         return consumers.stream()
-                .filter(checked -> checked.groupName.equals(groupName))
+                .filter(checked -> checked.specification.groupName().equals(groupName))
                 .map(checked -> checked.consumer)
                 .toList();
     }
@@ -166,9 +156,14 @@ public final class ConsumerFleet implements AutoCloseable {
     public List<String> listFailures() {
         return consumers.stream()
                 .filter(checked -> checked.consumer.getCompletion().isCompletedExceptionally())
-                .map(checked -> "Consumer " + checked.name + " stopped: "
+                .map(checked -> "Consumer " + checked.specification.name() + " stopped: "
                         + checked.consumer.getCompletion().exceptionNow())
                 .toList();
+    }
+
+    /** Returns whether another process has a partition of one of the subscriptions. */
+    public boolean sharesSubscriptions() {
+        return consumers.stream().anyMatch(checked -> checked.specification.shared());
     }
 
     public void stopAllButHistoryConsumer() {
@@ -180,11 +175,11 @@ public final class ConsumerFleet implements AutoCloseable {
         runInBatches(consumers, CheckedConsumer::stopConsuming);
         runInBatches(
                 consumers.stream()
-                        .filter(checked -> startOffsetsBySubscription.containsKey(checked.name))
+                        .filter(checked -> !checked.specification.group().ephemeral())
                         .toList(),
                 checked -> subscriptions
-                        .getSubscription(checked.name)
-                        .thenAccept(stored -> checked.recorder.recordStoredCursor(stored.getAckedOffset())));
+                        .readCursor(checked.specification)
+                        .thenAccept(checked.recorder::recordStoredCursor));
     }
 
     /** Stops the threads, and deletes the subscriptions from a cluster that outlives the run. */
@@ -200,37 +195,11 @@ public final class ConsumerFleet implements AutoCloseable {
 
     private void deleteSubscriptions() {
         if (!cluster.isLocal()) {
-            runInBatches(List.copyOf(startOffsetsBySubscription.keySet()), this::deleteSubscription);
+            runInBatches(subscriptions.listOwnedSubscriptions(), subscriptions::deleteWhenUnused);
         }
     }
 
-    /** The client does not retry a deletion that a stale connection lost, and a failure must not discard the run's result. */
-    private CompletableFuture<?> deleteSubscription(String name) {
-        return subscriptions
-                .deleteSubscription(name)
-                .exceptionallyCompose(_ -> subscriptions.deleteSubscription(name))
-                .exceptionally(failure -> {
-                    LOGGER.warn("Cannot delete the subscription {}: {}", name, failure.getMessage());
-                    return null;
-                });
-    }
-
-    /** Returns the feed's present offset, at which it creates the consumer's subscription if it has one. */
-    private CompletableFuture<Long> createCursor(Specification specification) {
-        if (specification.group().ephemeral()) {
-            return cluster.getClient()
-                    .getSnapshot(Filter.ALL.withQueues(cluster.getRunId()))
-                    .thenApply(snapshot -> snapshot.offset());
-        }
-        return subscriptions
-                .createSubscription(specification.name(), specification.filter(), Subscription.Start.LATEST)
-                .thenApply(created -> {
-                    startOffsetsBySubscription.put(specification.name(), created.getAckedOffset());
-                    return created.getAckedOffset();
-                });
-    }
-
-    private EventConsumer startConsumer(Specification specification, int firstPlacementIndex, long afterOffset) {
+    private EventConsumer startConsumer(StreamSpecification specification, int firstPlacementIndex, long afterOffset) {
         int index = consumers.size();
         int placementIndex = firstPlacementIndex + index;
         ConsumerThread thread = threads.get(index == 0 ? 0 : 1 + index % (threads.size() - 1));
@@ -250,20 +219,19 @@ public final class ConsumerFleet implements AutoCloseable {
                                 % group.transports().size()));
         DeliveryStatistics.Group statistics =
                 thread.scheduler().callAndWait(() -> thread.statistics().addConsumer(specification.groupName()));
-        var eventFilter = new EventFilter(
-                filter.types(), filter.agentIds(), filter.queues(), filter.callIds(), filter.interactionIds());
-        var recorder = checker.addConsumer(specification.name(), eventFilter, afterOffset);
-        consumers.add(new CheckedConsumer(
-                specification.name(), specification.groupName(), recorder, clock, builder, event -> {
-                    long actionTag = clock.getTagCodec().findTag(event.getBytes());
-                    // One timestamp for all statistics, which excludes the time that they take to parse the event.
-                    long receivedMicros = clock.getMicros();
-                    thread.statistics()
-                            .recordDelivery(statistics, specification.live(), actionTag, receivedMicros, clock);
-                    if (index == 0) {
-                        observer.recordEvent(event, actionTag, receivedMicros);
-                    }
-                }));
+        if (group.partitions() > 1) {
+            builder.partition(specification.partitionIndex());
+        }
+        var recorder = specification.createRecorder(checker, afterOffset);
+        consumers.add(new CheckedConsumer(specification, recorder, clock, builder, event -> {
+            long actionTag = clock.getTagCodec().findTag(event.getBytes());
+            // One timestamp for all statistics, which excludes the time that they take to parse the event.
+            long receivedMicros = clock.getMicros();
+            thread.statistics().recordDelivery(statistics, specification.live(), actionTag, receivedMicros, clock);
+            if (index == 0) {
+                observer.recordEvent(event, actionTag, receivedMicros);
+            }
+        }));
         return consumers.getLast().consumer;
     }
 

@@ -17,16 +17,8 @@ import java.util.stream.Stream;
 final class GroupFilters {
     private GroupFilters() {}
 
-    /** Returns one filter for each consumer of {@code group} in the plan's partition. */
+    /** Returns one filter for each consumer of {@code group}. */
     static List<Filter> createFilters(ConsumerGroup group, TrafficPlan plan) {
-        List<Filter> filters = createAllFilters(group, plan);
-        return IntStream.range(0, filters.size())
-                .filter(plan.partition()::containsIndex)
-                .mapToObj(filters::get)
-                .toList();
-    }
-
-    private static List<Filter> createAllFilters(ConsumerGroup group, TrafficPlan plan) {
         Stream<String> agentIds = IntStream.range(0, plan.getAgentCount()).mapToObj(TrafficPlan::formatAgentId);
         return switch (group.filter()) {
             case NONE -> Collections.nCopies(group.count(), Filter.ALL);

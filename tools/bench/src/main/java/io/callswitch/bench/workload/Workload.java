@@ -6,6 +6,7 @@ import static io.callswitch.server.config.InvalidKeyException.checkRange;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.callswitch.client.CommandTransport;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -30,6 +31,8 @@ public record Workload(
         boolean repeatFaults,
         int serverCores,
         List<Limit> limits) {
+    private static final String HISTORY_GROUP = "history";
+
     public Workload {
         checkRange(liveCalls, 0, 10_000_000, "live_calls");
         checkRange(agents, 1, 1_000_000, "agents");
@@ -62,7 +65,7 @@ public record Workload(
                 consumers.entrySet().stream()
                         .anyMatch(group -> group.getValue().receivesAllEvents() && !isPaused(group.getKey(), faults)),
                 "consumers",
-                "needs an unfiltered consumer that is never paused, from which the checker reads every event");
+                "needs an unfiltered consumer that is never paused and has one partition, from which the checker reads every event");
     }
 
     /** The skew of the traffic: exponents of Zipf distributions, and sigmas of lognormal ones. */
@@ -104,6 +107,36 @@ public record Workload(
             checkRange(failoverTimeoutMs, 1, timeoutMs, "failover_timeout_ms");
             checkKey(0 <= duplicateFraction && duplicateFraction <= 1, "duplicate_fraction", "must be from 0 to 1");
         }
+    }
+
+    /** Partitions the unfiltered groups, and adds the one whole stream that the checker of each of {@code processCount} processes reads. */
+    public Workload partitionUnfilteredGroups(int partitionCount, int processCount) {
+        Map<String, ConsumerGroup> groups = new LinkedHashMap<>(consumers);
+        consumers.forEach((name, group) -> {
+            if (group.receivesAllEvents() && partitionCount > 1 && !name.equals(HISTORY_GROUP)) {
+                groups.put(name, group.withSubscriptions(group.count(), partitionCount));
+                groups.putIfAbsent(HISTORY_GROUP, group.withSubscriptions(processCount, 1));
+            }
+        });
+        return new Workload(
+                liveCalls,
+                agents,
+                queues,
+                fillSeconds,
+                warmUpSeconds,
+                commandTransport,
+                ownerRouting,
+                distributions,
+                payload,
+                retries,
+                phases,
+                flows,
+                activities,
+                groups,
+                faults,
+                repeatFaults,
+                serverCores,
+                limits);
     }
 
     /** Returns whether no fault pauses the group, so that its latency counts toward the headline. */

@@ -76,6 +76,12 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--no-faults", description = "Leave out the workload's faults.")
     private boolean skipFaults;
 
+    @Option(
+            names = "--subscription-partitions",
+            paramLabel = "N",
+            description = "Divide each unfiltered consumer's subscription into N causal partitions.")
+    private int subscriptionPartitionCount = 1;
+
     @Mixin
     private ResultOutput output = new ResultOutput();
 
@@ -140,7 +146,8 @@ public final class BenchCommand implements Callable<Integer> {
                 !skipFaults,
                 historyFile,
                 new Partition(partitionNumber, partitionCount),
-                startTime);
+                startTime,
+                subscriptionPartitionCount);
         output.checkFiles();
         JsonOutput.checkWritable(historyFile);
         JsonOutput.checkWritable(samplesFile);

@@ -1,0 +1,95 @@
+package io.callswitch.bench.consumers;
+
+import io.callswitch.bench.traffic.Partition;
+import io.callswitch.bench.traffic.TrafficPlan;
+import io.callswitch.bench.workload.ConsumerGroup;
+import io.callswitch.checker.Checker;
+import io.callswitch.checker.ConsumerRecorder;
+import io.callswitch.checker.EventFilter;
+import io.callswitch.checker.SubscriptionPartition;
+import io.callswitch.client.model.Filter;
+import io.callswitch.client.model.Subscription;
+import io.callswitch.launcher.LaunchException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stream of this process.
+ *
+ * @param name the name of its subscription, if it has one
+ * @param shared whether another process has partitions of that subscription
+ */
+record StreamSpecification(
+        String name,
+        int partitionIndex,
+        boolean shared,
+        String groupName,
+        ConsumerGroup group,
+        Filter filter,
+        boolean live) {
+
+    /** Processes take a group's consumers in turn. They take partitions in consecutive ranges, so that few subscriptions are shared. */
+    static List<StreamSpecification> listStreams(TrafficPlan plan, String runId, @Nullable Instant startTime) {
+        List<StreamSpecification> streams = new ArrayList<>();
+        int consumerCount = 0;
+        for (var entry : plan.workload().consumers().entrySet()) {
+            ConsumerGroup group = entry.getValue();
+            List<Filter> filters = GroupFilters.createFilters(group, plan);
+            for (int index = 0; index < filters.size(); index++) {
+                int[] partitionIndexes = selectPartitions(plan.partition(), index, filters.size(), group.partitions());
+                boolean shared = partitionIndexes.length > 0 && partitionIndexes.length < group.partitions();
+                String name = (shared ? formatSharedRunId(startTime) : runId) + "-" + consumerCount++;
+                for (int partitionIndex : partitionIndexes) {
+                    streams.add(new StreamSpecification(
+                            name,
+                            partitionIndex,
+                            shared,
+                            entry.getKey(),
+                            group,
+                            filters.get(index),
+                            plan.workload().isLiveGroup(entry.getKey())));
+                }
+            }
+        }
+        return streams;
+    }
+
+    boolean canSupplyHistory() {
+        return live && group.receivesAllEvents();
+    }
+
+    ConsumerRecorder createRecorder(Checker checker, long afterOffset) {
+        var eventFilter = new EventFilter(
+                filter.types(), filter.agentIds(), filter.queues(), filter.callIds(), filter.interactionIds());
+        return group.partitions() == 1
+                ? checker.addConsumer(name, eventFilter, afterOffset)
+                : checker.addPartition(
+                        new SubscriptionPartition(
+                                name, partitionIndex, group.partitions(), group.order() == Subscription.Order.CAUSAL),
+                        eventFilter,
+                        afterOffset);
+    }
+
+    private static int[] selectPartitions(Partition process, int consumerIndex, int consumerCount, int partitionCount) {
+        return IntStream.range(0, partitionCount)
+                .filter(index -> process.containsIndex(
+                        partitionCount == 1
+                                ? consumerIndex
+                                : (int) (((long) consumerIndex * partitionCount + index)
+                                        * process.count()
+                                        / consumerCount
+                                        / partitionCount)))
+                .toArray();
+    }
+
+    private static String formatSharedRunId(@Nullable Instant startTime) {
+        if (startTime == null) {
+            throw new LaunchException(
+                    "Processes that share a subscription need --start-at, from which they derive its name.");
+        }
+        return "bench-" + Long.toHexString(startTime.toEpochMilli());
+    }
+}
