@@ -26,6 +26,19 @@ class SubscriptionsTest {
     }
 
     @Test
+    void showsAConnectionUntilItsGatewayHasFailedForTheSessionTimeout() {
+        learner.openConnection();
+        cluster.simulation.runFor(3 * Subscriptions.SESSION_TIMEOUT_MICROS);
+        cluster.getMachine(learner.nodeId()).crash();
+        cluster.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS - 500_000);
+        assertThat(cluster.awaitValue(voter.get()).holder().connection().getGatewayId())
+                .isEqualTo(learner.nodeId());
+
+        cluster.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS);
+        assertThat(cluster.awaitValue(voter.get()).holder().connection()).isNull();
+    }
+
+    @Test
     void sendsAcknowledgmentsOfOneIntervalInOneBatch() {
         var feeds = new FeedCluster(1, FeedCluster.SMALL_SETTINGS);
         var first = new SubscriptionClient(feeds, "gateway-4", new SubscriptionKey("billing", "first"));

@@ -3,7 +3,8 @@ package io.callswitch.client;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
 import io.callswitch.client.transport.Paths;
-import io.netty.handler.codec.http.QueryStringEncoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,15 @@ public final class Subscriptions {
     }
 
     public CompletableFuture<List<Subscription>> listSubscriptions() {
-        return readPages("/v1/subscriptions", new ArrayList<>());
+        return readPages("/v1/subscriptions", "", new ArrayList<>());
+    }
+
+    /** Lists the subscriptions of {@code application}, or of all if it is {@code *}. Needs the admin scope. */
+    public CompletableFuture<List<Subscription>> listSubscriptions(String application) {
+        return readPages(
+                "/v1/subscriptions?application=" + URLEncoder.encode(application, StandardCharsets.UTF_8),
+                "",
+                new ArrayList<>());
     }
 
     /** Moves the cursor to {@code offset}, which supersedes the connected consumer. */
@@ -64,15 +73,15 @@ public final class Subscriptions {
         return client.sendGatewayRequest("DELETE", formatPath(name), null);
     }
 
-    private CompletableFuture<List<Subscription>> readPages(String path, List<Subscription> subscriptions) {
-        return client.sendGatewayRequest("GET", path, null).thenCompose(page -> {
+    private CompletableFuture<List<Subscription>> readPages(
+            String path, String pageQuery, List<Subscription> subscriptions) {
+        return client.sendGatewayRequest("GET", path + pageQuery, null).thenCompose(page -> {
             page.path("subscriptions").forEach(json -> subscriptions.add(new Subscription(json)));
             if (!page.path("has_more").asBoolean()) {
                 return CompletableFuture.completedFuture(subscriptions);
             }
-            var query = new QueryStringEncoder("/v1/subscriptions");
-            query.addParam("after", page.path("next_after").asString());
-            return readPages(query.toString(), subscriptions);
+            String after = URLEncoder.encode(page.path("next_after").asString(), StandardCharsets.UTF_8);
+            return readPages(path, (path.contains("?") ? "&" : "?") + "after=" + after, subscriptions);
         });
     }
 

@@ -3,6 +3,7 @@ package io.callswitch.cli;
 import io.callswitch.cli.application.CallCommand;
 import io.callswitch.cli.application.CallsCommand;
 import io.callswitch.cli.application.JournalCommand;
+import io.callswitch.cli.application.SubscriptionCommand;
 import io.callswitch.cli.application.TailCommand;
 import io.callswitch.cli.cluster.AddNodeCommand;
 import io.callswitch.cli.cluster.AddTrunkCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.Command;
             RecoverCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            SubscriptionCommand.class,
             TokenCommand.class,
             CallCommand.class,
             CallsCommand.class,

@@ -199,6 +199,27 @@ class CommandLineTest {
     }
 
     @Test
+    void listsDescribesSeeksAndDeletesAnotherApplicationsSubscription() {
+        var token = "--token="
+                + runJsonCommand("token", "create", "finance").get("token").asString();
+        runJsonCommand("call", "originate", "to=busy");
+        runJsonCommand("tail", "--subscription=bills", "--start=earliest", "--count=1", token);
+        assertThat(runCommand("subscription", "list").output()).containsPattern("finance +bills +1 ");
+        assertThat(runCommand("subscription", "list", token).output()).containsPattern("finance +bills +1 ");
+        assertThat(runCommand("subscription", "describe", "bills", token).output())
+                .containsPattern("LAST ACK\\s+0 .*Z");
+
+        var latest = runJsonCommand("subscription", "seek", "bills", "--application=finance", "--start=latest");
+        long offset = latest.get("acked_offset").asLong() - 1;
+        assertThat(runCommand("subscription", "seek", "bills", "--offset=" + offset, token)
+                        .output())
+                .contains("after offset " + offset);
+        runJsonCommand("subscription", "delete", "bills", "--application=finance");
+        assertThat(runCommand("subscription", "describe", "bills", token).errors())
+                .contains("subscription_not_found");
+    }
+
+    @Test
     void showsAndChangesASetting() {
         runJsonCommand("config", "max_event_storage", "2048MiB");
 
