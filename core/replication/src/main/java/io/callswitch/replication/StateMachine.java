@@ -11,6 +11,11 @@ public interface StateMachine {
      */
     void applyEntry(long index, long term, ByteString payload);
 
+    /** Returns whether the next {@link #applyEntry} uses its payload after the call, and so needs a copy. */
+    default boolean retainsPayloads() {
+        return true;
+    }
+
     /**
      * Captures the applied state quickly. The result is evaluated later, on a worker, so it must not read state that
      * changes afterwards.

@@ -103,6 +103,13 @@ public final class EntryRecord {
         return UnsafeByteOperations.unsafeWrap(payload);
     }
 
+    /** Like {@link #copyPayload}, but the result shares the record's memory. */
+    public ByteString wrapPayload() {
+        int lengthOffset = getContentOffset() + 1;
+        return UnsafeByteOperations.unsafeWrap(
+                buffer.array(), buffer.arrayOffset() + skipVarint(lengthOffset), (int) getVarint(lengthOffset));
+    }
+
     public LogEntry parseEntry() {
         try {
             return LogEntry.parseFrom(buffer.slice(offset + HEADER_BYTES, getRecordBytes() - HEADER_BYTES));

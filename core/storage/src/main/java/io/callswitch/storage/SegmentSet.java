@@ -16,6 +16,9 @@ final class SegmentSet {
     /** Zeros are synced in pieces, because the log's own syncs queue behind each one. */
     private static final int ZERO_CHUNK_BYTES = 512 * 1024;
 
+    /** Groups that take their snapshots in turn keep about 2.5 times their live entries, and need no copying. */
+    private static final int MAX_BYTES_PER_LIVE_BYTE = 3;
+
     private final Disk disk;
     private final Worker worker;
     private final StorageSettings settings;
@@ -77,7 +80,8 @@ final class SegmentSet {
     }
 
     boolean hasExcessGarbage() {
-        return totalBytes - getFileBytes(getCurrent()) > 2 * liveBytes + settings.garbageSlackBytes();
+        return totalBytes - getFileBytes(getCurrent())
+                > MAX_BYTES_PER_LIVE_BYTE * liveBytes + settings.garbageSlackBytes();
     }
 
     void addLiveBytes(long location, int deltaBytes) {

@@ -5,7 +5,7 @@ package io.callswitch.storage;
  *
  * @param initialSegmentBytes the size of a process's first segment, which doubles with each new one
  * @param maxSegmentBytes the size at which the doubling ends and segments are recycled
- * @param garbageSlackBytes how far the log may exceed twice its live entries before they are copied forward
+ * @param garbageSlackBytes how far the log may exceed three times its live entries before they are copied forward
  * @param copyStepBytes the size of the entries that one step copies forward
  * @param copyIntervalMicros the delay before each such step
  * @param cacheBytes the bound on synced entries in memory

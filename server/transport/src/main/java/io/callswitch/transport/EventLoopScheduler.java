@@ -136,6 +136,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
     }
 
+    @Override
     public long getBusyMicros() {
         return eventLoop.getBusyTimer().getBusyNanos() / 1000;
     }

@@ -13,7 +13,7 @@ import java.util.function.Function;
 /** Collects the messages of all groups into one batch per peer and cycle. */
 public final class Outbox {
     /** The size at which a batch is sent before the cycle ends, so that the network's backpressure covers it. */
-    private static final int MAX_BATCH_BYTES = 256 * 1024;
+    private static final int MAX_BATCH_BYTES = 96 * 1024;
 
     private final Network network;
     private final Function<Peer, PeerBatch.Builder> headerFactory;

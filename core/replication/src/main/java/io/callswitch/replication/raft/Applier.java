@@ -1,5 +1,6 @@
 package io.callswitch.replication.raft;
 
+import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Messages;
 import io.callswitch.storage.EntryRecord;
 import io.callswitch.storage.GroupStore;
@@ -81,7 +82,9 @@ final class Applier {
         boolean hasPayload = entry.hasPayload();
         log.markApplied(index);
         if (hasPayload) {
-            group.getStateMachine().applyEntry(index, entry.getTerm(), entry.copyPayload());
+            StateMachine stateMachine = group.getStateMachine();
+            stateMachine.applyEntry(
+                    index, entry.getTerm(), stateMachine.retainsPayloads() ? entry.copyPayload() : entry.wrapPayload());
         } else {
             Messages.requireKnownFields(entry.parseEntry());
         }

@@ -7,12 +7,18 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a replica takes a snapshot. The threshold is the group's share of the node's log budget, or twice its
- * last snapshot if that is more, which bounds the write amplification. Captures and saves of all groups take turns.
+ * Decides when a replica takes a snapshot. The threshold is the group's share of the node's log budget. It is higher after a large
+ * snapshot, which bounds the write amplification. Captures and saves of all groups take turns.
  */
 final class Compactor {
     /** How long a leader keeps entries for a reachable follower that is catching up from them. */
     private static final int MAX_DEFERRAL_TICKS = 100;
+
+    private static final int MIN_LOG_BYTES_PER_SNAPSHOT_BYTE = 2;
+    private static final int TARGET_LOG_BYTES_PER_SNAPSHOT_BYTE = 8;
+
+    /** How far the target may raise a group's share, since a restart replays the log. */
+    private static final int MAX_SHARE_FACTOR = 3;
 
     private final GroupContext group;
     private final NodeContext node;
@@ -91,7 +97,9 @@ final class Compactor {
     private long getThresholdBytes() {
         var settings = node.settings.snapshots();
         long shareBytes = Math.min(settings.nodeLogBytes() / node.replicaCount, settings.maxGroupLogBytes());
-        return (long) (thresholdFactor * Math.max(shareBytes, 2 * snapshotBytes));
+        long targetBytes = Math.clamp(
+                TARGET_LOG_BYTES_PER_SNAPSHOT_BYTE * snapshotBytes, shareBytes, MAX_SHARE_FACTOR * shareBytes);
+        return (long) (thresholdFactor * Math.max(targetBytes, MIN_LOG_BYTES_PER_SNAPSHOT_BYTE * snapshotBytes));
     }
 
     private boolean canCapture() {

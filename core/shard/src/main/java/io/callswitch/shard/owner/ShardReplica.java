@@ -77,6 +77,11 @@ public final class ShardReplica implements StateMachine {
     }
 
     @Override
+    public boolean retainsPayloads() {
+        return owner != null;
+    }
+
+    @Override
     public Supplier<ByteString> captureSnapshot() {
         capturedEventIndex = applyDeferredEntries().getBacklog().getLastEventIndex();
         return state.captureSnapshot();
