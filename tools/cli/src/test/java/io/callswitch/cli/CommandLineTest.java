@@ -230,6 +230,8 @@ class CommandLineTest {
 
     @Test
     void namesTheCauseOfBadInput() {
+        assertThat(runCommand("backup", workingDirectory.toString()).errors())
+                .startsWith("error: The directory is not empty");
         assertThat(runCommand("call", "hangup").errors()).contains("needs a call id");
         assertThat(runCommand("call", "originate", "to:={").errors()).contains("invalid JSON in to:={");
         assertThat(runCommand("drain", "switch-9").errors()).contains("no node switch-9");

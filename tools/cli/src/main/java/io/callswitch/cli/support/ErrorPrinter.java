@@ -1,5 +1,6 @@
 package io.callswitch.cli.support;
 
+import io.callswitch.backup.BackupException;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.server.config.ConfigException;
@@ -17,7 +18,8 @@ public final class ErrorPrinter implements CommandLine.IExecutionExceptionHandle
                 : exception;
         String message = switch (cause) {
             case CallswitchException failure -> describeFailure(failure);
-            case CommandException _, ConfigException _, LaunchException _, UncheckedIOException _ -> cause.getMessage();
+            case BackupException _, CommandException _, ConfigException _, LaunchException _, UncheckedIOException _ ->
+                cause.getMessage();
             default -> throw exception;
         };
         commandLine.getErr().println("error: " + message);
