@@ -1,8 +1,7 @@
 package io.callswitch.calls;
 
 import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.wire.Wire;
-import java.util.zip.CRC32C;
+import io.callswitch.protocol.wire.WireWriter;
 
 /** The properties of a command that routing and de-duplication need. */
 public final class Commands {
@@ -23,14 +22,11 @@ public final class Commands {
      * white space of the JSON body do not affect it.
      */
     public static int computeFingerprint(Command command) {
-        if (command.hasOriginalFingerprint()) {
-            return command.getOriginalFingerprint();
-        }
-        byte[] bytes = command.toByteArray();
-        // The request id is the first field.
-        int start = command.getRequestId().isEmpty() ? 0 : Wire.skipField(bytes, 0);
-        var checksum = new CRC32C();
-        checksum.update(bytes, start, bytes.length - start);
-        return (int) checksum.getValue();
+        return computeFingerprint(command, CommandCodec.encodeArguments(command));
+    }
+
+    /** The same, for a caller that has the result of {@link CommandCodec#encodeArguments}. */
+    public static int computeFingerprint(Command command, WireWriter arguments) {
+        return command.hasOriginalFingerprint() ? command.getOriginalFingerprint() : arguments.computeChecksum();
     }
 }

@@ -34,16 +34,16 @@ public final class CallIds {
     }
 
     public static boolean isCallId(String id) {
-        return id.startsWith("c") && hasTwoParts(id);
+        return hasPrefix(id, 'c') && parseTargetNumber(id) != INVALID;
     }
 
     public static boolean isConferenceId(String id) {
-        return id.startsWith("f") && hasTwoParts(id);
+        return hasPrefix(id, 'f') && parseTargetNumber(id) != INVALID;
     }
 
     /** Returns the shard of a call, leg or conference id, or {@link #INVALID}. */
     public static int parseShard(String id) {
-        if (!id.startsWith("c") && !id.startsWith("f")) {
+        if (!hasPrefix(id, 'c') && !hasPrefix(id, 'f')) {
             return INVALID;
         }
         return (int) parseCanonicalNumber(id, 1, id.indexOf('-'), 10, MAX_SHARD_DIGITS);
@@ -59,9 +59,16 @@ public final class CallIds {
         return parseCanonicalNumber(id, start, end < 0 ? id.length() : end, NUMBER_RADIX, MAX_NUMBER_DIGITS);
     }
 
-    private static boolean hasTwoParts(String id) {
-        return parseShard(id) != INVALID
-                && parseCanonicalNumber(id, id.indexOf('-') + 1, id.length(), NUMBER_RADIX, MAX_NUMBER_DIGITS) > 0;
+    /** Returns the call number of a call or conference id, or {@link #INVALID} for any other string. */
+    public static long parseTargetNumber(String id) {
+        long number = parseShard(id) == INVALID
+                ? INVALID
+                : parseCanonicalNumber(id, id.indexOf('-') + 1, id.length(), NUMBER_RADIX, MAX_NUMBER_DIGITS);
+        return number > 0 ? number : INVALID;
+    }
+
+    private static boolean hasPrefix(String id, char prefix) {
+        return !id.isEmpty() && id.charAt(0) == prefix;
     }
 
     /** Accepts no sign, leading zero or upper case, so that each number has exactly one spelling. */

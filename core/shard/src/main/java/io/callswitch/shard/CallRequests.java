@@ -1,7 +1,5 @@
 package io.callswitch.shard;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.callswitch.calls.Commands;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
@@ -14,16 +12,11 @@ import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.shard.proto.CallRead;
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
-import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.LocalShards;
+import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.routing.RequestChannel;
 import io.callswitch.shard.routing.RequestRouter;
-import io.callswitch.shard.state.RequestIds;
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -36,7 +29,6 @@ public final class CallRequests {
     private final ClusterView cluster;
     private final RequestChannel channel;
     private final RequestRouter router;
-    private final MessageDigest sha256 = createSha256();
 
     public CallRequests(Environment environment, Replication replication, ClusterView cluster, ShardSettings settings) {
         this.cluster = cluster;
@@ -51,9 +43,7 @@ public final class CallRequests {
                     Result.ofError(ErrorCode.INVALID_REQUEST, "A call is created by the type originate or incoming."));
             return;
         }
-        ByteBuffer digest = hashRequestId(application, command);
-        int shard = Math.floorMod(digest.getLong(Long.BYTES), Math.max(1, cluster.getShardCount()));
-        submitRequest(createCommandRequest(application, command, digest).setShard(shard), Reply::getResult, callback);
+        submitCommand(Request.ofCreation(application, command, cluster.getShardCount()), callback);
     }
 
     /** Runs a command on the call or conference {@code targetId}. */
@@ -64,14 +54,18 @@ public final class CallRequests {
                     ErrorCode.INVALID_REQUEST, "The types originate and incoming do not apply to an existing call."));
             return;
         }
-        Request.Builder request = createCommandRequest(application, command, hashRequestId(application, command));
-        submitRequest(RequestRouter.addressRequest(request, targetId), Reply::getResult, callback);
+        submitCommand(Request.ofCommand(application, targetId, command), callback);
+    }
+
+    /** Runs a command whose request another thread has prepared. */
+    public void submitCommand(Request request, Consumer<Result<CommandResult>> callback) {
+        submitRequest(request, reply -> ((Reply.Succeeded) reply).result(), callback);
     }
 
     /** Applies a signal in its leg's current call. It succeeds once the signal is saved, also for a repeat. */
     public void sendSignal(Signal signal, Consumer<Result<SignalAck>> callback) {
         submitRequest(
-                RequestRouter.addressRequest(Request.newBuilder().setSignal(signal), signal.getCallId()),
+                Request.ofSignal(signal, ""),
                 _ -> SignalAck.newBuilder()
                         .setLegId(signal.getLegId())
                         .setSignalSequence(signal.getSignalSequence())
@@ -81,14 +75,11 @@ public final class CallRequests {
 
     /** Reads the call or conference {@code targetId}. The read is linearizable unless its result is offline. */
     public void readCall(String targetId, Consumer<Result<CallView>> callback) {
-        submitRequest(
-                RequestRouter.addressRequest(Request.newBuilder(), targetId),
-                reply -> toView(reply.getCallRead(), false),
-                result -> {
-                    boolean offline = result instanceof Result.Failure<CallView>(Problem problem)
-                            && problem.code() == ErrorCode.CALL_OFFLINE;
-                    callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
-                });
+        submitRequest(Request.ofRead(targetId), reply -> toView(((Reply.Read) reply).read(), false), result -> {
+            boolean offline = result instanceof Result.Failure<CallView>(Problem problem)
+                    && problem.code() == ErrorCode.CALL_OFFLINE;
+            callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
+        });
     }
 
     RequestRouter getRouter() {
@@ -99,21 +90,13 @@ public final class CallRequests {
         channel.setLocalShards(shards);
     }
 
-    private <T> void submitRequest(Request.Builder request, Function<Reply, T> toValue, Consumer<Result<T>> callback) {
+    private <T> void submitRequest(Request request, Function<Reply, T> toValue, Consumer<Result<T>> callback) {
         router.submitRequest(
                 request,
                 reply -> callback.accept(
-                        reply.hasFailure()
-                                ? new Result.Failure<>(Failures.toProblem(reply.getFailure()))
+                        reply instanceof Reply.Failed(Problem problem)
+                                ? new Result.Failure<>(problem)
                                 : Result.of(toValue.apply(reply))));
-    }
-
-    private static Request.Builder createCommandRequest(String application, Command command, ByteBuffer digest) {
-        return Request.newBuilder()
-                .setCommand(command)
-                .setKey(digest.getLong(0))
-                .setApplicationKey(RequestIds.computeApplicationKey(application))
-                .setFingerprint(Commands.computeFingerprint(command));
     }
 
     private static CallView toView(CallRead read, boolean offline) {
@@ -124,20 +107,5 @@ public final class CallRequests {
                 offline,
                 read.getLastEventIndex(),
                 read.getPublishedIndex());
-    }
-
-    private ByteBuffer hashRequestId(String application, Command command) {
-        sha256.update(application.getBytes(UTF_8));
-        // No UTF-8 text contains this byte, so it separates the two strings.
-        sha256.update((byte) 0xff);
-        return ByteBuffer.wrap(sha256.digest(command.getRequestId().getBytes(UTF_8)));
-    }
-
-    private static MessageDigest createSha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("The JDK has no SHA-256", exception);
-        }
     }
 }

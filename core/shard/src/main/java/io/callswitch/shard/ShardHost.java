@@ -21,11 +21,11 @@ import io.callswitch.shard.owner.ShardOwner;
 import io.callswitch.shard.owner.ShardReplica;
 import io.callswitch.shard.owner.ShardStages;
 import io.callswitch.shard.proto.CallRead;
-import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.LocalShards;
+import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.stage.Lanes;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.TrunkEndpoint;
@@ -67,7 +67,7 @@ public final class ShardHost implements StateMachine.Factory {
                         replication,
                         lanes,
                         (senderId, message) ->
-                                runOnOwner(message.getShard(), owner -> owner.handleJoinMessage(senderId, message))),
+                                runOnOwner(message.shard(), owner -> owner.handleJoinMessage(senderId, message))),
                 new TrunkEndpoint(
                         environment,
                         replication,
@@ -154,8 +154,8 @@ public final class ShardHost implements StateMachine.Factory {
         ShardOwner owner = owners.get(attempt.getRequest().getShard());
         if (owner == null || !node.isServing() || owner.isRecovering()) {
             attempt.sendRedirect();
-        } else if (attempt.getRequest().hasProbe()) {
-            attempt.sendReply(Reply.newBuilder().setServing(true));
+        } else if (attempt.getRequest().isProbe()) {
+            attempt.sendReply(Reply.SERVING);
         } else {
             owner.handleAttempt(attempt);
         }

@@ -14,11 +14,16 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.runtime.Channel;
-import io.callswitch.shard.proto.Decision;
+import io.callswitch.shard.owner.JoinCodec;
+import io.callswitch.shard.owner.JoinMessage.Abort;
+import io.callswitch.shard.owner.JoinMessage.Commit;
+import io.callswitch.shard.owner.JoinMessage.Committed;
+import io.callswitch.shard.owner.JoinMessage.Inquiry;
+import io.callswitch.shard.owner.JoinMessage.Prepare;
+import io.callswitch.shard.owner.JoinMessage.Prepared;
 import io.callswitch.shard.proto.JoinBatch;
-import io.callswitch.shard.proto.JoinMessage;
-import io.callswitch.shard.proto.JoinMessage.BodyCase;
-import io.callswitch.shard.proto.TransactionId;
+import io.callswitch.shard.state.Decision;
+import io.callswitch.shard.state.TransactionId;
 import io.callswitch.testkit.Envelope;
 import io.callswitch.testkit.SimulatedMachine;
 import java.util.ArrayList;
@@ -32,8 +37,8 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Joins between shard 0, which coordinates, and shard 3. */
 class JoinTest {
@@ -61,8 +66,8 @@ class JoinTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"PREPARE", "PREPARED", "COMMIT", "COMMITTED"})
-    void completesWhenOneMessageIsLost(BodyCase type) {
+    @ValueSource(classes = {Prepare.class, Prepared.class, Commit.class, Committed.class})
+    void completesWhenOneMessageIsLost(Class<?> type) {
         dropCondition =
                 envelope -> hasBody(envelope, type) && findMessages(type).size() == 1;
 
@@ -72,9 +77,9 @@ class JoinTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"PREPARE", "PREPARED"})
-    void hasNoEffectWhenRefusedEvenIfMessagesArriveLater(BodyCase type) {
-        dropCondition = envelope -> hasBody(envelope, type) || hasBody(envelope, BodyCase.ABORT);
+    @ValueSource(classes = {Prepare.class, Prepared.class})
+    void hasNoEffectWhenRefusedEvenIfMessagesArriveLater(Class<?> type) {
+        dropCondition = envelope -> hasBody(envelope, type) || hasBody(envelope, Abort.class);
         assertThat(cluster.sendCommand(addressed.getCallId(), bridge).awaitError())
                 .isEqualTo(ErrorCode.CALL_OFFLINE);
         dropCondition = _ -> false;
@@ -87,7 +92,7 @@ class JoinTest {
     @Test
     void unlocksWhenPrepareArrivesAfterAbort() {
         runRejectedJoin();
-        replayMessages(BodyCase.PREPARE);
+        replayMessages(Prepare.class);
         cluster.simulation.runUntil(this::isOtherLocked, SECOND);
 
         assertSourcesUsable();
@@ -100,18 +105,18 @@ class JoinTest {
                 cluster.sendCommand(addressed.getCallId(), bridge).awaitValue();
         cluster.simulation.runUntil(
                 () -> cluster.getOwnerState(0).getDecisions().isEmpty(), 10 * SECOND);
-        replayMessages(BodyCase.PREPARE);
-        replayMessages(BodyCase.PREPARED);
+        replayMessages(Prepare.class);
+        replayMessages(Prepared.class);
         cluster.runFor(SECOND);
 
-        assertThat(findMessages(BodyCase.ABORT)).isNotEmpty();
+        assertThat(findMessages(Abort.class)).isNotEmpty();
         assertJoined(joined);
     }
 
     @Test
     void leavesSentVoteUnchangedWhenItsCallChanges() {
         runRejectedJoin();
-        MessageLite vote = findMessages(BodyCase.PREPARED).getFirst().message();
+        MessageLite vote = findMessages(Prepared.class).getFirst().message();
         byte[] expected = vote.toByteArray();
         assertSourcesUsable();
 
@@ -121,10 +126,10 @@ class JoinTest {
     @Test
     void ignoresOldAbortDuringNextJoin() {
         runRejectedJoin();
-        dropCondition = envelope -> hasBody(envelope, BodyCase.COMMIT);
+        dropCondition = envelope -> hasBody(envelope, Commit.class);
         CommandResult joined =
                 cluster.sendCommand(addressed.getCallId(), bridge).awaitValue();
-        replayMessages(BodyCase.ABORT);
+        replayMessages(Abort.class);
         cluster.runFor(SECOND);
 
         assertThat(isOtherLocked()).isTrue();
@@ -134,7 +139,7 @@ class JoinTest {
 
     @Test
     void blocksOtherSourceUntilDecisionArrives() {
-        dropCondition = envelope -> hasBody(envelope, BodyCase.COMMIT);
+        dropCondition = envelope -> hasBody(envelope, Commit.class);
         CommandResult joined =
                 cluster.sendCommand(addressed.getCallId(), bridge).awaitValue();
         cluster.runFor(30 * SECOND);
@@ -160,22 +165,16 @@ class JoinTest {
 
     @Test
     void getsNoCommitAcknowledgmentFromOwnerThatNeverSawTheLock() {
-        var transaction = TransactionId.newBuilder().setShard(0).setEpoch(2).setNumber(1);
-        var decision = Decision.newBuilder()
-                .setTransaction(transaction)
-                .setSourceId(other.getCallId())
-                .setSuccessorId("c0-zz");
+        var transaction = new TransactionId(0, 2, 1);
+        var commit = new Commit(new Decision(transaction, other.getCallId(), "c0-zz"));
         var batch = JoinBatch.newBuilder()
-                .addMessages(JoinMessage.newBuilder()
-                        .setShard(3)
-                        .setTransaction(transaction)
-                        .setCommit(decision))
+                .setMessages(JoinCodec.encodeMessage(commit))
                 .build();
         cluster.network.injectMessage(
                 new Envelope(cluster.getOwnerId(0), cluster.getOwnerId(3), Channel.Id.JOINS, batch), 0);
         cluster.runFor(SECOND);
 
-        assertThat(findMessages(BodyCase.COMMITTED)).isEmpty();
+        assertThat(findMessages(Committed.class)).isEmpty();
     }
 
     /** A deposed owner has no trace of its successor's transactions, which may have committed. */
@@ -184,23 +183,20 @@ class JoinTest {
         long epoch =
                 cluster.getNode(cluster.getOwnerId(0)).replication.getLog(0).getTerm();
         for (long transactionEpoch : List.of(epoch + 1, epoch)) {
-            var inquiry = JoinMessage.newBuilder()
-                    .setSenderShard(3)
-                    .setTransaction(TransactionId.newBuilder()
-                            .setEpoch(transactionEpoch)
-                            .setNumber(1))
-                    .setInquiry(true);
-            var batch = JoinBatch.newBuilder().addMessages(inquiry).build();
+            var inquiry = new Inquiry(new TransactionId(0, transactionEpoch, 1), 3);
+            var batch = JoinBatch.newBuilder()
+                    .setMessages(JoinCodec.encodeMessage(inquiry))
+                    .build();
             cluster.network.injectMessage(
                     new Envelope(cluster.getOwnerId(3), cluster.getOwnerId(0), Channel.Id.JOINS, batch), 0);
             cluster.runFor(SECOND);
 
-            assertThat(findMessages(BodyCase.ABORT)).hasSize(transactionEpoch == epoch ? 1 : 0);
+            assertThat(findMessages(Abort.class)).hasSize(transactionEpoch == epoch ? 1 : 0);
         }
     }
 
     static Stream<Arguments> listCrashPoints() {
-        return Stream.of(BodyCase.PREPARE, BodyCase.PREPARED, BodyCase.ABORT, BodyCase.COMMIT, BodyCase.COMMITTED)
+        return Stream.of(Prepare.class, Prepared.class, Abort.class, Commit.class, Committed.class)
                 .flatMap(type -> Stream.of(
                         Arguments.of(type, true, false),
                         Arguments.of(type, true, true),
@@ -210,10 +206,10 @@ class JoinTest {
 
     @ParameterizedTest
     @MethodSource("listCrashPoints")
-    void commitsOneOfTwoOpposingJoinsWhenOwnerDies(BodyCase type, boolean senderDies, boolean afterDelivery) {
+    void commitsOneOfTwoOpposingJoinsWhenOwnerDies(Class<?> type, boolean senderDies, boolean afterDelivery) {
         dropCondition = envelope -> {
             // An abort needs a conflict, so neither prepare may lock its call before the other join has started.
-            if (type == BodyCase.ABORT && joinMessages.size() <= 2) {
+            if (type == Abort.class && joinMessages.size() <= 2) {
                 cluster.network.injectMessage(envelope, TestCluster.SECOND / 100);
                 return true;
             }
@@ -342,17 +338,16 @@ class JoinTest {
         return !cluster.getOwnerState(3).getLocks().isEmpty();
     }
 
-    private void replayMessages(BodyCase type) {
+    private void replayMessages(Class<?> type) {
         assertThat(findMessages(type)).isNotEmpty();
         findMessages(type).forEach(envelope -> cluster.network.injectMessage(envelope, 0));
     }
 
-    private List<Envelope> findMessages(BodyCase type) {
+    private List<Envelope> findMessages(Class<?> type) {
         return joinMessages.stream().filter(envelope -> hasBody(envelope, type)).toList();
     }
 
-    private static boolean hasBody(Envelope envelope, BodyCase type) {
-        return ((JoinBatch) envelope.message())
-                .getMessagesList().stream().anyMatch(message -> message.getBodyCase() == type);
+    private static boolean hasBody(Envelope envelope, Class<?> type) {
+        return JoinCodec.decodeBatch((JoinBatch) envelope.message()).stream().anyMatch(type::isInstance);
     }
 }

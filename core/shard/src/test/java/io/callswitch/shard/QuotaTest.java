@@ -13,8 +13,10 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
+import io.callswitch.shard.owner.JoinCodec;
+import io.callswitch.shard.owner.JoinMessage.Commit;
 import io.callswitch.shard.proto.JoinBatch;
-import io.callswitch.shard.state.RequestIds;
+import io.callswitch.shard.routing.RequestIds;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import io.callswitch.testkit.MessageInterceptor;
 import java.util.ArrayList;
@@ -255,7 +257,7 @@ class QuotaTest {
     @Test
     void boundsQueueOfLockedCall() {
         MessageInterceptor dropCommits = envelope -> !(envelope.message() instanceof JoinBatch batch
-                && batch.getMessages(0).hasCommit());
+                && JoinCodec.decodeBatch(batch).getFirst() instanceof Commit);
         cluster.network.addInterceptor(dropCommits);
         cluster.sendCommand(cluster.createCallIn(3).getCallId(), cluster.createJoin(Command.Type.BRIDGE, call))
                 .awaitValue();

@@ -150,7 +150,7 @@ class RequestIdTest {
         MessageInterceptor crashAtReply = envelope -> {
             boolean reply = envelope.senderId().equals(ownerId)
                     && envelope.message() instanceof RequestBatch batch
-                    && batch.getRepliesCount() > 0;
+                    && !batch.getReplies().isEmpty();
             if (reply) {
                 cluster.getMachine(ownerId).crash();
             }

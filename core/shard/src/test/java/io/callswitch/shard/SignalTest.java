@@ -10,6 +10,8 @@ import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
+import io.callswitch.shard.owner.JoinCodec;
+import io.callswitch.shard.owner.JoinMessage.Commit;
 import io.callswitch.shard.proto.JoinBatch;
 import io.callswitch.testkit.MessageInterceptor;
 import java.util.Collections;
@@ -95,8 +97,8 @@ class SignalTest {
     @Test
     void followsLegThatReturnsBeforeItsFirstJoinIsAnnounced() {
         MessageInterceptor dropCommits = envelope -> !(envelope.message() instanceof JoinBatch batch
-                && batch.getMessagesList().stream()
-                        .anyMatch(message -> message.hasCommit() && message.getShard() == 0));
+                && JoinCodec.decodeBatch(batch).stream()
+                        .anyMatch(message -> message instanceof Commit && message.shard() == 0));
         CommandResult remote = cluster.createCallIn(3);
         CommandResult local = cluster.createCallIn(0);
         cluster.network.addInterceptor(dropCommits);

@@ -1,6 +1,7 @@
 package io.callswitch.protocol.wire;
 
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /** An encoded message that is changed in place. */
 public class ResizableBytes {
@@ -41,6 +42,13 @@ public class ResizableBytes {
 
     public final byte[] toByteArray() {
         return Arrays.copyOf(bytes, size);
+    }
+
+    /** Returns the CRC-32C of the content. */
+    public final int computeChecksum() {
+        var checksum = new CRC32C();
+        checksum.update(bytes, 0, size);
+        return (int) checksum.getValue();
     }
 
     /** Returns a reader of the content, which is valid until the content changes. */

@@ -5,7 +5,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,11 @@ public final class WireReader {
         return copyReader().readTag(field, WireFormat.WIRETYPE_VARINT);
     }
 
+    /** Returns whether the next field is the length-delimited {@code field}. */
+    public boolean hasContent(int field) {
+        return copyReader().readTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    }
+
     public long readVarint(int field) {
         return readTag(field, WireFormat.WIRETYPE_VARINT) ? readRawVarint() : 0;
     }
@@ -62,7 +70,7 @@ public final class WireReader {
     }
 
     public long readFixed64(int field) {
-        return readTag(field, WireFormat.WIRETYPE_FIXED64) ? (long) Wire.LONGS.get(bytes, skipBytes(Long.BYTES)) : 0;
+        return readTag(field, WireFormat.WIRETYPE_FIXED64) ? readRawFixed64() : 0;
     }
 
     /** Returns a reader of the content of a length-delimited field, or of its next element. */
@@ -74,6 +82,23 @@ public final class WireReader {
     public ByteString readBytes(int field) {
         WireReader content = readContent(field);
         return content == null ? ByteString.EMPTY : content.toByteString();
+    }
+
+    public String readString(int field) {
+        return readTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED) ? readRawString() : "";
+    }
+
+    public List<String> readStrings(int field) {
+        var values = new ArrayList<String>(0);
+        while (readTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED)) {
+            values.add(readRawString());
+        }
+        return values;
+    }
+
+    /** Returns a reader of a nested message, which is empty for an absent field. */
+    public WireReader readMessage(int field) {
+        return readRange(readHeader(field));
     }
 
     /** Returns the length of a length-delimited field, and stops before its content. */
@@ -107,6 +132,21 @@ public final class WireReader {
             }
         }
         throw Wire.createMalformedField(position);
+    }
+
+    public long readRawFixed64() {
+        return (long) Wire.LONGS.get(bytes, skipBytes(Long.BYTES));
+    }
+
+    /** Reads what {@link WireWriter#appendString} wrote. */
+    public String readRawString() {
+        int start = skipBytes(readRawVarint());
+        return new String(bytes, start, position - start, StandardCharsets.UTF_8);
+    }
+
+    /** Reads what {@link WireWriter#appendDelimited} wrote. The result shares this reader's memory. */
+    public ByteString readRawBytes() {
+        return readRange(readRawVarint()).toByteString();
     }
 
     /** Returns a second reader of the remaining bytes. */

@@ -7,6 +7,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import java.util.List;
 
 /**
  * Encodes a message, copying fields of other messages without decoding them. The caller writes fields in ascending
@@ -49,16 +50,21 @@ public final class WireWriter extends ResizableBytes {
     public void writeFixed64(int field, long value) {
         if (value != 0) {
             writeTag(field, WireFormat.WIRETYPE_FIXED64);
-            reserveBytes(Long.BYTES);
-            Wire.LONGS.set(bytes, size, value);
-            size += Long.BYTES;
+            appendFixed64(value);
         }
     }
 
     public void writeString(int field, String value) {
         if (!value.isEmpty()) {
-            byte[] text = value.getBytes(UTF_8);
-            writeRange(field, text, 0, text.length);
+            writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            appendString(value);
+        }
+    }
+
+    public void writeStrings(int field, List<String> values) {
+        for (int index = 0; index < values.size(); index++) {
+            writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            appendString(values.get(index));
         }
     }
 
@@ -78,6 +84,19 @@ public final class WireWriter extends ResizableBytes {
     public void appendDelimited(ByteString content) {
         appendVarint(content.size());
         appendBytes(content);
+    }
+
+    /** Appends the length of {@code value} and {@code value}, with no tag. */
+    public void appendString(String value) {
+        byte[] text = value.getBytes(UTF_8);
+        appendVarint(text.length);
+        appendRange(text, 0, text.length);
+    }
+
+    public void appendFixed64(long value) {
+        reserveBytes(Long.BYTES);
+        Wire.LONGS.set(bytes, size, value);
+        size += Long.BYTES;
     }
 
     public void appendBytes(ByteString content) {

@@ -2,10 +2,10 @@ package io.callswitch.shard.owner;
 
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.shard.owner.OwnerCounters.Name;
-import io.callswitch.shard.proto.Lock;
-import io.callswitch.shard.proto.TransactionId;
-import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.state.Lock;
+import io.callswitch.shard.state.TransactionId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -57,7 +57,7 @@ final class CallLocks {
         }
         if (locked.waiters().size() >= node.settings().limits().queuedTaskCount()) {
             node.incrementCounter(Name.QUEUE_OVERFLOWS);
-            task.onRefused(Failures.createFailure(
+            task.onRefused(new Problem(
                     ErrorCode.OVERLOADED,
                     "Call " + call.getCallId() + " has " + locked.waiters().size() + " waiting requests."));
         } else {
@@ -71,13 +71,13 @@ final class CallLocks {
 
     void addLock(Lock lock) {
         var locked = new LockedCall(lock, node.getMonotonicMicros(), new ArrayDeque<>(1));
-        locksByCall.put(lock.getCallNumber(), locked);
-        locksByTransaction.put(lock.getTransaction(), locked);
+        locksByCall.put(lock.callNumber(), locked);
+        locksByTransaction.put(lock.transaction(), locked);
     }
 
     void removeLock(Lock lock) {
-        locksByTransaction.remove(lock.getTransaction());
-        resumeWaiters(locksByCall.remove(lock.getCallNumber()));
+        locksByTransaction.remove(lock.transaction());
+        resumeWaiters(locksByCall.remove(lock.callNumber()));
     }
 
     /** Refuses the tasks that have waited too long. The locks stay. */
@@ -86,8 +86,8 @@ final class CallLocks {
             while (!locked.waiters().isEmpty() && locked.waiters().getFirst().deadlineMicros() <= nowMicros) {
                 node.incrementCounter(Name.LOCK_TIMEOUTS);
                 String detail = "The call is locked by a join that shard "
-                        + locked.lock().getTransaction().getShard() + " has not decided.";
-                locked.waiters().remove().task().onRefused(Failures.createFailure(ErrorCode.CALL_OFFLINE, detail));
+                        + locked.lock().transaction().shard() + " has not decided.";
+                locked.waiters().remove().task().onRefused(new Problem(ErrorCode.CALL_OFFLINE, detail));
             }
         }
     }

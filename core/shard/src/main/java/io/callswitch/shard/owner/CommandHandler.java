@@ -5,10 +5,9 @@ import io.callswitch.calls.Calls;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Command;
-import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.Failure;
 import io.callswitch.shard.routing.Failures;
 
 /** Validates each new command against the proposed state, and turns it into one entry. */
@@ -42,7 +41,7 @@ final class CommandHandler {
         if (outcomes.handleKnownCreation(task)) {
             return;
         }
-        Failure refusal = quotas.checkCreation(task.getRequest());
+        Problem refusal = quotas.checkCreation(task.getRequest());
         if (refusal != null) {
             task.onRefused(refusal);
             return;
@@ -52,12 +51,12 @@ final class CommandHandler {
                     task, CallEngine.createCall(task.getRequest().getCommand(), proposer));
         } catch (ProblemException exception) {
             // The rejection depends on the command alone, so a retry gets it again.
-            task.sendFailure(Failures.toFailure(exception.getProblem()));
+            task.sendFailure(exception.getProblem());
         }
     }
 
     void handleCommand(RequestTask task) {
-        WireCall call = proposer.resolveCall(task.getRequest().getTargetId());
+        WireCall call = proposer.resolveTarget(task.getRequest());
         if (call == null) {
             proposer.reportMissingCall(task);
             return;
@@ -72,7 +71,7 @@ final class CommandHandler {
         boolean closesCall = Commands.isJoin(command)
                 || command.getType() == Command.Type.BLIND_TRANSFER
                 || command.getType() == Command.Type.LEAVE_CONFERENCE;
-        Failure refusal =
+        Problem refusal =
                 command.getType() == Command.Type.HANGUP ? null : quotas.checkCommand(task.getRequest(), closesCall);
         if (refusal != null) {
             task.onRefused(refusal);
@@ -83,10 +82,10 @@ final class CommandHandler {
                 startJoin(task, call, command);
             } else {
                 outcomes.proposeSuccess(
-                        task, call, Control.getDefaultInstance(), CallEngine.executeCommand(call, command, proposer));
+                        task, call, /* joinStep= */ null, CallEngine.executeCommand(call, command, proposer));
             }
         } catch (ProblemException exception) {
-            outcomes.proposeRejection(task, call, Failures.toFailure(exception.getProblem()));
+            outcomes.proposeRejection(task, call, exception.getProblem());
         }
     }
 
@@ -109,7 +108,7 @@ final class CommandHandler {
             outcomes.proposeSuccess(
                     task,
                     addressed,
-                    Control.getDefaultInstance(),
+                    /* joinStep= */ null,
                     CallEngine.joinCalls(addressed, other, /* otherEventIndex= */ 0, command, proposer));
         }
     }

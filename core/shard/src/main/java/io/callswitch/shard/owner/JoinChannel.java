@@ -1,15 +1,16 @@
 package io.callswitch.shard.owner;
 
+import com.google.protobuf.ByteString;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
 import io.callswitch.shard.proto.JoinBatch;
-import io.callswitch.shard.proto.JoinMessage;
-import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.routing.Outbox;
 import io.callswitch.shard.stage.Lanes;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the messages between shard owners. */
 public final class JoinChannel {
@@ -17,7 +18,7 @@ public final class JoinChannel {
 
     private final Replication replication;
     private final Lanes lanes;
-    private final Outbox<JoinBatch.Builder> outbox;
+    private final Outbox<WireWriter> outbox;
 
     public JoinChannel(
             Environment environment, Replication replication, Lanes lanes, BiConsumer<String, JoinMessage> handler) {
@@ -26,30 +27,32 @@ public final class JoinChannel {
         Network network = environment.network();
         this.outbox = new Outbox<>(
                 environment.scheduler(),
-                JoinBatch::newBuilder,
-                (nodeId, batch) -> network.send(nodeId, CHANNEL, batch.build()));
+                () -> new WireWriter(0),
+                (nodeId, batch) -> network.send(
+                        nodeId,
+                        CHANNEL,
+                        JoinBatch.newBuilder().setMessages(batch.toByteString()).build()));
         network.registerReceiver(
                 CHANNEL,
-                (senderId, batch) -> batch.getMessagesList().forEach(message -> handler.accept(senderId, message)));
-    }
-
-    static JoinMessage.Builder createMessage(int shard, TransactionId transaction) {
-        return JoinMessage.newBuilder().setShard(shard).setTransaction(transaction);
+                (senderId, batch) ->
+                        JoinCodec.decodeBatch(batch).forEach(message -> handler.accept(senderId, message)));
     }
 
     /** Sends {@code message} to the leader of its shard, or drops it if none is known. */
-    void sendToOwner(JoinMessage.Builder message) {
-        lanes.runEffect(() -> {
-            String leaderId = replication.getLeaderId(message.getShard());
-            if (leaderId != null) {
-                sendToNode(leaderId, message);
-            }
-        });
+    void sendToOwner(JoinMessage message) {
+        ByteString encoded = JoinCodec.encodeMessage(message);
+        lanes.runEffect(() -> addToBatch(replication.getLeaderId(message.shard()), encoded));
     }
 
-    void sendToNode(String nodeId, JoinMessage.Builder builder) {
-        JoinMessage message = builder.build();
-        lanes.runEffect(
-                () -> outbox.obtainBuilder(nodeId, message.getSerializedSize()).addMessages(message));
+    /** Keeps no reference to the memory of {@code message}. */
+    void sendToNode(String nodeId, JoinMessage message) {
+        ByteString encoded = JoinCodec.encodeMessage(message);
+        lanes.runEffect(() -> addToBatch(nodeId, encoded));
+    }
+
+    private void addToBatch(@Nullable String nodeId, ByteString message) {
+        if (nodeId != null) {
+            outbox.obtainBuilder(nodeId, message.size()).appendBytes(message);
+        }
     }
 }

@@ -1,25 +1,32 @@
 package io.callswitch.shard.owner;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.shard.owner.JoinMessage.Abort;
+import io.callswitch.shard.owner.JoinMessage.Commit;
+import io.callswitch.shard.owner.JoinMessage.InDoubt;
+import io.callswitch.shard.owner.JoinMessage.Inquiry;
+import io.callswitch.shard.owner.JoinMessage.Prepare;
+import io.callswitch.shard.owner.JoinMessage.PrepareFailure;
+import io.callswitch.shard.owner.JoinMessage.Prepared;
+import io.callswitch.shard.owner.JoinMessage.Vote;
 import io.callswitch.shard.owner.OwnerCounters.Name;
-import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.Decision;
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.JoinMessage;
-import io.callswitch.shard.proto.Lock;
-import io.callswitch.shard.proto.Prepare;
-import io.callswitch.shard.proto.Prepared;
-import io.callswitch.shard.proto.Request;
-import io.callswitch.shard.proto.TransactionId;
+import io.callswitch.shard.reconciliation.ShardReconciler;
 import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.state.Decision;
+import io.callswitch.shard.state.JoinStep;
+import io.callswitch.shard.state.Lock;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.TransactionId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,11 +105,7 @@ final class JoinCoordinator {
             refuseTask(task);
             return;
         }
-        var transaction = TransactionId.newBuilder()
-                .setShard(state.getShard())
-                .setEpoch(proposer.getEpoch())
-                .setNumber(++transactionCount)
-                .build();
+        var transaction = new TransactionId(state.getShard(), proposer.getEpoch(), ++transactionCount);
         var join = new RunningJoin(transaction, task);
         runningJoins.put(transaction, join);
         runningJoinsByKey.put(new ScopedKey(task.getRequest()), join);
@@ -110,42 +113,34 @@ final class JoinCoordinator {
     }
 
     /** Handles a participant's reply to a prepare, or its inquiry about a lock. */
-    void handleVote(String senderId, JoinMessage message) {
-        TransactionId transaction = message.getTransaction();
+    void handleVote(String senderId, Vote message) {
+        TransactionId transaction = message.transaction();
         RunningJoin join = runningJoins.get(transaction);
         SentDecision decided = unacknowledgedDecisions.get(transaction);
         if (join != null) {
-            if (join.vote == null && !message.hasInquiry()) {
+            if (join.vote == null && !(message instanceof Inquiry)) {
                 join.vote = message;
                 tasks.submitTask(join);
             }
         } else if (decided != null) {
-            node.joins().sendToNode(senderId, createCommit(decided.decision()));
-        } else if (state.getGenerations().mayLackEntriesOf(transaction.getEpoch())) {
-            node.joins()
-                    .sendToNode(
-                            senderId,
-                            JoinChannel.createMessage(message.getSenderShard(), transaction)
-                                    .setInDoubt(true));
-        } else if (transaction.getEpoch() <= proposer.getEpoch() && !proposedTransactions.contains(transaction)) {
+            node.joins().sendToNode(senderId, new Commit(decided.decision()));
+        } else if (state.getGenerations().mayLackEntriesOf(transaction.epoch())) {
+            node.joins().sendToNode(senderId, new InDoubt(message.senderShard(), transaction));
+        } else if (transaction.epoch() <= proposer.getEpoch() && !proposedTransactions.contains(transaction)) {
             node.incrementCounter(Name.PRESUMED_ABORTS);
-            node.joins()
-                    .sendToNode(
-                            senderId,
-                            JoinChannel.createMessage(message.getSenderShard(), transaction)
-                                    .setAbort(true));
+            node.joins().sendToNode(senderId, new Abort(message.senderShard(), transaction));
         }
     }
 
     void handleCommitted(TransactionId transaction) {
         if (unacknowledgedDecisions.remove(transaction) != null) {
-            proposer.getCleanup().addFinishedTransactions(transaction);
+            proposer.addFinishedTransaction(transaction);
         }
     }
 
     void onDecisionApplied(Decision decision) {
         node.incrementCounter(Name.JOINS_COMMITTED);
-        if (!proposedTransactions.remove(decision.getTransaction())) {
+        if (!proposedTransactions.remove(decision.transaction())) {
             throw new IllegalStateException("proposedTransactions lacks the applied decision " + decision);
         }
         announceDecision(decision);
@@ -155,7 +150,7 @@ final class JoinCoordinator {
         for (RunningJoin join : List.copyOf(runningJoins.values())) {
             long ageMicros = nowMicros - join.startMicros;
             if (ageMicros >= node.settings().lockTimeoutMicros()) {
-                join.onRefused(Failures.createFailure(
+                join.onRefused(new Problem(
                         ErrorCode.CALL_OFFLINE,
                         "The join timed out, because " + join.getSourceId()
                                 + " is offline or a source is locked by another join."));
@@ -165,7 +160,7 @@ final class JoinCoordinator {
         }
         for (SentDecision decided : unacknowledgedDecisions.values()) {
             if (nowMicros - decided.firstSentMicros() >= node.settings().tickMicros()) {
-                node.joins().sendToOwner(createCommit(decided.decision()));
+                node.joins().sendToOwner(new Commit(decided.decision()));
             }
         }
     }
@@ -178,8 +173,8 @@ final class JoinCoordinator {
             }
         }
         for (SentDecision decided : unacknowledgedDecisions.values()) {
-            if (CallIds.parseShard(decided.decision().getSourceId()) == shard) {
-                node.joins().sendToOwner(createCommit(decided.decision()));
+            if (CallIds.parseShard(decided.decision().sourceId()) == shard) {
+                node.joins().sendToOwner(new Commit(decided.decision()));
             }
         }
     }
@@ -190,19 +185,13 @@ final class JoinCoordinator {
     }
 
     private void announceDecision(Decision decision) {
-        unacknowledgedDecisions.put(decision.getTransaction(), new SentDecision(decision, node.getMonotonicMicros()));
-        node.joins().sendToOwner(createCommit(decision));
+        unacknowledgedDecisions.put(decision.transaction(), new SentDecision(decision, node.getMonotonicMicros()));
+        node.joins().sendToOwner(new Commit(decision));
     }
 
     private void refuseTask(RequestTask task) {
         node.incrementCounter(Name.QUEUE_OVERFLOWS);
-        task.onRefused(Failures.createFailure(
-                ErrorCode.OVERLOADED, "Shard " + state.getShard() + " has too many running joins."));
-    }
-
-    private static JoinMessage.Builder createCommit(Decision decision) {
-        return JoinChannel.createMessage(CallIds.parseShard(decision.getSourceId()), decision.getTransaction())
-                .setCommit(decision);
+        task.onRefused(new Problem(ErrorCode.OVERLOADED, "Shard " + state.getShard() + " has too many running joins."));
     }
 
     private record ScopedKey(String targetId, long key) {
@@ -220,7 +209,7 @@ final class JoinCoordinator {
         private final List<RequestTask> duplicates = new ArrayList<>();
         private final long startMicros = node.getMonotonicMicros();
         private final long startedAtMicros;
-        private @Nullable JoinMessage vote;
+        private @Nullable Vote vote;
 
         RunningJoin(TransactionId transaction, RequestTask task) {
             this.transaction = transaction;
@@ -233,7 +222,7 @@ final class JoinCoordinator {
             if (vote == null || !runningJoins.containsKey(transaction)) {
                 return;
             }
-            WireCall addressed = proposer.resolveCall(task.getRequest().getTargetId());
+            WireCall addressed = proposer.resolveTarget(task.getRequest());
             Lock competitor = addressed == null ? null : locks.findLock(addressed);
             if (addressed == null || (competitor != null && !isOlderThan(competitor))) {
                 node.incrementCounter(Name.JOINS_RESTARTED);
@@ -251,55 +240,55 @@ final class JoinCoordinator {
         }
 
         @Override
-        public void onRefused(Failure refusal) {
+        public void onRefused(Problem refusal) {
             abortJoin(waiter -> waiter.onRefused(refusal));
         }
 
         /** If a signal that the join waits for is behind its own lock, the join times out, and its retry follows that signal. */
-        private boolean waitBeforeRelease(WireCall addressed, JoinMessage reply) {
+        private boolean waitBeforeRelease(WireCall addressed, Vote reply) {
             Command command = task.getRequest().getCommand();
-            return reply.hasPrepared()
+            return reply instanceof Prepared prepared
                     && (releaseWaits.waitBeforeCommand(addressed, command, this)
-                            || releaseWaits.waitBeforeCommand(wrapSource(reply.getPrepared()), command, this));
+                            || releaseWaits.waitBeforeCommand(wrapSource(prepared), command, this));
         }
 
         private static WireCall wrapSource(Prepared prepared) {
-            return new WireCall(WireMessage.wrapContent(prepared.getSource(), WireCall.LAST_FIELD));
+            return new WireCall(WireMessage.wrapContent(prepared.source(), WireCall.LAST_FIELD));
         }
 
-        private void decideJoin(WireCall addressed, JoinMessage reply) {
-            if (reply.hasPrepareFailure()) {
-                rejectJoin(addressed, reply.getPrepareFailure());
+        private void decideJoin(WireCall addressed, Vote reply) {
+            if (reply instanceof PrepareFailure failure) {
+                rejectJoin(addressed, failure.problem());
                 return;
             }
-            Prepared prepared = reply.getPrepared();
+            var prepared = (Prepared) reply;
             var source = wrapSource(prepared);
             Transition transition;
             try {
                 transition = CallEngine.joinCalls(
                         addressed,
                         source,
-                        prepared.getLastEventIndex(),
+                        prepared.lastEventIndex(),
                         task.getRequest().getCommand(),
                         proposer);
             } catch (ProblemException exception) {
-                rejectJoin(addressed, Failures.toFailure(exception.getProblem()));
+                rejectJoin(addressed, exception.getProblem());
                 return;
             }
 
-            Control.Builder control = Control.newBuilder()
-                    .setDecision(Decision.newBuilder()
-                            .setTransaction(transaction)
-                            .setSourceId(source.getCallId())
-                            .setSuccessorId(transition.result().getCallId()))
-                    .setInheritance(prepared.getInheritance());
+            var decision = new Decision(
+                    transaction, source.getCallId(), transition.result().getCallId());
             var localChanges = new ArrayList<>(transition.changes());
             localChanges.removeIf(change -> !state.isLocal(change.call().getCallId()));
             proposedTransactions.add(transaction);
-            outcomes.proposeSuccess(task, addressed, control.build(), transition.withChanges(localChanges));
+            outcomes.proposeSuccess(
+                    task,
+                    addressed,
+                    new JoinStep.Decide(decision, ByteString.EMPTY, prepared.inheritance()),
+                    transition.withChanges(localChanges));
         }
 
-        private void rejectJoin(WireCall addressed, Failure failure) {
+        private void rejectJoin(WireCall addressed, Problem failure) {
             sendAbort();
             if (Failures.isRefusal(failure)) {
                 task.onRefused(failure);
@@ -325,26 +314,20 @@ final class JoinCoordinator {
 
         /** Wait-die: only the older join waits while it holds a lock, so waits form no cycle. */
         private boolean isOlderThan(Lock competitor) {
-            return startedAtMicros != competitor.getStartedAtMicros()
-                    ? startedAtMicros < competitor.getStartedAtMicros()
-                    : transaction.getShard() < competitor.getTransaction().getShard();
+            return startedAtMicros != competitor.startedAtMicros()
+                    ? startedAtMicros < competitor.startedAtMicros()
+                    : transaction.shard() < competitor.transaction().shard();
         }
 
         private void sendPrepare() {
             node.joins()
-                    .sendToOwner(createMessage()
-                            .setPrepare(Prepare.newBuilder()
-                                    .setSourceId(getSourceId())
-                                    .setStartedAtMicros(startedAtMicros)));
+                    .sendToOwner(new Prepare(
+                            CallIds.parseShard(getSourceId()), transaction, getSourceId(), startedAtMicros));
         }
 
         private void sendAbort() {
             node.incrementCounter(Name.JOINS_ABORTED);
-            node.joins().sendToOwner(createMessage().setAbort(true));
-        }
-
-        private JoinMessage.Builder createMessage() {
-            return JoinChannel.createMessage(CallIds.parseShard(getSourceId()), transaction);
+            node.joins().sendToOwner(new Abort(CallIds.parseShard(getSourceId()), transaction));
         }
 
         private String getSourceId() {

@@ -1,25 +1,25 @@
 package io.callswitch.shard.owner;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.CallReducer;
 import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.shard.owner.JoinMessage.Committed;
+import io.callswitch.shard.owner.JoinMessage.Inquiry;
+import io.callswitch.shard.owner.JoinMessage.Prepare;
+import io.callswitch.shard.owner.JoinMessage.PrepareFailure;
+import io.callswitch.shard.owner.JoinMessage.Prepared;
 import io.callswitch.shard.owner.OwnerCounters.Name;
-import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.Decision;
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.JoinMessage;
-import io.callswitch.shard.proto.Lock;
-import io.callswitch.shard.proto.Prepare;
-import io.callswitch.shard.proto.Prepared;
-import io.callswitch.shard.proto.TransactionId;
-import io.callswitch.shard.proto.Unlock;
 import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.state.Decision;
+import io.callswitch.shard.state.JoinStep;
+import io.callswitch.shard.state.Lock;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.TransactionId;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -61,16 +61,15 @@ final class JoinParticipant {
         this.state = proposer.getAppliedState();
     }
 
-    static Failure describeMissingSource(Proposer proposer, String sourceId) {
+    static Problem describeMissingSource(Proposer proposer, String sourceId) {
         return proposer.isForgotten(sourceId)
-                ? Failures.createFailure(
-                        ErrorCode.CALL_ENDED, "other_call_id " + sourceId + " is closed and no longer stored.")
+                ? new Problem(ErrorCode.CALL_ENDED, "other_call_id " + sourceId + " is closed and no longer stored.")
                 : Failures.createNotFound(sourceId);
     }
 
-    void handlePrepare(String senderId, TransactionId transaction, Prepare prepare) {
-        if (queuedPrepares.add(transaction)) {
-            tasks.submitTask(new PrepareTask(senderId, transaction, prepare));
+    void handlePrepare(String senderId, Prepare prepare) {
+        if (queuedPrepares.add(prepare.transaction())) {
+            tasks.submitTask(new PrepareTask(senderId, prepare));
         }
     }
 
@@ -81,18 +80,15 @@ final class JoinParticipant {
 
     void handleCommit(String senderId, Decision decision) {
         tasks.submitTask(() -> {
-            releaseLock(decision.getTransaction(), decision.getSuccessorId());
+            releaseLock(decision.transaction(), decision.successorId());
             proposer.runAfterProposals(applied -> {
                 // Only a closed call proves that the commit was applied. A lock may be missing because this owner is
                 // deposed.
-                long number = CallIds.parseCallNumber(decision.getSourceId());
+                long number = CallIds.parseCallNumber(decision.sourceId());
                 if (applied
                         && number <= state.getCalls().getLastCallNumber()
                         && !state.getCalls().isActive(number)) {
-                    node.joins()
-                            .sendToNode(
-                                    senderId,
-                                    createMessage(decision.getTransaction()).setCommitted(true));
+                    node.joins().sendToNode(senderId, new Committed(decision.transaction()));
                 }
             });
         });
@@ -106,7 +102,7 @@ final class JoinParticipant {
     /** Asks about each lock that {@code shard} coordinates, because a new leader sends no abort by itself. */
     void sendInquiriesToShard(int shard) {
         locks.forEachLock(0, lock -> {
-            if (lock.getTransaction().getShard() == shard) {
+            if (lock.transaction().shard() == shard) {
                 sendInquiry(lock);
             }
         });
@@ -114,7 +110,7 @@ final class JoinParticipant {
 
     private void sendInquiry(Lock lock) {
         node.incrementCounter(Name.JOIN_INQUIRIES);
-        node.joins().sendToOwner(createMessage(lock.getTransaction()).setInquiry(true));
+        node.joins().sendToOwner(new Inquiry(lock.transaction(), state.getShard()));
     }
 
     private void releaseLock(TransactionId transaction, String successorId) {
@@ -122,7 +118,7 @@ final class JoinParticipant {
         if (lock == null) {
             return;
         }
-        WireCall source = Objects.requireNonNull(proposer.findCall(lock.getCallNumber()));
+        WireCall source = Objects.requireNonNull(proposer.findCall(lock.callNumber()));
         if (!source.isActive()) {
             throw new IllegalStateException("Call " + source.getCallId() + " closed under the lock " + lock);
         }
@@ -130,13 +126,8 @@ final class JoinParticipant {
                 ? List.of()
                 : List.of(ChangedCall.ofClosedCall(
                         CallReducer.supersedeByJoin(source, successorId, proposer.getClockMicros())));
-        var unlock = Unlock.newBuilder().setCallNumber(lock.getCallNumber());
-        proposer.proposeControl(Control.newBuilder().setUnlock(unlock), Transition.EMPTY.withChanges(changes));
+        proposer.proposeEntry(Transition.EMPTY.withChanges(changes), null, new JoinStep.Unlock(lock.callNumber()));
         locks.removeLock(lock);
-    }
-
-    private JoinMessage.Builder createMessage(TransactionId transaction) {
-        return JoinChannel.createMessage(transaction.getShard(), transaction).setSenderShard(state.getShard());
     }
 
     private final class PrepareTask implements Task {
@@ -144,9 +135,9 @@ final class JoinParticipant {
         private final TransactionId transaction;
         private final Prepare prepare;
 
-        PrepareTask(String senderId, TransactionId transaction, Prepare prepare) {
+        PrepareTask(String senderId, Prepare prepare) {
             this.senderId = senderId;
-            this.transaction = transaction;
+            this.transaction = prepare.transaction();
             this.prepare = prepare;
         }
 
@@ -155,14 +146,14 @@ final class JoinParticipant {
             if (!queuedPrepares.contains(transaction)) {
                 return;
             }
-            WireCall source = proposer.resolveCall(prepare.getSourceId());
+            WireCall source = proposer.resolveCall(prepare.sourceId());
             boolean repeated = locks.findLock(transaction) != null;
             if (source != null && !repeated && locks.waitIfLocked(source, this)) {
                 return;
             }
             queuedPrepares.remove(transaction);
             if (source == null) {
-                Failure failure = describeMissingSource(proposer, prepare.getSourceId());
+                Problem failure = describeMissingSource(proposer, prepare.sourceId());
                 proposer.confirmLeadership(confirmed -> {
                     if (confirmed) {
                         sendFailure(failure);
@@ -184,24 +175,20 @@ final class JoinParticipant {
         }
 
         @Override
-        public void onRefused(Failure refusal) {
+        public void onRefused(Problem refusal) {
             queuedPrepares.remove(transaction);
             sendFailure(refusal);
         }
 
         private boolean acquireLock(WireCall source) {
-            Failure refusal = quotas.checkBacklog();
+            Problem refusal = quotas.checkBacklog();
             if (refusal != null) {
                 sendFailure(refusal);
                 return false;
             }
-            Lock lock = Lock.newBuilder()
-                    .setTransaction(transaction)
-                    .setCallNumber(source.getNumber())
-                    .setStartedAtMicros(prepare.getStartedAtMicros())
-                    .build();
+            var lock = new Lock(transaction, source.getNumber(), prepare.startedAtMicros());
             locks.addLock(lock);
-            proposer.proposeControl(Control.newBuilder().setLock(lock), Transition.EMPTY);
+            proposer.proposeEntry(Transition.EMPTY, null, lock);
             return true;
         }
 
@@ -213,18 +200,16 @@ final class JoinParticipant {
             node.joins()
                     .sendToNode(
                             senderId,
-                            createMessage(transaction)
-                                    .setPrepared(Prepared.newBuilder()
-                                            // A copy, since later entries patch the call while this message may be
-                                            // queued.
-                                            .setSource(UnsafeByteOperations.unsafeWrap(source.toByteArray()))
-                                            .setLastEventIndex(
-                                                    state.getBacklog().getLastEventIndex())
-                                            .setInheritance(inheritance)));
+                            new Prepared(
+                                    transaction,
+                                    state.getShard(),
+                                    source.toByteString(),
+                                    inheritance,
+                                    state.getBacklog().getLastEventIndex()));
         }
 
-        private void sendFailure(Failure failure) {
-            node.joins().sendToNode(senderId, createMessage(transaction).setPrepareFailure(failure));
+        private void sendFailure(Problem failure) {
+            node.joins().sendToNode(senderId, new PrepareFailure(transaction, state.getShard(), failure));
         }
     }
 }

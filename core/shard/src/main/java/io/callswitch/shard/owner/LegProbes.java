@@ -1,6 +1,7 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.shard.proto.JoinMessage;
+import io.callswitch.shard.owner.JoinMessage.ExpiredLegs;
+import io.callswitch.shard.owner.JoinMessage.Probe;
 import io.callswitch.shard.proto.LegLocation;
 import io.callswitch.shard.proto.LegProbe;
 import io.callswitch.shard.state.LegLocations;
@@ -26,17 +27,14 @@ final class LegProbes {
                     .computeIfAbsent(LegLocations.getShard(leg.getCallKey()), _ -> LegProbe.newBuilder())
                     .addLegs(leg);
         }
-        probesByShard.forEach((shard, probe) -> node.joins()
-                .sendToOwner(JoinMessage.newBuilder()
-                        .setShard(shard)
-                        .setSenderShard(state.getShard())
-                        .setLegProbe(probe)));
+        probesByShard.forEach(
+                (shard, probe) -> node.joins().sendToOwner(new Probe(shard, state.getShard(), probe.build())));
     }
 
     /** Answers from the applied state. Even a deposed owner is right about a call whose creation it has applied. */
-    void handleProbe(String senderId, JoinMessage message) {
+    void handleProbe(String senderId, Probe message) {
         var expired = LegProbe.newBuilder();
-        for (LegLocation leg : message.getLegProbe().getLegsList()) {
+        for (LegLocation leg : message.legs().getLegsList()) {
             boolean arrived = LegLocations.getCallNumber(leg.getCallKey())
                     <= state.getCalls().getLastCallNumber();
             if (arrived && !state.getLegLocations().containsLeg(leg.getLegKey())) {
@@ -44,12 +42,7 @@ final class LegProbes {
             }
         }
         if (expired.getLegsCount() > 0) {
-            node.joins()
-                    .sendToNode(
-                            senderId,
-                            JoinMessage.newBuilder()
-                                    .setShard(message.getSenderShard())
-                                    .setExpiredLegs(expired));
+            node.joins().sendToNode(senderId, new ExpiredLegs(message.senderShard(), expired.build()));
         }
     }
 

@@ -6,9 +6,9 @@ import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.owner.JoinMessage.Budget;
 import io.callswitch.shard.proto.BudgetStatus;
 import io.callswitch.shard.proto.BudgetStatus.Level;
-import io.callswitch.shard.proto.JoinMessage;
 import io.callswitch.shard.state.CallTable;
 import io.callswitch.shard.state.MemoryUsage;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -83,9 +83,8 @@ public final class NodeBudget {
         status = computed.build();
         if (status.getSerializedSize() > 0) {
             status = status.toBuilder().setNodeId(nodeId).build();
-            replicas.forEach(replica -> channel.sendToOwner(JoinMessage.newBuilder()
-                    .setShard(replica.getState().getShard())
-                    .setBudgetStatus(status)));
+            replicas.forEach(
+                    replica -> channel.sendToOwner(new Budget(replica.getState().getShard(), status)));
         }
     }
 

@@ -1,25 +1,27 @@
 package io.callswitch.shard.owner;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.CommandCodec;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.shard.owner.OwnerCounters.Name;
-import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.RequestIds;
 import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.Conference;
 import io.callswitch.shard.state.CreationTable;
+import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.NewOutcome;
 import io.callswitch.shard.state.Outcome;
-import io.callswitch.shard.state.RequestIds;
 import io.callswitch.shard.state.ShardState;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** Checks request ids against the stored and proposed outcomes, and proposes each new outcome with its events. */
 final class Outcomes {
@@ -79,10 +81,8 @@ final class Outcomes {
         Request request = task.getRequest();
         long key = request.getKey();
         long callNumber = call.getNumber();
-        boolean addressesConference = CallIds.isConferenceId(request.getTargetId());
-        Conference conference = addressesConference
-                ? state.getCalls().findConference(CallIds.parseCallNumber(request.getTargetId()))
-                : null;
+        boolean addressesConference = request.addressesConference();
+        Conference conference = addressesConference ? state.getCalls().findConference(request.getTargetNumber()) : null;
         CallRecord applied = state.getCalls().findCall(conference == null ? callNumber : conference.getCallNumber());
         // While a conference's join or split is in flight, the original may be in flight on any of its calls.
         if (applied == null
@@ -131,39 +131,40 @@ final class Outcomes {
     void proposeCreation(RequestTask task, Transition transition) {
         long callNumber = transition.changes().getFirst().call().getNumber();
         NewOutcome outcome = createOutcome(NewOutcome.Kind.CREATION, task.getRequest(), callNumber, ByteString.EMPTY);
-        proposer.proposeEntry(transition, outcome, Control.getDefaultInstance());
-        proposer.sendAfterProposals(task, Reply.newBuilder().setResult(transition.result()));
+        proposer.proposeEntry(transition, outcome, null);
+        proposer.sendAfterProposals(task, new Reply.Succeeded(transition.result()));
     }
 
-    void proposeSuccess(RequestTask task, WireCall call, Control control, Transition transition) {
+    void proposeSuccess(RequestTask task, WireCall call, @Nullable JoinStep joinStep, Transition transition) {
         Request request = task.getRequest();
-        ByteString result = Outcome.encodeResult(transition.result(), request.getTargetId());
+        ByteString result = CommandCodec.encodeResult(transition.result(), request.getTargetId());
         proposer.proposeEntry(
-                transition, createOutcome(NewOutcome.Kind.SUCCESS, request, call.getNumber(), result), control);
-        proposer.sendAfterProposals(task, Reply.newBuilder().setResult(transition.result()));
+                transition, createOutcome(NewOutcome.Kind.SUCCESS, request, call.getNumber(), result), joinStep);
+        proposer.sendAfterProposals(task, new Reply.Succeeded(transition.result()));
     }
 
     /** Refuses {@code task} instead if a limit leaves no capacity to store the rejection. */
-    void proposeRejection(RequestTask task, WireCall call, Failure rejection) {
-        Failure refusal = quotas.checkCommand(task.getRequest(), /* closesCall= */ false);
+    void proposeRejection(RequestTask task, WireCall call, Problem rejection) {
+        Problem refusal = quotas.checkCommand(task.getRequest(), /* closesCall= */ false);
         if (refusal != null) {
             task.onRefused(refusal);
             return;
         }
-        NewOutcome outcome =
-                createOutcome(NewOutcome.Kind.REJECTION, task.getRequest(), call.getNumber(), rejection.toByteString());
-        proposer.proposeEntry(Transition.EMPTY, outcome, Control.getDefaultInstance());
-        proposer.sendAfterProposals(task, Reply.newBuilder().setFailure(rejection));
+        ByteString stored = Failures.encodeProblem(rejection);
+        NewOutcome outcome = createOutcome(NewOutcome.Kind.REJECTION, task.getRequest(), call.getNumber(), stored);
+        proposer.proposeEntry(Transition.EMPTY, outcome, null);
+        // The stored detail may be truncated, and a retry must get the same reply.
+        proposer.sendAfterProposals(task, new Reply.Failed(Failures.decodeProblem(stored)));
     }
 
-    private void sendStoredReply(RequestTask task, int storedFingerprint, Reply.Builder reply) {
+    private void sendStoredReply(RequestTask task, int storedFingerprint, Reply reply) {
         node.incrementCounter(Name.REPEATED_COMMANDS);
         if (storedFingerprint == task.getRequest().getFingerprint()) {
             task.sendReply(reply);
         } else {
             String detail = "request_id " + task.getRequest().getCommand().getRequestId()
                     + " was used for a command with another body.";
-            task.sendFailure(Failures.createFailure(ErrorCode.REQUEST_ID_CONFLICT, detail));
+            task.sendFailure(new Problem(ErrorCode.REQUEST_ID_CONFLICT, detail));
         }
     }
 
@@ -172,7 +173,7 @@ final class Outcomes {
     }
 
     private void reportFailure(RequestTask task, ErrorCode code, String detail) {
-        proposer.sendLinearizableReply(task, Reply.newBuilder().setFailure(Failures.createFailure(code, detail)));
+        proposer.sendLinearizableFailure(task, new Problem(code, detail));
     }
 
     private void deferTask(RequestTask task) {
@@ -181,23 +182,22 @@ final class Outcomes {
     }
 
     /** A creation's result follows from its call number, which is all that is stored. */
-    private Reply.Builder createCreationReply(long callNumber) {
+    private Reply createCreationReply(long callNumber) {
         String callId = CallIds.formatCallId(state.getShard(), callNumber);
-        return Reply.newBuilder()
-                .setResult(CommandResult.newBuilder()
-                        .setCallId(callId)
-                        .setSequence(1)
-                        .setLegId(CallIds.formatLegId(callId, 1)));
+        return new Reply.Succeeded(CommandResult.newBuilder()
+                .setCallId(callId)
+                .setSequence(1)
+                .setLegId(CallIds.formatLegId(callId, 1))
+                .build());
     }
 
     private static NewOutcome createOutcome(NewOutcome.Kind kind, Request request, long callNumber, ByteString body) {
-        String targetId = request.getTargetId();
         return new NewOutcome(
                 kind,
                 request.getKey(),
                 request.getFingerprint(),
                 callNumber,
-                CallIds.isConferenceId(targetId) ? CallIds.parseCallNumber(targetId) : 0,
+                request.addressesConference() ? request.getTargetNumber() : 0,
                 RequestIds.parseTimeMicros(request.getCommand().getRequestId()),
                 body,
                 request.getApplicationKey());

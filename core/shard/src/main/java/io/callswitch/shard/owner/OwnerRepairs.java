@@ -5,9 +5,10 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.Lock;
-import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.reconciliation.RepairableShard;
+import io.callswitch.shard.state.JoinStep;
+import io.callswitch.shard.state.Lock;
+import io.callswitch.shard.state.TransactionId;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the reconciliation package access to one owner. */
@@ -54,6 +55,11 @@ record OwnerRepairs(NodeContext node, Proposer proposer, CallLocks locks, TrunkL
     @Override
     public void proposeRepair(Control.Builder control, Transition transition) {
         proposer.proposeControl(control, transition);
+    }
+
+    @Override
+    public void proposeUnlock(long callNumber) {
+        proposer.proposeEntry(Transition.EMPTY, null, new JoinStep.Unlock(callNumber));
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.recovery.CounterRange;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.protocol.wire.WireWriter;
@@ -15,17 +16,22 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.Cleanup;
 import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.Reply;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.state.Bookkeeping;
+import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.LegLocations;
 import io.callswitch.shard.state.NewOutcome;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.TransactionId;
 import io.callswitch.shard.state.WireEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +47,7 @@ final class Proposer implements CallContext {
     private final ProposalQueue proposals;
     private final LegLiveness liveness;
     private final LongArrayList releasedLegKeys = new LongArrayList();
+    private final List<TransactionId> finishedTransactions = new ArrayList<>();
     private final OwnerClock clock;
     private boolean recovering;
     private long lastCallNumber;
@@ -148,6 +155,16 @@ final class Proposer implements CallContext {
         return isKnown(call) ? call : null;
     }
 
+    /** The same as {@link #resolveCall(String)} for the target of {@code request}. */
+    @Nullable
+    WireCall resolveTarget(Request request) {
+        if (request.addressesConference()) {
+            return resolveCall(request.getTargetId());
+        }
+        WireCall call = findCall(request.getTargetNumber());
+        return isKnown(call) ? call : null;
+    }
+
     /** Returns whether an id that does not resolve may once have existed. */
     boolean isForgotten(String targetId) {
         long number = CallIds.parseCallNumber(targetId);
@@ -167,28 +184,26 @@ final class Proposer implements CallContext {
     /** Answers an attempt whose target does not resolve, once it is certain that no newer owner has created it. */
     void reportMissingCall(Attempt attempt) {
         String targetId = attempt.getRequest().getTargetId();
-        Failure failure = isForgotten(targetId)
-                ? Failures.createFailure(
+        Problem failure = isForgotten(targetId)
+                ? new Problem(
                         ErrorCode.REQUEST_EXPIRED, targetId + " is closed, and its outcomes are no longer stored.")
                 : Failures.createNotFound(targetId);
-        sendLinearizableReply(attempt, Reply.newBuilder().setFailure(failure));
+        sendLinearizableFailure(attempt, failure);
     }
 
     /** Sends a reply that was derived from the proposed state and has no entry of its own. */
-    void sendLinearizableReply(Attempt attempt, Reply.Builder reply) {
+    void sendLinearizableReply(Attempt attempt, Supplier<Reply> reply) {
         confirmLeadership(confirmed -> {
             if (confirmed) {
-                if (reply.hasCallRead()) {
-                    // Only now are the call's proposed entries applied.
-                    reply.getCallReadBuilder()
-                            .setLastEventIndex(state.getBacklog().getLastEventIndex())
-                            .setPublishedIndex(state.getBacklog().getPublishedIndex());
-                }
-                attempt.sendReply(reply);
+                attempt.sendReply(reply.get());
             } else {
                 attempt.sendRedirect();
             }
         });
+    }
+
+    void sendLinearizableFailure(Attempt attempt, Problem problem) {
+        sendLinearizableReply(attempt, () -> new Reply.Failed(problem));
     }
 
     /** Like {@link ReplicatedLog#confirmLeadership}. {@code callback} may run in a lane. */
@@ -210,6 +225,7 @@ final class Proposer implements CallContext {
         return cleanup != null
                 || (liveness.needsSave() && !state.getCalls().getActiveCalls().isEmpty())
                 || !releasedLegKeys.isEmpty()
+                || !finishedTransactions.isEmpty()
                 || proposedPublishedIndex < state.getBacklog().getPublishedIndex()
                 || (state.getClockMicros() != 0 && clock.hasPendingChanges())
                 || state.hasExpiredRecords(getClockMicros());
@@ -218,6 +234,11 @@ final class Proposer implements CallContext {
     /** Lets the next entry forget the release of a leg. */
     void addReleasedLeg(String legId) {
         releasedLegKeys.add(LegLocations.toLegKey(legId));
+    }
+
+    /** Lets the next entry forget the decision of {@code transaction}. */
+    void addFinishedTransaction(TransactionId transaction) {
+        finishedTransactions.add(transaction);
     }
 
     /** Proposes the events of {@code transition}, if there are any, and returns whether there were. */
@@ -229,17 +250,22 @@ final class Proposer implements CallContext {
     }
 
     void proposeTransition(Transition transition) {
-        proposeEntry(transition, null, Control.getDefaultInstance());
+        proposeEntry(transition, null, null);
     }
 
     void proposeControl(Control.Builder control, Transition transition) {
-        proposeEntry(transition, null, control.build());
+        proposeEntry(transition, null, null, control.build());
     }
 
     /** Every call that {@code transition} changes must be of this shard. */
-    void proposeEntry(Transition transition, @Nullable NewOutcome outcome, Control control) {
+    void proposeEntry(Transition transition, @Nullable NewOutcome outcome, @Nullable JoinStep joinStep) {
+        proposeEntry(transition, outcome, joinStep, Control.getDefaultInstance());
+    }
+
+    private void proposeEntry(
+            Transition transition, @Nullable NewOutcome outcome, @Nullable JoinStep joinStep, Control control) {
         var entry = new WireEntry(
-                getClockMicros(), transition, outcome, clock.addPendingChanges(control), takeBookkeeping());
+                getClockMicros(), transition, outcome, joinStep, clock.addPendingChanges(control), takeBookkeeping());
         var proposal = new Proposal(entry, getNowMicros(), transition);
         proposals.addProposal(proposal);
         WireWriter output = node.lanes().getEntryBuffer();
@@ -264,9 +290,11 @@ final class Proposer implements CallContext {
         var bookkeeping = new Bookkeeping(
                 publishedIndex > proposedPublishedIndex ? publishedIndex : 0,
                 releasedLegKeys.toLongArray(),
+                List.copyOf(finishedTransactions),
                 cleanup == null ? null : cleanup.build());
         proposedPublishedIndex = publishedIndex;
         releasedLegKeys.clear();
+        finishedTransactions.clear();
         cleanup = null;
         return bookkeeping;
     }
@@ -285,19 +313,8 @@ final class Proposer implements CallContext {
         proposals.runAfterProposed(callback);
     }
 
-    void confirmSignalAfterProposals(Attempt attempt) {
-        runAfterProposals(applied -> {
-            if (applied) {
-                attempt.confirmSignal();
-            } else {
-                attempt.sendReply(Reply.newBuilder().setInterrupted(true));
-            }
-        });
-    }
-
-    void sendAfterProposals(Attempt attempt, Reply.Builder reply) {
-        runAfterProposals(applied ->
-                attempt.sendReply(applied ? reply : Reply.newBuilder().setInterrupted(true)));
+    void sendAfterProposals(Attempt attempt, Reply reply) {
+        runAfterProposals(applied -> attempt.sendReply(applied ? reply : Reply.INTERRUPTED));
     }
 
     /** Follows a control that the applied state now has. */

@@ -1,12 +1,11 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.BudgetStatus;
 import io.callswitch.shard.proto.BudgetStatus.Level;
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.Request;
-import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import java.util.Map;
@@ -46,7 +45,7 @@ final class Quotas {
 
     /** New calls are refused first, which leaves capacity for the live ones. */
     @Nullable
-    Failure checkCreation(Request request) {
+    Problem checkCreation(Request request) {
         if (state.getCreations().getEntryCount() >= limits.creationCount()) {
             return createShardRefusal(state.getCreations().getEntryCount() + " stored creation ids");
         }
@@ -55,7 +54,7 @@ final class Quotas {
 
     /** A command that {@code closesCall}, such as a join, is never refused for the outcomes that its call has stored. */
     @Nullable
-    Failure checkCommand(Request request, boolean closesCall) {
+    Problem checkCommand(Request request, boolean closesCall) {
         if (!closesCall && state.getCalls().getOutcomeBytes() >= limits.outcomeBytes()) {
             int outcomeBytes = state.getCalls().getScopeOutcomeBytes(request.getTargetId());
             if (outcomeBytes >= limits.outcomeBytes()) {
@@ -68,11 +67,11 @@ final class Quotas {
 
     /** Checks a signal, or the lock of a join's other source. */
     @Nullable
-    Failure checkBacklog() {
+    Problem checkBacklog() {
         return checkBudgets(NO_APPLICATION, Level.REFUSES_COMMANDS);
     }
 
-    private @Nullable Failure checkRequest(Request request, Level refusingLevel) {
+    private @Nullable Problem checkRequest(Request request, Level refusingLevel) {
         String trunk = request.getCommand().getTrunk();
         if (!node.trunks().isAdmitted(trunk)) {
             return createRefusal("Trunk " + trunk + " is not connected, and node " + node.nodeId()
@@ -81,14 +80,14 @@ final class Quotas {
         return checkBudgets(request.getApplicationKey(), refusingLevel);
     }
 
-    private @Nullable Failure checkBudgets(int applicationKey, Level refusingLevel) {
+    private @Nullable Problem checkBudgets(int applicationKey, Level refusingLevel) {
         long backlogBytes = state.getBacklog().getSizeBytes();
         if (reachesLevel(
                 NodeBudget.selectLevel(backlogBytes, limits.softBacklogBytes(), limits.hardBacklogBytes()),
                 refusingLevel)) {
             return createShardRefusal(backlogBytes + " bytes of events that the feed has not taken");
         }
-        Failure refusal = checkStatus(node.budget().getStatus(), applicationKey, refusingLevel);
+        Problem refusal = checkStatus(node.budget().getStatus(), applicationKey, refusingLevel);
         if (statusesByNode.isEmpty()) {
             return refusal;
         }
@@ -98,7 +97,7 @@ final class Quotas {
         return refusal;
     }
 
-    private @Nullable Failure checkStatus(BudgetStatus status, int applicationKey, Level refusingLevel) {
+    private @Nullable Problem checkStatus(BudgetStatus status, int applicationKey, Level refusingLevel) {
         if (status.getNodeId().isEmpty()) {
             return null;
         }
@@ -117,13 +116,13 @@ final class Quotas {
         return level.getNumber() >= refusingLevel.getNumber();
     }
 
-    private Failure createShardRefusal(String usage) {
+    private Problem createShardRefusal(String usage) {
         return createRefusal("Shard " + state.getShard() + " is at its limit, with " + usage + ".");
     }
 
-    private Failure createRefusal(String detail) {
+    private Problem createRefusal(String detail) {
         node.incrementCounter(OwnerCounters.Name.QUOTA_REFUSALS);
-        return Failures.createFailure(ErrorCode.OVERLOADED, detail);
+        return new Problem(ErrorCode.OVERLOADED, detail);
     }
 
     private record ReceivedStatus(BudgetStatus status, long expiryMicros) {}

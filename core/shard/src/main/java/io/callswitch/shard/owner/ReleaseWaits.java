@@ -4,11 +4,11 @@ import io.callswitch.calls.EndTime;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.shard.owner.OwnerCounters.Name;
-import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -118,7 +118,7 @@ final class ReleaseWaits {
     private void queueTask(Wait wait, Task task) {
         if (waitingTaskCount >= node.settings().limits().queuedTaskCount()) {
             node.incrementCounter(Name.QUEUE_OVERFLOWS);
-            task.onRefused(Failures.createFailure(
+            task.onRefused(new Problem(
                     ErrorCode.OVERLOADED,
                     "The call's shard has " + waitingTaskCount + " requests that wait for a trunk."));
         } else {

@@ -1,9 +1,9 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
+import io.callswitch.protocol.Problem;
 import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.stage.Lanes;
 import java.util.function.Consumer;
 
@@ -28,18 +28,13 @@ final class RequestTask implements Task, Attempt {
     }
 
     @Override
-    public void sendReply(Reply.Builder reply) {
+    public void sendReply(Reply reply) {
         lanes.runEffect(() -> attempt.sendReply(reply));
     }
 
     @Override
     public void sendRedirect() {
         lanes.runEffect(attempt::sendRedirect);
-    }
-
-    @Override
-    public void confirmSignal() {
-        lanes.runEffect(attempt::confirmSignal);
     }
 
     /** Returns the {@code nowMicros} of the first call, so that a restarted join keeps its age. */
@@ -61,7 +56,7 @@ final class RequestTask implements Task, Attempt {
     }
 
     @Override
-    public void onRefused(Failure refusal) {
+    public void onRefused(Problem refusal) {
         sendFailure(refusal);
     }
 }

@@ -9,17 +9,26 @@ import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.shard.owner.JoinMessage.Abort;
+import io.callswitch.shard.owner.JoinMessage.Budget;
+import io.callswitch.shard.owner.JoinMessage.Commit;
+import io.callswitch.shard.owner.JoinMessage.Committed;
+import io.callswitch.shard.owner.JoinMessage.ExpiredLegs;
+import io.callswitch.shard.owner.JoinMessage.InDoubt;
+import io.callswitch.shard.owner.JoinMessage.Prepare;
+import io.callswitch.shard.owner.JoinMessage.Probe;
+import io.callswitch.shard.owner.JoinMessage.Vote;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.JoinMessage;
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.ShardPublisher;
 import io.callswitch.shard.reconciliation.ShardReconciler;
 import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.stage.Stage;
+import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireChange;
 import io.callswitch.shard.state.WireEntry;
@@ -129,17 +138,16 @@ public final class ShardOwner {
         if (isRecovering()) {
             return;
         }
-        switch (message.getBodyCase()) {
-            case PREPARE -> participant.handlePrepare(senderId, message.getTransaction(), message.getPrepare());
-            case COMMIT -> participant.handleCommit(senderId, message.getCommit());
-            case ABORT -> participant.handleAbort(message.getTransaction());
-            case IN_DOUBT -> reconciler.addInDoubtTransaction(message.getTransaction());
-            case PREPARED, PREPARE_FAILURE, INQUIRY -> coordinator.handleVote(senderId, message);
-            case COMMITTED -> coordinator.handleCommitted(message.getTransaction());
-            case LEG_PROBE -> legProbes.handleProbe(senderId, message);
-            case EXPIRED_LEGS -> legProbes.handleExpiredLegs(message.getExpiredLegs());
-            case BUDGET_STATUS -> quotas.handleStatus(message.getBudgetStatus());
-            case BODY_NOT_SET -> {}
+        switch (message) {
+            case Prepare prepare -> participant.handlePrepare(senderId, prepare);
+            case Commit commit -> participant.handleCommit(senderId, commit.decision());
+            case Abort abort -> participant.handleAbort(abort.transaction());
+            case InDoubt inDoubt -> reconciler.addInDoubtTransaction(inDoubt.transaction());
+            case Vote vote -> coordinator.handleVote(senderId, vote);
+            case Committed committed -> coordinator.handleCommitted(committed.transaction());
+            case Probe probe -> legProbes.handleProbe(senderId, probe);
+            case ExpiredLegs expired -> legProbes.handleExpiredLegs(expired.legs());
+            case Budget budget -> quotas.handleStatus(budget.status());
         }
     }
 
@@ -232,6 +240,9 @@ public final class ShardOwner {
                 timers.updateDeadline(change.number(), change.deadlineMicros());
             }
         }
+        if (entry.getJoinStep() instanceof JoinStep.Decide decide) {
+            coordinator.onDecisionApplied(decide.decision());
+        }
         if (entry.hasControl()) {
             onControlApplied(entry.getControl());
         }
@@ -243,9 +254,7 @@ public final class ShardOwner {
 
     private void onControlApplied(Control control) {
         proposer.onControlApplied(control);
-        if (control.hasDecision()) {
-            coordinator.onDecisionApplied(control.getDecision());
-        } else if (control.hasStartedGeneration()) {
+        if (control.hasStartedGeneration()) {
             node.runEffect(() -> trunkLegs.reconcileLegs(_ -> true));
         }
     }
@@ -277,7 +286,7 @@ public final class ShardOwner {
 
     /** A locked call may be superseded already, so its read waits for the decision. */
     private void handleRead(RequestTask task) {
-        WireCall call = proposer.resolveCall(task.getRequest().getTargetId());
+        WireCall call = proposer.resolveTarget(task.getRequest());
         if (call == null) {
             proposer.reportMissingCall(task);
         } else if (!locks.waitIfLocked(call, task)) {
@@ -285,7 +294,13 @@ public final class ShardOwner {
                     .setCall(call.decodeState())
                     .setEpoch(getEpoch())
                     .setOwner(node.nodeId());
-            proposer.sendLinearizableReply(task, Reply.newBuilder().setCallRead(read));
+            // The indexes are read later, once the call's proposed entries are applied.
+            proposer.sendLinearizableReply(
+                    task,
+                    () -> new Reply.Read(
+                            read.setLastEventIndex(state.getBacklog().getLastEventIndex())
+                                    .setPublishedIndex(state.getBacklog().getPublishedIndex())
+                                    .build()));
         }
     }
 

@@ -6,12 +6,11 @@ import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.OwnerCounters.Name;
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
-import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.Request;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +49,7 @@ final class SignalHandler {
     }
 
     void handleSignal(RequestTask task) {
-        WireCall call = proposer.resolveCall(task.getRequest().getTargetId());
+        WireCall call = proposer.resolveTarget(task.getRequest());
         String nextCallId = null;
         if (call != null) {
             nextCallId = applySignal(task, call);
@@ -92,7 +91,7 @@ final class SignalHandler {
         String callId = firstCallId;
         while (callId != null) {
             if (!proposer.getAppliedState().isLocal(callId)) {
-                task.sendReply(Reply.newBuilder().setForwardCallId(callId));
+                task.sendReply(new Reply.Forward(callId));
                 return;
             }
             WireCall call = proposer.resolveCall(callId);
@@ -130,15 +129,14 @@ final class SignalHandler {
             case SignalResult.Early(long expectedSequence) -> {
                 String detail = "Leg " + signal.getLegId() + " needs signal_sequence " + expectedSequence + " before "
                         + signal.getSignalSequence() + ".";
-                holdSignal(task, Failures.createFailure(ErrorCode.UNAVAILABLE, detail));
+                holdSignal(task, new Problem(ErrorCode.UNAVAILABLE, detail));
                 if (isHangup(task)) {
                     resumeSignals(signal.getLegId(), expectedSequence);
                 }
             }
             case SignalResult.UnknownLeg() -> {
                 String detail = "Leg " + signal.getLegId() + " was never in call " + call.getCallId() + ".";
-                proposer.sendLinearizableReply(
-                        task, Reply.newBuilder().setFailure(Failures.createFailure(ErrorCode.INVALID_STATE, detail)));
+                proposer.sendLinearizableFailure(task, new Problem(ErrorCode.INVALID_STATE, detail));
             }
         }
         return null;
@@ -147,7 +145,7 @@ final class SignalHandler {
     private void proposeSignal(RequestTask task, Transition transition) {
         Signal signal = task.getRequest().getSignal();
         // A hangup passes the quota, and so do the signals that must precede it.
-        Failure refusal = isHangup(task) ? null : quotas.checkBacklog();
+        Problem refusal = isHangup(task) ? null : quotas.checkBacklog();
         if (refusal != null && !hasHeldHangup(signal.getLegId())) {
             holdSignal(task, refusal);
             return;
@@ -158,10 +156,10 @@ final class SignalHandler {
     }
 
     private void confirmSignal(RequestTask task) {
-        proposer.confirmSignalAfterProposals(task);
+        proposer.sendAfterProposals(task, Reply.SIGNAL_SAVED);
     }
 
-    private void holdSignal(RequestTask task, Failure refusal) {
+    private void holdSignal(RequestTask task, Problem refusal) {
         if (heldSignalCount >= node.settings().limits().queuedTaskCount()) {
             node.incrementCounter(Name.QUEUE_OVERFLOWS);
             task.onRefused(refusal);
@@ -211,5 +209,5 @@ final class SignalHandler {
         return task.getRequest().getSignal().getType() == Signal.Type.HANGUP;
     }
 
-    private record HeldSignal(RequestTask task, Failure refusal, long deadlineMicros) {}
+    private record HeldSignal(RequestTask task, Problem refusal, long deadlineMicros) {}
 }

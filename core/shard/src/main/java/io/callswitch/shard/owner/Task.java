@@ -1,6 +1,6 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.shard.proto.Failure;
+import io.callswitch.protocol.Problem;
 
 /** Work that needs a serving owner. It runs when an entry can be proposed, and proposes at most one. */
 interface Task {
@@ -10,5 +10,5 @@ interface Task {
     default void onNotServed() {}
 
     /** Called instead of {@link #run} if a queue is full or a lock outlasts its timeout. */
-    default void onRefused(Failure refusal) {}
+    default void onRefused(Problem refusal) {}
 }

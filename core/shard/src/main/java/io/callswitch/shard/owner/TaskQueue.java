@@ -1,8 +1,8 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.shard.owner.OwnerCounters.Name;
-import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.stage.Stage;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -33,7 +33,7 @@ final class TaskQueue {
         }
         if (isFull()) {
             node.incrementCounter(Name.QUEUE_OVERFLOWS);
-            task.onRefused(Failures.createFailure(
+            task.onRefused(new Problem(
                     ErrorCode.OVERLOADED,
                     "Shard " + proposer.getAppliedState().getShard() + " has " + tasks.size() + " waiting requests."));
         } else {

@@ -5,8 +5,8 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.Lock;
-import io.callswitch.shard.proto.TransactionId;
+import io.callswitch.shard.state.Lock;
+import io.callswitch.shard.state.TransactionId;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of a shard's owner that {@link ShardReconciler} uses. They work while the shard serves no request. */
@@ -28,6 +28,8 @@ public interface RepairableShard {
     boolean prepareRepair();
 
     void proposeRepair(Control.Builder control, Transition transition);
+
+    void proposeUnlock(long callNumber);
 
     /** Removes the lock of {@code call}, if it has one. */
     void unlockCall(WireCall call);

@@ -14,12 +14,11 @@ import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardInventory;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.Lock;
-import io.callswitch.shard.proto.TransactionId;
-import io.callswitch.shard.proto.Unlock;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.publication.ShardPublisher;
+import io.callswitch.shard.state.Lock;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.TransactionId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -157,7 +156,7 @@ public final class ShardReconciler {
         for (TransactionId transaction : current.inDoubt) {
             Lock lock = shard.findLock(transaction);
             if (lock != null && current.markedLocks.contains(lock)) {
-                long number = lock.getCallNumber();
+                long number = lock.callNumber();
                 repairs.add(
                         closedInFeed.contains(number)
                                 ? () -> abandonCall(number, Transition.EMPTY)
@@ -206,13 +205,11 @@ public final class ShardReconciler {
     }
 
     private void abortJoin(Lock lock) {
-        if (shard.findLock(lock.getTransaction()) == null) {
+        if (shard.findLock(lock.transaction()) == null) {
             return;
         }
-        shard.proposeRepair(
-                Control.newBuilder().setUnlock(Unlock.newBuilder().setCallNumber(lock.getCallNumber())),
-                Transition.EMPTY);
-        WireCall call = getCall(lock.getCallNumber());
+        shard.proposeUnlock(lock.callNumber());
+        WireCall call = getCall(lock.callNumber());
         shard.unlockCall(call);
         shard.verifyLegs(call);
     }

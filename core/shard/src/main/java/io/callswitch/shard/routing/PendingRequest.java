@@ -1,13 +1,11 @@
 package io.callswitch.shard.routing;
 
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request that its origin has not answered yet. */
 final class PendingRequest {
-    private static final int OVERHEAD_BYTES = 512;
+    final long number;
 
     final Consumer<Reply> callback;
     final long startMicros;
@@ -23,14 +21,15 @@ final class PendingRequest {
     /** The number of attempts that are not known to have had no effect. Only at 0 may the request be refused. */
     int uncertainAttemptCount;
 
-    PendingRequest(Request request, Consumer<Reply> callback, long startMicros) {
+    PendingRequest(long number, Request request, Consumer<Reply> callback, long startMicros) {
+        this.number = number;
         this.request = request;
         this.callback = callback;
         this.startMicros = startMicros;
-        this.sizeBytes = request.getSerializedSize() + OVERHEAD_BYTES;
+        this.sizeBytes = request.estimateSizeBytes();
     }
 
     boolean mayHaveEffect() {
-        return uncertainAttemptCount > 0 && request.getActionCase() != Request.ActionCase.ACTION_NOT_SET;
+        return uncertainAttemptCount > 0 && (request.hasCommand() || request.hasSignal());
     }
 }

@@ -1,18 +1,20 @@
 package io.callswitch.shard.routing;
 
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireReader;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.shard.proto.CallRead;
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.proto.RequestBatch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,21 +25,26 @@ public final class RequestChannel {
     public static final Channel<RequestBatch> CHANNEL = new Channel<>(Channel.Id.REQUESTS, RequestBatch.parser());
 
     private static final int MAX_WINDOW_COUNT = 4096;
+    private static final int ESTIMATED_REPLY_BYTES = 256;
 
     private final Environment environment;
     private final Replication replication;
     private final long instanceId;
-    private final Outbox<RequestBatch.Builder> outbox;
+    private final Outbox<Batch> outbox;
+    private final Queue<Runnable> localReplies = new ArrayDeque<>();
+    private final CycleEndTask localReplyTask;
     private final Map<String, Peer> peers = new HashMap<>();
     private final Long2ObjectLinkedOpenHashMap<ReplayWindow> windowsByInstance = new Long2ObjectLinkedOpenHashMap<>();
-    private BiConsumer<String, Reply> replyHandler = (_, _) -> {};
+    private ReplyHandler replyHandler = (_, _, _, _) -> {};
     private @Nullable LocalShards localShards;
 
     public RequestChannel(Environment environment, Replication replication) {
         this.environment = environment;
         this.replication = replication;
         this.instanceId = environment.scheduler().getRandom().nextLong() | 1;
-        this.outbox = new Outbox<>(environment.scheduler(), RequestBatch::newBuilder, this::sendBatch);
+        this.outbox = new Outbox<>(
+                environment.scheduler(), () -> new Batch(new WireWriter(0), new WireWriter(0)), this::sendBatch);
+        this.localReplyTask = new CycleEndTask(environment.scheduler(), this::deliverLocalReplies);
         environment.network().registerReceiver(CHANNEL, this::handleBatch);
     }
 
@@ -55,35 +62,55 @@ public final class RequestChannel {
                         .build();
     }
 
-    void setReplyHandler(BiConsumer<String, Reply> replyHandler) {
+    void setReplyHandler(ReplyHandler replyHandler) {
         this.replyHandler = replyHandler;
     }
 
     /** Sends one attempt. A local one runs at once, to join this cycle's log batch; its reply still comes later. */
-    void sendRequest(String nodeId, Request request) {
+    void sendRequest(String nodeId, long number, Request request) {
         if (nodeId.equals(environment.nodeId())) {
-            runAttempt(new RoutedAttempt(this, nodeId, request));
-        } else {
-            outbox.obtainBuilder(nodeId, request.getSerializedSize()).addRequests(request);
+            runAttempt(new RoutedAttempt(this, nodeId, number, request));
+            return;
         }
+        WireWriter output = outbox.obtainBuilder(nodeId, request.estimateSizeBytes()).requests;
+        output.appendFixed64(number);
+        output.appendVarint(request.getShard());
+        RequestCodec.writeRequest(output, request);
     }
 
-    void sendReply(String nodeId, Reply reply) {
-        outbox.obtainBuilder(nodeId, reply.getSerializedSize()).addReplies(reply);
+    void sendReply(String nodeId, long number, int shard, Reply reply) {
+        if (nodeId.equals(environment.nodeId())) {
+            localReplies.add(() -> replyHandler.handleReply(nodeId, number, shard, reply));
+            localReplyTask.requestRun();
+            return;
+        }
+        int sizeBytes = reply instanceof Reply.Read(CallRead read) ? read.getSerializedSize() : ESTIMATED_REPLY_BYTES;
+        WireWriter output = outbox.obtainBuilder(nodeId, sizeBytes).replies;
+        output.appendFixed64(number);
+        output.appendVarint(shard);
+        RequestCodec.writeReply(output, reply);
     }
 
     String getLeaderHint(int shard) {
         return Objects.requireNonNullElse(replication.getLeaderId(shard), "");
     }
 
-    private void sendBatch(String nodeId, RequestBatch.Builder batch) {
-        if (nodeId.equals(environment.nodeId())) {
-            batch.getRepliesList().forEach(reply -> replyHandler.accept(nodeId, reply));
-            return;
+    private void deliverLocalReplies() {
+        for (int remaining = localReplies.size(); remaining > 0; remaining--) {
+            localReplies.remove().run();
         }
+    }
+
+    private void sendBatch(String nodeId, Batch batch) {
         Peer peer = getPeer(nodeId);
-        batch.setSenderInstance(instanceId).setReceiverInstance(peer.instanceId).setBatchNumber(++peer.sentBatchCount);
-        environment.network().send(nodeId, CHANNEL, batch.build());
+        RequestBatch message = RequestBatch.newBuilder()
+                .setSenderInstance(instanceId)
+                .setReceiverInstance(peer.instanceId)
+                .setBatchNumber(++peer.sentBatchCount)
+                .setRequests(batch.requests.toByteString())
+                .setReplies(batch.replies.toByteString())
+                .build();
+        environment.network().send(nodeId, CHANNEL, message);
     }
 
     private void handleBatch(String senderId, RequestBatch batch) {
@@ -91,20 +118,25 @@ public final class RequestChannel {
             return;
         }
         getPeer(senderId).instanceId = batch.getSenderInstance();
-        if (batch.getReceiverInstance() != instanceId) {
-            for (Request request : batch.getRequestsList()) {
-                Attempt attempt = new RoutedAttempt(this, senderId, request);
-                if (batch.getReceiverInstance() == 0) {
-                    attempt.sendRedirect();
-                } else {
-                    // An earlier process of this node may have run another copy of the batch.
-                    attempt.sendReply(Reply.newBuilder().setInterrupted(true));
-                }
+        WireReader requests = WireReader.wrapContent(batch.getRequests());
+        while (requests.getRemainingBytes() > 0) {
+            var attempt = new RoutedAttempt(
+                    this, senderId, requests.readRawFixed64(), RequestCodec.readRequest(requests, (int)
+                            requests.readRawVarint()));
+            if (batch.getReceiverInstance() == instanceId) {
+                runAttempt(attempt);
+            } else if (batch.getReceiverInstance() == 0) {
+                attempt.sendRedirect();
+            } else {
+                // An earlier process of this node may have run another copy of the batch.
+                attempt.sendReply(Reply.INTERRUPTED);
             }
-            return;
         }
-        batch.getRequestsList().forEach(request -> runAttempt(new RoutedAttempt(this, senderId, request)));
-        batch.getRepliesList().forEach(reply -> replyHandler.accept(senderId, reply));
+        WireReader replies = WireReader.wrapContent(batch.getReplies());
+        while (replies.getRemainingBytes() > 0 && batch.getReceiverInstance() == instanceId) {
+            replyHandler.handleReply(
+                    senderId, replies.readRawFixed64(), (int) replies.readRawVarint(), RequestCodec.readReply(replies));
+        }
     }
 
     /** Sends an empty batch, so that the peer knows this process before it has a request for it. */
@@ -140,4 +172,10 @@ public final class RequestChannel {
         long instanceId;
         long sentBatchCount;
     }
+
+    interface ReplyHandler {
+        void handleReply(String senderId, long number, int shard, Reply reply);
+    }
+
+    private record Batch(WireWriter requests, WireWriter replies) {}
 }

@@ -1,8 +1,8 @@
 package io.callswitch.shard.routing;
 
-import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
@@ -12,9 +12,6 @@ import io.callswitch.runtime.ResendBudget;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.SharedBudget;
 import io.callswitch.shard.ShardSettings;
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
@@ -89,37 +86,30 @@ public final class RequestRouter {
                 "call_request_pending_bytes", "The memory of unanswered requests.", pendingBytes::getUsedBytes);
     }
 
-    /** Sets the target and its shard, which is invalid if {@code targetId} is malformed. */
-    public static Request.Builder addressRequest(Request.Builder request, String targetId) {
-        boolean valid = CallIds.isCallId(targetId) || CallIds.isConferenceId(targetId);
-        return request.setTargetId(targetId).setShard(valid ? CallIds.parseShard(targetId) : CallIds.INVALID);
-    }
-
     /** Passes the final reply to {@code callback}: a failure, or the body that belongs to the request's action. */
-    public void submitRequest(Request.Builder builder, Consumer<Reply> callback) {
-        Request request = builder.setNumber(firstRequestNumber + requestCount++).build();
-        Failure failure = checkRequest(request);
+    public void submitRequest(Request request, Consumer<Reply> callback) {
+        long number = firstRequestNumber + requestCount++;
+        Problem failure = checkRequest(request);
         if (failure != null) {
-            callback.accept(Reply.newBuilder().setFailure(failure).build());
+            callback.accept(new Reply.Failed(failure));
             return;
         }
-        var pending = new PendingRequest(request, callback, scheduler.getMonotonicMicros());
+        var pending = new PendingRequest(number, request, callback, scheduler.getMonotonicMicros());
         pendingBytes.addBytes(request.getApplicationKey(), pending.sizeBytes);
         routeRequest(pending);
         scheduleTick();
     }
 
-    private @Nullable Failure checkRequest(Request request) {
+    private @Nullable Problem checkRequest(Request request) {
         if (cluster.getShardCount() == 0) {
-            return Failures.createFailure(
-                    ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " has not joined the cluster yet.");
+            return new Problem(ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " has not joined the cluster yet.");
         }
         if (request.getShard() < 0 || request.getShard() >= cluster.getShardCount()) {
             return Failures.createNotFound(request.getTargetId());
         }
         if (!pendingBytes.hasCapacity(
                 request.getApplicationKey(), settings.limits().pendingRequestBytes())) {
-            return Failures.createFailure(
+            return new Problem(
                     ErrorCode.OVERLOADED,
                     "Node " + localNodeId + " has " + pendingBytes.getUsedBytes(request.getApplicationKey())
                             + " bytes of unanswered requests of this sender, which is its limit.");
@@ -134,7 +124,7 @@ public final class RequestRouter {
             route = new Route(shard);
             routes.put(shard, route);
         }
-        route.requests.put(pending.request.getNumber(), pending);
+        route.requests.put(pending.number, pending);
         if (route.ownerId != null) {
             sendAttempt(pending, route.ownerId);
         } else if (route.probeTimer == null) {
@@ -154,41 +144,36 @@ public final class RequestRouter {
         pending.nodeId = ownerId;
         pending.uncertainAttemptCount++;
         pending.resendAtMicros = nowMicros + settings.resendMicros() * pending.uncertainAttemptCount;
-        channel.sendRequest(ownerId, pending.request);
+        channel.sendRequest(ownerId, pending.number, pending.request);
     }
 
-    private void handleReply(String senderId, Reply reply) {
-        Route route = routes.get(reply.getShard());
+    private void handleReply(String senderId, long number, int shard, Reply reply) {
+        Route route = routes.get(shard);
         if (route == null) {
             return;
         }
-        if (reply.getNumber() == PROBE_NUMBER) {
+        if (number == PROBE_NUMBER) {
             handleProbeReply(route, senderId, reply);
             return;
         }
-        PendingRequest pending = route.requests.get(reply.getNumber());
+        PendingRequest pending = route.requests.get(number);
         if (pending == null) {
             return;
         }
 
-        switch (reply.getBodyCase()) {
-            case REDIRECT_NODE_ID -> {
+        switch (reply) {
+            case Reply.Succeeded _, Reply.SignalSaved _, Reply.Read _ -> completeRequest(route, pending, reply);
+            case Reply.Failed(Problem problem) when Failures.isRefusal(problem) -> handleRefusal(route, pending, reply);
+            case Reply.Failed(Problem problem)
+            when problem.code() == ErrorCode.REQUEST_EXPIRED -> handleExpiry(route, pending, reply);
+            case Reply.Failed _ -> completeRequest(route, pending, reply);
+            case Reply.Redirect(String leaderId) -> {
                 redirectCount++;
                 pending.uncertainAttemptCount--;
-                holdRequest(route, pending, senderId, reply.getRedirectNodeId());
+                holdRequest(route, pending, senderId, leaderId);
             }
-            case INTERRUPTED, SERVING, BODY_NOT_SET -> holdRequest(route, pending, senderId, "");
-            case FORWARD_CALL_ID -> forwardSignal(route, pending, reply.getForwardCallId());
-            case RESULT, FAILURE, SIGNAL_SAVED, CALL_READ -> {
-                if (reply.hasFailure() && Failures.isRefusal(reply.getFailure())) {
-                    handleRefusal(route, pending, reply);
-                } else if (reply.hasFailure()
-                        && reply.getFailure().getCode().equals(ErrorCode.REQUEST_EXPIRED.name())) {
-                    handleExpiry(route, pending, reply);
-                } else {
-                    completeRequest(route, pending, reply);
-                }
-            }
+            case Reply.Interrupted _, Reply.Serving _ -> holdRequest(route, pending, senderId, "");
+            case Reply.Forward(String callId) -> forwardSignal(route, pending, callId);
         }
     }
 
@@ -196,8 +181,8 @@ public final class RequestRouter {
         if (route.probeTimer == null || !senderId.equals(findOwner(route))) {
             return;
         }
-        if (!reply.hasServing()) {
-            route.hintedOwnerId = reply.getRedirectNodeId();
+        if (!(reply instanceof Reply.Serving)) {
+            route.hintedOwnerId = reply instanceof Reply.Redirect(String leaderId) ? leaderId : "";
             return;
         }
         route.probeTimer.cancel();
@@ -224,13 +209,7 @@ public final class RequestRouter {
     private void handleExpiry(Route route, PendingRequest pending, Reply reply) {
         pending.uncertainAttemptCount--;
         completeRequest(
-                route,
-                pending,
-                pending.mayHaveEffect()
-                        ? Reply.newBuilder()
-                                .setFailure(createTimeoutFailure(pending))
-                                .build()
-                        : reply);
+                route, pending, pending.mayHaveEffect() ? new Reply.Failed(createTimeoutFailure(pending)) : reply);
     }
 
     private void holdRequest(Route route, PendingRequest pending, String senderId, String hintedOwnerId) {
@@ -244,18 +223,15 @@ public final class RequestRouter {
     }
 
     private void forwardSignal(Route route, PendingRequest pending, String callId) {
-        route.requests.remove(pending.request.getNumber());
+        route.requests.remove(pending.number);
         pending.uncertainAttemptCount--;
         pending.nodeId = null;
-        pending.request = pending.request.toBuilder()
-                .setTargetId(callId)
-                .setShard(CallIds.parseShard(callId))
-                .build();
+        pending.request = pending.request.withTarget(callId);
         routeRequest(pending);
     }
 
     private void completeRequest(Route route, PendingRequest pending, Reply reply) {
-        route.requests.remove(pending.request.getNumber());
+        route.requests.remove(pending.number);
         pendingBytes.addBytes(pending.request.getApplicationKey(), -pending.sizeBytes);
 
         pending.callback.accept(reply);
@@ -307,13 +283,7 @@ public final class RequestRouter {
         });
         String candidateId = findOwner(route);
         if (candidateId != null) {
-            channel.sendRequest(
-                    candidateId,
-                    Request.newBuilder()
-                            .setNumber(PROBE_NUMBER)
-                            .setShard(route.shard)
-                            .setProbe(true)
-                            .build());
+            channel.sendRequest(candidateId, PROBE_NUMBER, Request.ofProbe(route.shard));
         }
     }
 
@@ -339,12 +309,7 @@ public final class RequestRouter {
             long timeoutMicros =
                     pending.mayHaveEffect() ? settings.unknownTimeoutMicros() : settings.offlineTimeoutMicros();
             if ((isolated && !localNodeId.equals(pending.nodeId)) || nowMicros - pending.startMicros >= timeoutMicros) {
-                completeRequest(
-                        route,
-                        pending,
-                        Reply.newBuilder()
-                                .setFailure(createTimeoutFailure(pending))
-                                .build());
+                completeRequest(route, pending, new Reply.Failed(createTimeoutFailure(pending)));
             } else if (pending.nodeId != null
                     && nowMicros >= pending.resendAtMicros
                     && resendBudget.tryAcquire(nowMicros)) {
@@ -358,17 +323,17 @@ public final class RequestRouter {
         }
     }
 
-    private Failure createTimeoutFailure(PendingRequest pending) {
+    private Problem createTimeoutFailure(PendingRequest pending) {
         int shard = pending.request.getShard();
         if (pending.mayHaveEffect()) {
             unknownCount++;
-            return Failures.createFailure(
+            return new Problem(
                     ErrorCode.OUTCOME_UNKNOWN,
                     "The owner of shard " + shard
                             + " did not confirm the request, which may have taken effect. Retry it unchanged.");
         }
         offlineCount++;
-        return Failures.createFailure(
+        return new Problem(
                 ErrorCode.CALL_OFFLINE,
                 "Node " + localNodeId + " reaches no owner of shard " + shard + ". Retry the request unchanged.");
     }

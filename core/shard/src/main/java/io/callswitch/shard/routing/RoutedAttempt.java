@@ -1,18 +1,17 @@
 package io.callswitch.shard.routing;
 
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
-
 /** An attempt from the {@link RequestRouter} of any node. */
 final class RoutedAttempt implements Attempt {
     private final RequestChannel channel;
     private final String originId;
+    private final long number;
     private final Request request;
     private boolean answered;
 
-    RoutedAttempt(RequestChannel channel, String originId, Request request) {
+    RoutedAttempt(RequestChannel channel, String originId, long number, Request request) {
         this.channel = channel;
         this.originId = originId;
+        this.number = number;
         this.request = request;
     }
 
@@ -22,21 +21,16 @@ final class RoutedAttempt implements Attempt {
     }
 
     @Override
-    public void sendReply(Reply.Builder reply) {
+    public void sendReply(Reply reply) {
         if (answered) {
-            throw new IllegalStateException("Request " + request.getNumber() + " of " + originId
-                    + " got a second reply, " + reply.getBodyCase());
+            throw new IllegalStateException("Request " + number + " of " + originId + " got a second reply, " + reply);
         }
         answered = true;
-        channel.sendReply(
-                originId,
-                reply.setNumber(request.getNumber())
-                        .setShard(request.getShard())
-                        .build());
+        channel.sendReply(originId, number, request.getShard(), reply);
     }
 
     @Override
     public void sendRedirect() {
-        sendReply(Reply.newBuilder().setRedirectNodeId(channel.getLeaderHint(request.getShard())));
+        sendReply(new Reply.Redirect(channel.getLeaderHint(request.getShard())));
     }
 }

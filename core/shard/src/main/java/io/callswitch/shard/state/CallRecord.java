@@ -5,8 +5,8 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.wire.ResizableBytes;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
-import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.proto.StoredCall;
+import io.callswitch.shard.routing.Request;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 
 /**

@@ -1,7 +1,7 @@
 package io.callswitch.shard.state;
 
-import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.proto.StoredConference;
+import io.callswitch.shard.routing.Request;
 
 /** A conference id, which is its own request-id scope. It can outlive any number of calls, so its outcomes expire. */
 public final class Conference {

@@ -1,7 +1,8 @@
 package io.callswitch.shard.state;
 
 import io.callswitch.shard.proto.DroppedIdRange;
-import io.callswitch.shard.proto.Request;
+import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.RequestIds;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

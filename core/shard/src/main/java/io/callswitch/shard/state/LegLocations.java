@@ -6,7 +6,7 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.shard.proto.LegLocation;
 import io.callswitch.shard.proto.ShardSnapshot;
-import it.unimi.dsi.fastutil.HashCommon;
+import io.callswitch.shard.routing.RequestIds;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -103,10 +103,6 @@ public final class LegLocations {
     }
 
     public static long toLegKey(String legId) {
-        long hash = 0;
-        for (int index = 0; index < legId.length(); index++) {
-            hash = HashCommon.murmurHash3(hash + legId.charAt(index));
-        }
-        return hash;
+        return RequestIds.hashName(legId);
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.shard.proto.SavedOutcome;
+import io.callswitch.shard.routing.RequestIds;
 
 /**
  * The fields of a {@link SavedOutcome}.

@@ -1,15 +1,15 @@
 package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.CommandResult;
-import io.callswitch.protocol.wire.Wire;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.Reply;
+import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.Reply;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +28,6 @@ public record Outcome(
         ByteString body,
         int idGroup,
         long idTimeMillis) {
-    /** Encodes {@code result} without the call id, which is its first field, if that equals {@code scopeId}. */
-    public static ByteString encodeResult(CommandResult result, String scopeId) {
-        byte[] encoded = result.toByteArray();
-        int start = result.getCallId().equals(scopeId) ? Wire.skipField(encoded, 0) : 0;
-        return UnsafeByteOperations.unsafeWrap(encoded, start, encoded.length - start);
-    }
 
     static long toSeconds(long micros) {
         return Math.ceilDiv(micros, 1_000_000);
@@ -45,16 +39,18 @@ public record Outcome(
     }
 
     /** Returns the original reply. {@code scopeId} is the id that the command addressed. */
-    public Reply.Builder toReply(String scopeId) {
+    public Reply toReply(String scopeId) {
         return rejected
-                ? Reply.newBuilder().setFailure(Messages.parseMessage(Failure.parser(), body))
-                : Reply.newBuilder().setResult(Messages.parseMessage(CommandResult.parser(), withCallId(scopeId).body));
+                ? new Reply.Failed(Failures.decodeProblem(body))
+                : new Reply.Succeeded(Messages.parseMessage(CommandResult.parser(), withCallId(scopeId).body));
     }
 
     /** Returns false for {@code call_superseded}, after which a client sends the same command to the successor. */
     boolean isInheritable() {
         return !rejected
-                || !Messages.parseMessage(Failure.parser(), body).getCode().equals(ErrorCode.CALL_SUPERSEDED.name());
+                || !WireReader.wrapContent(body)
+                        .readString(Failure.CODE_FIELD_NUMBER)
+                        .equals(ErrorCode.CALL_SUPERSEDED.name());
     }
 
     /** Returns a hash that is equal for the copies of this outcome. */

@@ -4,15 +4,14 @@ import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.Cleanup;
 import io.callswitch.shard.proto.Control;
-import io.callswitch.shard.proto.Decision;
-import io.callswitch.shard.proto.Lock;
 import io.callswitch.shard.proto.ShardSnapshot;
-import io.callswitch.shard.proto.TransactionId;
 import io.callswitch.shard.recovery.ShardGenerations;
+import io.callswitch.shard.routing.RequestIds;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collection;
@@ -58,8 +57,12 @@ public final class ShardState {
         state.calls.restoreSnapshot(snapshot);
         state.legLocations.restoreSnapshot(snapshot);
         state.creations.restoreSnapshot(snapshot);
-        snapshot.getLocksList().forEach(lock -> state.locks.put(lock.getCallNumber(), lock));
-        snapshot.getDecisionsList().forEach(decision -> state.decisions.put(decision.getTransaction(), decision));
+        snapshot.getLocksList().stream()
+                .map(encoded -> Lock.readLock(WireReader.wrapContent(encoded)))
+                .forEach(lock -> state.locks.put(lock.callNumber(), lock));
+        snapshot.getDecisionsList().stream()
+                .map(encoded -> Decision.readDecision(WireReader.wrapContent(encoded)))
+                .forEach(decision -> state.decisions.put(decision.transaction(), decision));
         snapshot.getReleasesList().forEach(state.releases::restoreRelease);
         snapshot.getTrunkProgressList().forEach(state.trunkProgress::putRecord);
         state.oldestRecordMicros = 0;
@@ -73,8 +76,10 @@ public final class ShardState {
                 .setFormatVersion(ShardFormat.FORMAT_VERSION)
                 .setLastEventIndex(backlog.getLastEventIndex())
                 .mergeFrom(generations.captureSnapshot())
-                .addAllLocks(locks.values())
-                .addAllDecisions(decisions.values())
+                .addAllLocks(locks.values().stream().map(Lock::encodeLock).toList())
+                .addAllDecisions(decisions.values().stream()
+                        .map(Decision::encodeDecision)
+                        .toList())
                 .addAllReleases(releases.encodeReleases())
                 .addAllTrunkProgress(trunkProgress.listRecords())
                 .build();
@@ -176,8 +181,10 @@ public final class ShardState {
             oldestRecordMicros = 0;
         }
         expireRecords();
+        if (entry.getJoinStep() != null) {
+            applyJoinStep(entry.getJoinStep());
+        }
         if (entry.hasControl()) {
-            applyJoinChange(entry.getControl());
             applyRepair(entry.getControl());
         }
         // The outcome comes first, so that a call that this entry supersedes passes it on.
@@ -189,25 +196,28 @@ public final class ShardState {
         if (entry.hasReleaseFields() && releases.applyEntry(entry)) {
             oldestRecordMicros = Math.min(oldestRecordMicros, getClockMicros());
         }
+        List<TransactionId> finishedTransactions = entry.getFinishedTransactions();
+        for (int index = 0; index < finishedTransactions.size(); index++) {
+            decisions.remove(finishedTransactions.get(index));
+        }
         Cleanup cleanup = entry.getCleanup();
         if (cleanup != null) {
-            cleanup.getFinishedTransactionsList().forEach(decisions::remove);
             cleanup.getExpiredLegsList().forEach(legLocations::removeLeg);
             cleanup.getTrunkProgressList().forEach(trunkProgress::putRecord);
         }
     }
 
-    private void applyJoinChange(Control control) {
-        if (control.hasLock()) {
-            Lock previous = locks.put(control.getLock().getCallNumber(), control.getLock());
-            if (previous != null) {
-                throw new IllegalStateException(
-                        "Shard " + shard + " applied the lock " + control.getLock() + " over " + previous);
+    private void applyJoinStep(JoinStep step) {
+        switch (step) {
+            case Lock lock -> {
+                Lock previous = locks.put(lock.callNumber(), lock);
+                if (previous != null) {
+                    throw new IllegalStateException(
+                            "Shard " + shard + " applied the lock " + lock + " over " + previous);
+                }
             }
-        } else if (control.hasUnlock()) {
-            locks.remove(control.getUnlock().getCallNumber());
-        } else if (control.hasDecision()) {
-            decisions.put(control.getDecision().getTransaction(), control.getDecision());
+            case JoinStep.Unlock unlock -> locks.remove(unlock.callNumber());
+            case JoinStep.Decide decide -> decisions.put(decide.decision().transaction(), decide.decision());
         }
     }
 
@@ -266,15 +276,19 @@ public final class ShardState {
         long firstParent = entry.getChange(0).number();
         long secondParent =
                 entry.getChange(1).created() ? 0 : entry.getChange(1).number();
-        Control control = entry.getControl();
+        JoinStep.Decide decide = entry.getJoinStep() instanceof JoinStep.Decide step ? step : null;
         // An entry of release 0.1.0, which has no application key, must give the state that its snapshots have.
         return applicationKey == 0
                 ? new CallOrigin(
                         firstParent,
                         secondParent,
-                        OutcomeLog.decodeLog(control.getInheritedOutcomes()),
+                        decide == null ? OutcomeLog.EMPTY : OutcomeLog.decodeLog(decide.legacyOutcomes()),
                         Inheritance.NONE)
-                : inheritedOutcomes.createOrigin(firstParent, secondParent, control.getInheritance(), getClockMicros());
+                : inheritedOutcomes.createOrigin(
+                        firstParent,
+                        secondParent,
+                        decide == null ? ByteString.EMPTY : decide.inheritance(),
+                        getClockMicros());
     }
 
     private void closeIfInactive(CallRecord call) {

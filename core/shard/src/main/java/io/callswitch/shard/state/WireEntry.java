@@ -10,7 +10,9 @@ import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.Cleanup;
 import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.ShardEntry;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ShardEntry} whose call states, patches and events stay encoded. Its owner builds it, and the other replicas decode it. */
@@ -22,7 +24,9 @@ public final class WireEntry {
     private final @Nullable NewOutcome outcome;
     private final WireChange[] changes;
     private final WireReader releaseFields;
+    private final List<TransactionId> finishedTransactions;
     private final @Nullable Cleanup cleanup;
+    private final @Nullable JoinStep joinStep;
     private final @Nullable Control control;
     private final int eventCount;
     private final long eventBytes;
@@ -34,10 +38,12 @@ public final class WireEntry {
             long clockMicros,
             Transition transition,
             @Nullable NewOutcome outcome,
+            @Nullable JoinStep joinStep,
             Control control,
             Bookkeeping bookkeeping) {
         this.clockMicros = clockMicros;
         this.outcome = outcome;
+        this.joinStep = joinStep;
         this.control = control.equals(Control.getDefaultInstance()) ? null : control;
         publishedIndex = bookkeeping.publishedIndex();
         changes = new WireChange[transition.changes().size()];
@@ -46,6 +52,7 @@ public final class WireEntry {
         }
         releaseFields =
                 PendingReleases.encodeFields(transition.directives(), bookkeeping.releasedLegKeys(), clockMicros);
+        finishedTransactions = bookkeeping.finishedTransactions();
         cleanup = bookkeeping.cleanup();
         eventCount = transition.eventCount();
         eventBlock = transition.eventBlock();
@@ -61,8 +68,12 @@ public final class WireEntry {
         outcome = encodedOutcome == null ? null : NewOutcome.readOutcome(encodedOutcome);
         changes = readChanges(input);
         releaseFields = input.readFieldsBefore(ShardEntry.CLEANUP_FIELD_NUMBER);
-        cleanup = parseContent(input.readContent(ShardEntry.CLEANUP_FIELD_NUMBER), Cleanup.parser());
-        control = parseContent(input.readContent(ShardEntry.CONTROL_FIELD_NUMBER), Control.parser());
+        WireReader cleanupFields = input.readMessage(ShardEntry.CLEANUP_FIELD_NUMBER);
+        finishedTransactions = readTransactions(cleanupFields);
+        cleanup = parseContent(cleanupFields, Cleanup.parser());
+        WireReader controlFields = input.readMessage(ShardEntry.CONTROL_FIELD_NUMBER);
+        joinStep = JoinStep.readStep(controlFields);
+        control = parseContent(controlFields, Control.parser());
         eventCount = (int) input.readVarint(ShardEntry.EVENT_COUNT_FIELD_NUMBER);
         eventBytes = input.readHeader(ShardEntry.EVENT_BLOCK_FIELD_NUMBER);
         eventBlock = hasEvents ? input.readRange(eventBytes).toByteString() : ByteString.EMPTY;
@@ -109,12 +120,8 @@ public final class WireEntry {
             output.endContent(start);
         }
         output.appendRemainder(releaseFields);
-        if (cleanup != null) {
-            output.writeMessage(ShardEntry.CLEANUP_FIELD_NUMBER, cleanup);
-        }
-        if (control != null) {
-            output.writeMessage(ShardEntry.CONTROL_FIELD_NUMBER, control);
-        }
+        writeCleanup(output);
+        writeControl(output);
         if (eventCount > 0) {
             output.writeVarint(ShardEntry.EVENT_COUNT_FIELD_NUMBER, eventCount);
             output.writeContent(ShardEntry.EVENT_BLOCK_FIELD_NUMBER, eventBlock);
@@ -133,6 +140,15 @@ public final class WireEntry {
 
     public Control getControl() {
         return control == null ? Control.getDefaultInstance() : control;
+    }
+
+    public @Nullable JoinStep getJoinStep() {
+        return joinStep;
+    }
+
+    /** Returns whether the entry has a join with a source in another shard. */
+    public boolean hasDecision() {
+        return joinStep instanceof JoinStep.Decide;
     }
 
     public @Nullable NewOutcome getOutcome() {
@@ -178,6 +194,10 @@ public final class WireEntry {
         return cleanup;
     }
 
+    List<TransactionId> getFinishedTransactions() {
+        return finishedTransactions;
+    }
+
     long getEventBytes() {
         return eventBytes;
     }
@@ -197,7 +217,40 @@ public final class WireEntry {
         return changes;
     }
 
-    private static <M extends Message> @Nullable M parseContent(@Nullable WireReader content, Parser<M> parser) {
-        return content == null ? null : Messages.parseKnownMessage(parser, content.toByteString());
+    private static List<TransactionId> readTransactions(WireReader input) {
+        if (input.getRemainingBytes() == 0) {
+            return List.of();
+        }
+        var transactions = new ArrayList<TransactionId>(1);
+        while (input.hasContent(Cleanup.FINISHED_TRANSACTIONS_FIELD_NUMBER)) {
+            transactions.add(TransactionId.readField(input, Cleanup.FINISHED_TRANSACTIONS_FIELD_NUMBER));
+        }
+        return transactions;
+    }
+
+    private void writeCleanup(WireWriter output) {
+        if (cleanup != null || !finishedTransactions.isEmpty()) {
+            int start = output.beginMessage(ShardEntry.CLEANUP_FIELD_NUMBER);
+            for (TransactionId transaction : finishedTransactions) {
+                transaction.writeField(output, Cleanup.FINISHED_TRANSACTIONS_FIELD_NUMBER);
+            }
+            output.appendBytes(cleanup == null ? ByteString.EMPTY : cleanup.toByteString());
+            output.endContent(start);
+        }
+    }
+
+    private void writeControl(WireWriter output) {
+        if (joinStep != null || control != null) {
+            int start = output.beginMessage(ShardEntry.CONTROL_FIELD_NUMBER);
+            if (joinStep != null) {
+                joinStep.writeStep(output);
+            }
+            output.appendBytes(control == null ? ByteString.EMPTY : control.toByteString());
+            output.endContent(start);
+        }
+    }
+
+    private static <M extends Message> @Nullable M parseContent(WireReader content, Parser<M> parser) {
+        return content.getRemainingBytes() == 0 ? null : Messages.parseKnownMessage(parser, content.toByteString());
     }
 }

@@ -1,15 +1,14 @@
 package io.callswitch.shard.trunk;
 
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.runtime.Scheduler;
-import io.callswitch.shard.proto.Failure;
-import io.callswitch.shard.proto.Reply;
-import io.callswitch.shard.proto.Request;
 import io.callswitch.shard.routing.Attempt;
-import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.Outbox;
+import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.routing.RequestRouter;
 import java.util.function.Consumer;
 
@@ -18,7 +17,6 @@ import java.util.function.Consumer;
  * node with no router. It is routed only if its shard or its leg has moved.
  */
 final class TrunkSignals {
-    private static final int ATTEMPT_OVERHEAD_BYTES = 512;
 
     private final Scheduler scheduler;
     private final Consumer<Attempt> localOwners;
@@ -42,27 +40,13 @@ final class TrunkSignals {
 
     /** If too many local attempts are unanswered, the signal goes to the router, which has timeouts and its own limit. */
     void handleSignal(String trunkName, String peerId, Signal signal) {
-        Request request = RequestRouter.addressRequest(Request.newBuilder(), signal.getCallId())
-                .setSignal(signal)
-                .setTrunk(trunkName)
-                .build();
-        var attempt = new LocalAttempt(request, peerId);
+        var attempt = new LocalAttempt(Request.ofSignal(signal, trunkName), peerId);
         pendingBytes += attempt.sizeBytes;
         if (pendingBytes <= maxPendingBytes) {
             localOwners.accept(attempt);
         } else {
             attempt.sendRedirect();
         }
-    }
-
-    private static int estimateSizeBytes(Signal signal) {
-        return ATTEMPT_OVERHEAD_BYTES
-                + signal.getText().length()
-                + signal.getUserData().length()
-                + signal.getCallId().length()
-                + signal.getLegId().length()
-                + signal.getDigit().length()
-                + signal.getPlaybackId().length();
     }
 
     private final class LocalAttempt implements Attempt {
@@ -73,7 +57,7 @@ final class TrunkSignals {
         LocalAttempt(Request request, String peerId) {
             this.request = request;
             this.peerId = peerId;
-            this.sizeBytes = estimateSizeBytes(request.getSignal());
+            this.sizeBytes = request.estimateSizeBytes();
         }
 
         @Override
@@ -82,16 +66,10 @@ final class TrunkSignals {
         }
 
         @Override
-        public void confirmSignal() {
-            pendingBytes -= sizeBytes;
-            sendConfirmation();
-        }
-
-        @Override
-        public void sendReply(Reply.Builder reply) {
-            if (reply.hasFailure()) {
+        public void sendReply(Reply reply) {
+            if (reply instanceof Reply.SignalSaved || reply instanceof Reply.Failed) {
                 pendingBytes -= sizeBytes;
-                handleFailure(reply.getFailure());
+                handleFinalReply(reply);
             } else {
                 sendRedirect();
             }
@@ -101,21 +79,20 @@ final class TrunkSignals {
         @Override
         public void sendRedirect() {
             pendingBytes -= sizeBytes;
-            scheduler.runAtCycleEnd(() -> router.submitRequest(request.toBuilder(), reply -> {
-                if (reply.hasFailure()) {
-                    handleFailure(reply.getFailure());
-                } else {
-                    sendConfirmation();
-                }
-            }));
+            scheduler.runAtCycleEnd(() -> router.submitRequest(request, this::handleFinalReply));
         }
 
-        private void sendConfirmation() {
-            sendAck(SignalAck.newBuilder().setSignalSequence(request.getSignal().getSignalSequence()));
+        private void handleFinalReply(Reply reply) {
+            if (reply instanceof Reply.Failed(Problem problem)) {
+                handleFailure(problem);
+            } else {
+                sendAck(SignalAck.newBuilder()
+                        .setSignalSequence(request.getSignal().getSignalSequence()));
+            }
         }
 
-        private void handleFailure(Failure failure) {
-            switch (Failures.toProblem(failure).code().getOutcome()) {
+        private void handleFailure(Problem failure) {
+            switch (failure.code().getOutcome()) {
                 case REJECTED, EXPIRED ->
                     sendAck(SignalAck.newBuilder()
                             .setLegUnknown(true)

@@ -130,8 +130,9 @@ class EntryFuzzTest implements CallContext {
                             getNowMicros(),
                             transition,
                             outcome,
+                            null,
                             Control.getDefaultInstance(),
-                            new Bookkeeping(0, new long[0], null))
+                            new Bookkeeping(0, new long[0], List.of(), null))
                     .writePayload(output);
             entries.add(output.toByteArray());
         }

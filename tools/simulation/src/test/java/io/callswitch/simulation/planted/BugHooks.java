@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Messages;
-import io.callswitch.shard.proto.JoinMessage;
+import io.callswitch.shard.owner.JoinMessage;
+import io.callswitch.shard.owner.JoinMessage.Abort;
+import io.callswitch.shard.owner.JoinMessage.Inquiry;
 import io.callswitch.shard.proto.ShardEntry;
 import io.callswitch.simulation.SeedRun;
 import io.callswitch.storage.WalStorage;
@@ -43,9 +45,10 @@ public final class BugHooks {
     }
 
     /** Turns the question about an old lock into an abort that the participant sends to itself. */
-    public static JoinMessage.Builder abortOwnLock(JoinMessage.Builder inquiry) {
+    public static JoinMessage abortOwnLock(JoinMessage message) {
+        var inquiry = (Inquiry) message;
         return isActive(PlantedBug.UNLOCK_JOIN_SOURCE_ON_TIMER)
-                ? inquiry.setShard(inquiry.getSenderShard()).setAbort(true)
+                ? new Abort(inquiry.senderShard(), inquiry.transaction())
                 : inquiry;
     }
 

@@ -33,7 +33,7 @@ public enum PlantedBug {
     UNLOCK_JOIN_SOURCE_ON_TIMER(
             "EVENT_AFTER_JOIN|Stale read",
             List.of(CRASH_DURING_JOIN, DISTURBED_CHANNEL),
-            Site.afterCall("shard.owner.JoinParticipant", "setInquiry", "abortOwnLock")),
+            Site.beforeCall("shard.owner.JoinParticipant", "sendToOwner", "abortOwnLock")),
     RELEASE_JOIN_EARLY(
             "JOIN_BEFORE_SOURCE",
             List.of(PARTITION, CRASH),

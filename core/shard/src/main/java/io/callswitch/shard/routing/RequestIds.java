@@ -1,5 +1,6 @@
-package io.callswitch.shard.state;
+package io.callswitch.shard.routing;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HexFormat;
 
 /** Reads the time in a request id, and hashes its application. */
@@ -37,8 +38,17 @@ public final class RequestIds {
         return timeMillis * 1000;
     }
 
-    /** Returns a hash that is never 0, and whose two low bits are clear for the flags of {@link DroppedIds}. */
+    /** Returns a hash that is never 0, and whose two low bits are clear for the flags of {@code DroppedIds}. */
     public static int computeApplicationKey(String application) {
-        return ((int) LegLocations.toLegKey(application) << 3) | 0b100;
+        return ((int) hashName(application) << 3) | 0b100;
+    }
+
+    /** Stored data has these hashes, so the function must not change. */
+    public static long hashName(String name) {
+        long hash = 0;
+        for (int index = 0; index < name.length(); index++) {
+            hash = HashCommon.murmurHash3(hash + name.charAt(index));
+        }
+        return hash;
     }
 }

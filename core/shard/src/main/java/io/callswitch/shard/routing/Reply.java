@@ -1,0 +1,36 @@
+package io.callswitch.shard.routing;
+
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.shard.proto.CallRead;
+
+/** The only reply to one attempt. */
+public sealed interface Reply {
+    Reply SIGNAL_SAVED = new SignalSaved();
+    Reply INTERRUPTED = new Interrupted();
+    Reply SERVING = new Serving();
+
+    /** A command has taken effect. */
+    record Succeeded(CommandResult result) implements Reply {}
+
+    /** The request was rejected or refused. */
+    record Failed(Problem problem) implements Reply {}
+
+    /** Answers a read. */
+    record Read(CallRead read) implements Reply {}
+
+    /** The attempt had no effect, because the signal's leg moved to the call {@code callId} of another shard. */
+    record Forward(String callId) implements Reply {}
+
+    /** The attempt had no effect, because the node does not serve the shard. {@code leaderId} is empty if it knows none. */
+    record Redirect(String leaderId) implements Reply {}
+
+    /** Confirms a signal. */
+    record SignalSaved() implements Reply {}
+
+    /** The attempt was proposed, and the leadership ended before it was applied. */
+    record Interrupted() implements Reply {}
+
+    /** Answers a probe. */
+    record Serving() implements Reply {}
+}

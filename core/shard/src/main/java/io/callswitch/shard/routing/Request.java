@@ -1,0 +1,163 @@
+package io.callswitch.shard.routing;
+
+import io.callswitch.calls.CommandCodec;
+import io.callswitch.calls.Commands;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import org.jspecify.annotations.Nullable;
+
+/** A command, signal or read for a shard's owner, or a probe of whether a node serves the shard. Any thread may create one. */
+public final class Request {
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Request::createSha256);
+    private static final int OVERHEAD_BYTES = 512;
+
+    private final int shard;
+    private final String targetId;
+    private final long targetNumber;
+    private final @Nullable KeyedCommand command;
+    private final @Nullable Signal signal;
+    private final String trunk;
+
+    Request(int shard, String targetId, @Nullable KeyedCommand command, @Nullable Signal signal, String trunk) {
+        this.targetNumber = CallIds.parseTargetNumber(targetId);
+        this.shard = targetId.isEmpty() || targetNumber != CallIds.INVALID ? shard : CallIds.INVALID;
+        this.targetId = targetId;
+        this.command = command;
+        this.signal = signal;
+        this.trunk = trunk;
+    }
+
+    /** The request id selects one of {@code shardCount} shards, so that a retry finds its outcome. */
+    public static Request ofCreation(String application, Command command, int shardCount) {
+        ByteBuffer digest = hashRequestId(application, command);
+        int shard = Math.floorMod(digest.getLong(Long.BYTES), Math.max(1, shardCount));
+        return new Request(shard, "", addKeys(application, command, digest), null, "");
+    }
+
+    public static Request ofCommand(String application, String targetId, Command command) {
+        KeyedCommand keyed = addKeys(application, command, hashRequestId(application, command));
+        return new Request(CallIds.parseShard(targetId), targetId, keyed, null, "");
+    }
+
+    /** {@code trunk} is empty for a signal of the HTTP API. */
+    public static Request ofSignal(Signal signal, String trunk) {
+        return new Request(CallIds.parseShard(signal.getCallId()), signal.getCallId(), null, signal, trunk);
+    }
+
+    public static Request ofRead(String targetId) {
+        return new Request(CallIds.parseShard(targetId), targetId, null, null, "");
+    }
+
+    static Request ofProbe(int shard) {
+        return new Request(shard, "", null, null, "");
+    }
+
+    Request withTarget(String callId) {
+        return new Request(CallIds.parseShard(callId), callId, command, signal, trunk);
+    }
+
+    /** Returns {@link CallIds#INVALID} if the target is malformed. */
+    public int getShard() {
+        return shard;
+    }
+
+    /** Returns the addressed call or conference, which is empty for a creation. */
+    public String getTargetId() {
+        return targetId;
+    }
+
+    public long getTargetNumber() {
+        return targetNumber;
+    }
+
+    public boolean addressesConference() {
+        return CallIds.isConferenceId(targetId);
+    }
+
+    public boolean isProbe() {
+        return command == null && targetId.isEmpty();
+    }
+
+    public boolean hasCommand() {
+        return command != null;
+    }
+
+    public Command getCommand() {
+        return command == null ? Command.getDefaultInstance() : command.command;
+    }
+
+    /** Returns a command's hash of its application and request id. */
+    public long getKey() {
+        return command == null ? 0 : command.key;
+    }
+
+    public int getFingerprint() {
+        return command == null ? 0 : command.fingerprint;
+    }
+
+    /** Returns a command's hash of its application, or 0. */
+    public int getApplicationKey() {
+        return command == null ? 0 : command.applicationKey;
+    }
+
+    public boolean hasSignal() {
+        return signal != null;
+    }
+
+    public Signal getSignal() {
+        return signal == null ? Signal.getDefaultInstance() : signal;
+    }
+
+    /** Returns the trunk that sent the signal. */
+    public String getTrunk() {
+        return trunk;
+    }
+
+    /** Returns the memory that the request takes until it is answered. */
+    public int estimateSizeBytes() {
+        if (signal != null) {
+            return OVERHEAD_BYTES
+                    + targetId.length()
+                    + signal.getLegId().length()
+                    + signal.getText().length()
+                    + signal.getUserData().length()
+                    + signal.getDigit().length()
+                    + signal.getPlaybackId().length();
+        }
+        return OVERHEAD_BYTES + targetId.length() + (command == null ? 0 : command.sizeBytes);
+    }
+
+    private static KeyedCommand addKeys(String application, Command command, ByteBuffer digest) {
+        WireWriter arguments = CommandCodec.encodeArguments(command);
+        return new KeyedCommand(
+                command,
+                digest.getLong(0),
+                Commands.computeFingerprint(command, arguments),
+                RequestIds.computeApplicationKey(application),
+                arguments.getSizeBytes());
+    }
+
+    private static ByteBuffer hashRequestId(String application, Command command) {
+        MessageDigest sha256 = SHA_256.get();
+        sha256.update(application.getBytes(StandardCharsets.UTF_8));
+        // No UTF-8 text contains this byte, so it separates the two strings.
+        sha256.update((byte) 0xff);
+        return ByteBuffer.wrap(sha256.digest(command.getRequestId().getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static MessageDigest createSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("The JDK has no SHA-256", exception);
+        }
+    }
+
+    record KeyedCommand(Command command, long key, int fingerprint, int applicationKey, int sizeBytes) {}
+}

@@ -1,0 +1,98 @@
+package io.callswitch.shard.routing;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.calls.CommandCodec;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.wire.WireReader;
+import io.callswitch.protocol.wire.WireWriter;
+import io.callswitch.runtime.Messages;
+import io.callswitch.shard.proto.CallRead;
+
+/** Encodes requests and replies for another node, as their kind and then their content. */
+final class RequestCodec {
+    private static final int READ = 0;
+    private static final int COMMAND = 1;
+    private static final int SIGNAL = 2;
+    private static final int FAILED = 3;
+    private static final int FORWARD = 4;
+    private static final int REDIRECT = 5;
+    private static final int INTERRUPTED = 6;
+    private static final int SERVING = 7;
+
+    private RequestCodec() {}
+
+    static void writeRequest(WireWriter output, Request request) {
+        output.appendString(request.getTargetId());
+        if (request.hasCommand()) {
+            writeContent(output, COMMAND, request.getCommand().toByteString());
+            output.appendFixed64(request.getKey());
+            output.appendVarint(request.getFingerprint());
+            output.appendVarint(request.getApplicationKey());
+        } else if (request.hasSignal()) {
+            writeContent(output, SIGNAL, request.getSignal().toByteString());
+            output.appendString(request.getTrunk());
+        } else {
+            writeContent(output, READ, ByteString.EMPTY);
+        }
+    }
+
+    static Request readRequest(WireReader input, int shard) {
+        String targetId = input.readRawString();
+        int kind = (int) input.readRawVarint();
+        ByteString content = input.readRawBytes();
+        return switch (kind) {
+            case COMMAND -> {
+                var command = new Request.KeyedCommand(
+                        Messages.parseMessage(Command.parser(), content),
+                        input.readRawFixed64(),
+                        (int) input.readRawVarint(),
+                        (int) input.readRawVarint(),
+                        content.size());
+                yield new Request(shard, targetId, command, null, "");
+            }
+            case SIGNAL ->
+                new Request(
+                        shard, targetId, null, Messages.parseMessage(Signal.parser(), content), input.readRawString());
+            case READ -> new Request(shard, targetId, null, null, "");
+            default -> throw new IllegalStateException("A request has the unknown kind " + kind);
+        };
+    }
+
+    static void writeReply(WireWriter output, Reply reply) {
+        switch (reply) {
+            case Reply.Succeeded(CommandResult result) ->
+                writeContent(output, COMMAND, CommandCodec.encodeResult(result, ""));
+            case Reply.SignalSaved() -> writeContent(output, SIGNAL, ByteString.EMPTY);
+            case Reply.Failed(Problem problem) -> writeContent(output, FAILED, Failures.encodeProblem(problem));
+            case Reply.Read(CallRead read) -> writeContent(output, READ, read.toByteString());
+            case Reply.Forward(String callId) -> writeContent(output, FORWARD, ByteString.copyFromUtf8(callId));
+            case Reply.Redirect(String leaderId) -> writeContent(output, REDIRECT, ByteString.copyFromUtf8(leaderId));
+            case Reply.Interrupted() -> writeContent(output, INTERRUPTED, ByteString.EMPTY);
+            case Reply.Serving() -> writeContent(output, SERVING, ByteString.EMPTY);
+        }
+    }
+
+    static Reply readReply(WireReader input) {
+        int kind = (int) input.readRawVarint();
+        ByteString content = input.readRawBytes();
+        return switch (kind) {
+            case COMMAND -> new Reply.Succeeded(Messages.parseMessage(CommandResult.parser(), content));
+            case SIGNAL -> Reply.SIGNAL_SAVED;
+            case FAILED -> new Reply.Failed(Failures.decodeProblem(content));
+            case READ -> new Reply.Read(Messages.parseMessage(CallRead.parser(), content));
+            case FORWARD -> new Reply.Forward(content.toStringUtf8());
+            case REDIRECT -> new Reply.Redirect(content.toStringUtf8());
+            case INTERRUPTED -> Reply.INTERRUPTED;
+            case SERVING -> Reply.SERVING;
+            default -> throw new IllegalStateException("A reply has the unknown kind " + kind);
+        };
+    }
+
+    private static void writeContent(WireWriter output, int kind, ByteString content) {
+        output.appendVarint(kind);
+        output.appendDelimited(content);
+    }
+}
