@@ -130,7 +130,7 @@ public final class CreationTable {
     }
 
     private long getBucketMicros() {
-        return Math.ceilDiv(clock.getLifetimes().getCreationMicros(), BUCKETS_PER_LIFETIME);
+        return Math.ceilDiv(clock.getCreationLifetimeMicros(), BUCKETS_PER_LIFETIME);
     }
 
     /** The call that a request id created, and the fingerprint of that command. */

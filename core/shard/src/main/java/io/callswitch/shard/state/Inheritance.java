@@ -2,6 +2,7 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.proto.DroppedIdRange;
@@ -19,7 +20,7 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
     /** Of a call without sources, and of a successor that release 0.1.0 created. */
     static final Inheritance NONE = new Inheritance(OutcomeLog.EMPTY, ByteString.EMPTY, new DroppedIds());
 
-    Inheritance(List<Outcome> outcomes, DroppedIds droppedIds) {
+    Inheritance(List<OutcomeLog.Entry> outcomes, DroppedIds droppedIds) {
         this(OutcomeLog.packOutcomes(outcomes), ByteString.EMPTY, droppedIds);
     }
 
@@ -27,12 +28,15 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
         if (encoded.isEmpty()) {
             return NONE;
         }
-        StoredInheritance stored = Messages.parseMessage(StoredInheritance.parser(), encoded);
-        return new Inheritance(
-                OutcomeLog.decodeLog(stored.getOutcomes()),
-                // A copy, so that a restored call does not retain its snapshot.
-                UnsafeByteOperations.unsafeWrap(stored.getHashes().toByteArray()),
-                DroppedIds.decodeRanges(stored.getDroppedIdsList()));
+        WireReader input = WireReader.wrapContent(encoded);
+        OutcomeLog outcomes = OutcomeLog.decodeLog(input.readBytes(StoredInheritance.OUTCOMES_FIELD_NUMBER));
+        // A copy, so that a restored call does not retain its snapshot.
+        byte[] hashes = input.readMessage(StoredInheritance.HASHES_FIELD_NUMBER).toByteArray();
+        List<DroppedIdRange> ranges = input.getRemainingBytes() == 0
+                ? List.of()
+                : Messages.parseMessage(StoredInheritance.parser(), input.toByteString())
+                        .getDroppedIdsList();
+        return new Inheritance(outcomes, UnsafeByteOperations.unsafeWrap(hashes), DroppedIds.decodeRanges(ranges));
     }
 
     ByteString encodeInheritance() {

@@ -2,10 +2,13 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.wire.WireWriter;
+import io.callswitch.shard.state.OutcomeLog.Entry;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -21,6 +24,8 @@ public final class InheritedOutcomes {
 
     /** A call inherits from two sources, and each outcome closed at most two ancestors. */
     private static final int MAX_ANCESTOR_COUNT = 4 * MAX_OUTCOME_COUNT;
+
+    private static final int USUAL_CALL_ID_BYTES = 32;
 
     private final int shard;
     private final CallTable calls;
@@ -67,10 +72,10 @@ public final class InheritedOutcomes {
      */
     CallOrigin createOrigin(long firstParent, long secondParent, ByteString exported, long clockMicros) {
         var droppedIds = new DroppedIds();
-        List<Outcome> first = collectLatest(calls.getCall(firstParent), droppedIds);
+        List<Entry> first = collectLatest(calls.getCall(firstParent), droppedIds);
         Inheritance remote = Inheritance.decodeInheritance(exported);
         droppedIds.addAll(remote.droppedIds());
-        List<Outcome> second = secondParent == 0
+        List<Entry> second = secondParent == 0
                 ? remote.outcomes().listOutcomes()
                 : collectLatest(calls.getCall(secondParent), droppedIds);
         var identities = new LongOpenHashSet(first.size() + second.size());
@@ -84,56 +89,58 @@ public final class InheritedOutcomes {
     }
 
     /** Returns the latest outcomes of {@code source} and its ancestors, and adds the others to {@code droppedIds}. */
-    private List<Outcome> collectLatest(CallRecord source, DroppedIds droppedIds) {
+    private List<Entry> collectLatest(CallRecord source, DroppedIds droppedIds) {
         Inheritance inheritance = source.getInheritance();
         droppedIds.addAll(inheritance.droppedIds());
-        List<Outcome> outcomes = inheritance.outcomes().listOutcomes();
+        List<Entry> outcomes = inheritance.outcomes().listOutcomes();
         if (!inheritance.hasOutcomes() && source.getFirstParent() != 0) {
             listAncestors(source).reversed().forEach(ancestor -> outcomes.addAll(collectOwn(ancestor, droppedIds)));
         }
         outcomes.addAll(collectOwn(source, droppedIds));
         removeRepeats(outcomes, new LongOpenHashSet(outcomes.size()));
         if (outcomes.size() > MAX_OUTCOME_COUNT) {
-            List<Outcome> excess = outcomes.subList(0, outcomes.size() - MAX_OUTCOME_COUNT);
-            excess.forEach(droppedIds::addOutcome);
+            List<Entry> excess = outcomes.subList(0, outcomes.size() - MAX_OUTCOME_COUNT);
+            excess.forEach(outcome -> outcome.addTo(droppedIds));
             excess.clear();
         }
         return outcomes;
     }
 
     /** Removes the outcomes that {@code identities} has, and adds the others to it. */
-    private static void removeRepeats(List<Outcome> outcomes, LongOpenHashSet identities) {
+    private static void removeRepeats(List<Entry> outcomes, LongOpenHashSet identities) {
         outcomes.removeIf(outcome -> !identities.add(outcome.computeIdentity()));
     }
 
-    private List<Outcome> collectOwn(CallRecord call, DroppedIds droppedIds) {
-        String callId = CallIds.formatCallId(shard, call.getNumber());
-        List<Outcome> addressed = call.getOutcomes().listLatestOutcomes(droppedIds);
-        addressed.removeIf(outcome -> !outcome.isInheritable());
-        addressed.replaceAll(outcome -> outcome.withCallId(callId));
-        return mergeByTime(addressed, call.getImportedOutcomes().listLatestOutcomes(droppedIds), Long.MAX_VALUE);
+    private List<Entry> collectOwn(CallRecord call, DroppedIds droppedIds) {
+        var callIdField = new WireWriter(USUAL_CALL_ID_BYTES);
+        callIdField.writeString(CommandResult.CALL_ID_FIELD_NUMBER, CallIds.formatCallId(shard, call.getNumber()));
+        return mergeByTime(
+                call.getOutcomes().listLatestOutcomes(droppedIds, callIdField.toByteArray()),
+                call.getImportedOutcomes().listLatestOutcomes(droppedIds, ByteArrays.EMPTY_ARRAY),
+                Long.MAX_VALUE);
     }
 
     /**
      * Merges two lists from their ends, keeping the order of each and alternating within one second. A time above {@code
      * maxSeconds}, which a wrong clock wrote, counts as that value.
      */
-    private static List<Outcome> mergeByTime(List<Outcome> first, List<Outcome> second, long maxSeconds) {
+    private static List<Entry> mergeByTime(List<Entry> first, List<Entry> second, long maxSeconds) {
         if (second.isEmpty()) {
             return first;
         }
-        var merged = new Outcome[first.size() + second.size()];
+        var merged = new ArrayList<>(first);
+        merged.addAll(second);
         int firstCount = first.size();
         int secondCount = second.size();
-        for (int index = merged.length - 1; index >= 0; index--) {
+        for (int index = merged.size() - 1; index >= 0; index--) {
             long firstSeconds =
-                    firstCount == 0 ? -1 : Math.min(first.get(firstCount - 1).timeSeconds(), maxSeconds);
+                    firstCount == 0 ? -1 : Math.min(first.get(firstCount - 1).getTimeSeconds(), maxSeconds);
             long secondSeconds =
-                    secondCount == 0 ? -1 : Math.min(second.get(secondCount - 1).timeSeconds(), maxSeconds);
+                    secondCount == 0 ? -1 : Math.min(second.get(secondCount - 1).getTimeSeconds(), maxSeconds);
             boolean takesFirst = firstSeconds == secondSeconds ? index % 2 == 0 : firstSeconds > secondSeconds;
-            merged[index] = takesFirst ? first.get(--firstCount) : second.get(--secondCount);
+            merged.set(index, takesFirst ? first.get(--firstCount) : second.get(--secondCount));
         }
-        return Arrays.asList(merged);
+        return merged;
     }
 
     private @Nullable Outcome findInCall(CallRecord call, long key, int fingerprint) {

@@ -53,16 +53,13 @@ public record Outcome(
                         .equals(ErrorCode.CALL_SUPERSEDED.name());
     }
 
-    /** Returns a hash that is equal for the copies of this outcome. */
-    long computeIdentity() {
-        return key + 2L * fingerprint + (rejected ? 1 : 0);
+    static boolean isCallIdTag(byte firstByte) {
+        return WireFormat.getTagFieldNumber(firstByte) == CommandResult.CALL_ID_FIELD_NUMBER;
     }
 
     /** Returns this outcome with a success's call id written out, so that it is valid in any scope. */
     Outcome withCallId(String scopeId) {
-        if (rejected
-                || (!body.isEmpty()
-                        && WireFormat.getTagFieldNumber(body.byteAt(0)) == CommandResult.CALL_ID_FIELD_NUMBER)) {
+        if (rejected || (!body.isEmpty() && isCallIdTag(body.byteAt(0)))) {
             return this;
         }
         var result = new WireWriter(scopeId.length() + body.size() + WireWriter.MAX_VARINT_BYTES);

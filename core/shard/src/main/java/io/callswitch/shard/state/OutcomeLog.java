@@ -3,6 +3,7 @@ package io.callswitch.shard.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -58,17 +59,17 @@ public final class OutcomeLog {
         this.size = size;
     }
 
-    static OutcomeLog packOutcomes(List<Outcome> outcomes) {
+    static OutcomeLog packOutcomes(List<Entry> outcomes) {
         if (outcomes.isEmpty()) {
             return EMPTY;
         }
         int sizeBytes = 0;
         for (int index = 0; index < outcomes.size(); index++) {
-            sizeBytes += getRecordBytes(outcomes.get(index));
+            sizeBytes += outcomes.get(index).getSizeBytes();
         }
         var log = new OutcomeLog(new byte[sizeBytes], 0);
         for (int index = 0; index < outcomes.size(); index++) {
-            log.writeOutcome(outcomes.get(index));
+            outcomes.get(index).copyTo(log);
         }
         return log;
     }
@@ -119,18 +120,22 @@ public final class OutcomeLog {
     }
 
     /** Returns a new mutable list. */
-    List<Outcome> listOutcomes() {
-        return listOutcomesFrom(0);
+    List<Entry> listOutcomes() {
+        return listOutcomesFrom(0, ByteArrays.EMPTY_ARRAY);
     }
 
-    /** Returns the outcomes that a successor may inherit as a new mutable list, and adds all earlier ones to {@code droppedIds}. */
-    List<Outcome> listLatestOutcomes(DroppedIds droppedIds) {
+    /**
+     * Returns the outcomes that a successor may inherit as a new mutable list, and adds all earlier ones to {@code droppedIds}.
+     *
+     * @param callIdField the encoded call id for the results that omit it, or empty if the outcomes are inherited ones
+     */
+    List<Entry> listLatestOutcomes(DroppedIds droppedIds, byte[] callIdField) {
         if (size <= InheritedOutcomes.MAX_OUTCOME_COUNT * HEADER_BYTES) {
-            return listOutcomes();
+            return listOutcomesFrom(0, callIdField);
         }
         Tail latest = advanceTail();
         droppedIds.addAll(latest.earlierIds);
-        return listOutcomesFrom(latest.startOffset);
+        return listOutcomesFrom(latest.startOffset, callIdField);
     }
 
     Outcome getOldestOutcome() {
@@ -160,12 +165,19 @@ public final class OutcomeLog {
         return new OutcomeLog(Arrays.copyOfRange(bytes, offset, size), size - offset);
     }
 
-    private List<Outcome> listOutcomesFrom(int startOffset) {
-        var outcomes = new ArrayList<Outcome>();
+    private List<Entry> listOutcomesFrom(int startOffset, byte[] callIdField) {
+        var outcomes = new ArrayList<Entry>();
         for (int offset = startOffset; offset < size; offset = getNextOffset(offset)) {
-            outcomes.add(readOutcome(offset));
+            boolean rejected = (getLengthField(offset) & REJECTED_FLAG) != 0;
+            if (!rejected || callIdField.length == 0 || readOutcome(offset).isInheritable()) {
+                outcomes.add(new Entry(offset, rejected || hasCallId(offset) ? ByteArrays.EMPTY_ARRAY : callIdField));
+            }
         }
         return outcomes;
+    }
+
+    private boolean hasCallId(int offset) {
+        return (getLengthField(offset) & MAX_BODY_BYTES) > 0 && Outcome.isCallIdTag(bytes[offset + HEADER_BYTES]);
     }
 
     private Tail advanceTail() {
@@ -287,6 +299,50 @@ public final class OutcomeLog {
                 + HEADER_BYTES
                 + (lengthField & MAX_BODY_BYTES)
                 + ((lengthField & UUID_FLAG) == 0 ? 0 : UUID_BYTES);
+    }
+
+    /** A record on its way to a successor, which is copied without being decoded. */
+    final class Entry {
+        private final int offset;
+        private final byte[] bodyPrefix;
+
+        private Entry(int offset, byte[] bodyPrefix) {
+            this.offset = offset;
+            this.bodyPrefix = bodyPrefix;
+        }
+
+        long getTimeSeconds() {
+            return OutcomeLog.this.getTimeSeconds(offset);
+        }
+
+        /** Returns a hash that is equal for the copies of this outcome. */
+        long computeIdentity() {
+            return getKey(offset)
+                    + 2L * (int) INTS.get(bytes, offset + FINGERPRINT_OFFSET)
+                    + Integer.signum(getLengthField(offset) & REJECTED_FLAG);
+        }
+
+        void addTo(DroppedIds droppedIds) {
+            droppedIds.addOutcome(readOutcome(offset));
+        }
+
+        private int getSizeBytes() {
+            return getNextOffset(offset) - offset + bodyPrefix.length;
+        }
+
+        private void copyTo(OutcomeLog target) {
+            int bodyOffset = target.size + HEADER_BYTES;
+            System.arraycopy(bytes, offset, target.bytes, target.size, LENGTH_OFFSET);
+            CHARS.set(target.bytes, target.size + LENGTH_OFFSET, (char) (getLengthField(offset) + bodyPrefix.length));
+            System.arraycopy(bodyPrefix, 0, target.bytes, bodyOffset, bodyPrefix.length);
+            System.arraycopy(
+                    bytes,
+                    offset + HEADER_BYTES,
+                    target.bytes,
+                    bodyOffset + bodyPrefix.length,
+                    getNextOffset(offset) - offset - HEADER_BYTES);
+            target.size += getSizeBytes();
+        }
     }
 
     private static final class Tail {

@@ -17,6 +17,11 @@ public final class ShardClock {
 
     private final Lifetimes configuredLifetimes;
     private Lifetimes loggedLifetimes = Lifetimes.getDefaultInstance();
+
+    /** Copies of {@link #getLifetimes}, which every entry reads. */
+    private long outcomeLifetimeMicros;
+
+    private long creationLifetimeMicros;
     private long clockMicros;
 
     /** The clock after its last step, or 0. */
@@ -31,6 +36,7 @@ public final class ShardClock {
                 .setOutcomeMicros(retention.outcomeMicros())
                 .setCreationMicros(retention.creationMicros())
                 .build();
+        setLoggedLifetimes(loggedLifetimes);
     }
 
     public boolean hasLoggedLifetimes() {
@@ -50,12 +56,12 @@ public final class ShardClock {
         long cutoffMicros = creationExpirySuspended ? Math.min(creationCutoffMicros, stepMicros) : creationCutoffMicros;
         return isCreationExpirySuspended(nowMicros)
                 ? cutoffMicros
-                : Math.max(cutoffMicros, nowMicros - getLifetimes().getCreationMicros());
+                : Math.max(cutoffMicros, nowMicros - creationLifetimeMicros);
     }
 
     /** Returns the latest time that a new creation id may have: a lifetime ahead of the clock before or after a step. */
     public long getMaxIdTimeMicros(long nowMicros) {
-        long lifetimeMicros = getLifetimes().getCreationMicros();
+        long lifetimeMicros = creationLifetimeMicros;
         return Math.max(nowMicros, creationCutoffMicros + lifetimeMicros) + lifetimeMicros;
     }
 
@@ -66,13 +72,13 @@ public final class ShardClock {
     /** Returns the time from which a new creation id is retained. A recent backward step, which may be wrong, is ignored. */
     long getCreationStartMicros() {
         return creationExpirySuspended
-                ? Math.max(clockMicros, creationCutoffMicros + getLifetimes().getCreationMicros())
+                ? Math.max(clockMicros, creationCutoffMicros + creationLifetimeMicros)
                 : clockMicros;
     }
 
     /** Returns the time through which closed calls and releases expire once the clock reads {@code nowMicros}. */
     long getOutcomeCutoffMicros(long nowMicros) {
-        long cutoffMicros = nowMicros - getLifetimes().getOutcomeMicros();
+        long cutoffMicros = nowMicros - outcomeLifetimeMicros;
         return cutoffMicros < stepMicros ? Long.MIN_VALUE : cutoffMicros;
     }
 
@@ -86,7 +92,7 @@ public final class ShardClock {
 
     void applyEntry(long entryClockMicros, Control control) {
         if (control.hasLifetimes()) {
-            loggedLifetimes = control.getLifetimes();
+            setLoggedLifetimes(control.getLifetimes());
         }
         if (control.getClockStepped()) {
             clockMicros = entryClockMicros;
@@ -110,7 +116,7 @@ public final class ShardClock {
     }
 
     void restoreSnapshot(ShardSnapshot snapshot) {
-        loggedLifetimes = snapshot.getLifetimes();
+        setLoggedLifetimes(snapshot.getLifetimes());
         stepMicros = snapshot.getClockStepMicros();
         creationExpirySuspended = snapshot.getCreationExpirySuspended();
         creationCutoffMicros = snapshot.getCreationCutoffMicros();
@@ -118,7 +124,16 @@ public final class ShardClock {
     }
 
     boolean isCreationExpirySuspended(long nowMicros) {
-        return creationExpirySuspended
-                && nowMicros - stepMicros < getLifetimes().getCreationMicros() / CREATION_SUSPENSION_DIVISOR;
+        return creationExpirySuspended && nowMicros - stepMicros < creationLifetimeMicros / CREATION_SUSPENSION_DIVISOR;
+    }
+
+    long getCreationLifetimeMicros() {
+        return creationLifetimeMicros;
+    }
+
+    private void setLoggedLifetimes(Lifetimes lifetimes) {
+        loggedLifetimes = lifetimes;
+        outcomeLifetimeMicros = getLifetimes().getOutcomeMicros();
+        creationLifetimeMicros = getLifetimes().getCreationMicros();
     }
 }

@@ -257,10 +257,10 @@ public final class ShardState {
         CallOrigin origin = createOrigin(entry, applicationKey);
         for (int index = 0; index < entry.getChangeCount(); index++) {
             WireChange change = entry.getChange(index);
-            CallRecord call =
-                    change.created() ? addCall(change, origin, applicationKey) : changeCall(change, applicationKey);
-            if (change.replacesState()) {
-                closeIfInactive(call);
+            if (change.created()) {
+                addCall(change, origin, applicationKey);
+            } else {
+                changeCall(change, applicationKey);
             }
         }
     }
@@ -291,8 +291,7 @@ public final class ShardState {
                         getClockMicros());
     }
 
-    private void closeIfInactive(CallRecord call) {
-        WireCall state = call.wrapState();
+    private void closeIfInactive(CallRecord call, WireCall state) {
         if (!state.isActive()) {
             calls.closeCall(call, getClockMicros());
             oldestRecordMicros = Math.min(oldestRecordMicros, getClockMicros());
@@ -302,22 +301,22 @@ public final class ShardState {
         }
     }
 
-    private CallRecord addCall(WireChange change, CallOrigin origin, int applicationKey) {
+    private void addCall(WireChange change, CallOrigin origin, int applicationKey) {
         var call = new CallRecord(change.number(), origin);
         calls.addCall(call);
         calls.changeCall(call, change, getClockMicros(), applicationKey);
-        // Only a join or split passes on legs or a conference id.
+        // Only a join or split passes on legs or a conference id, or closes a call that it creates.
         if (origin.firstParent() != 0) {
             WireCall state = call.wrapState();
             legLocations.addArrivals(state);
             if (!state.getConferenceId().isEmpty()) {
                 calls.moveConference(CallIds.parseCallNumber(state.getConferenceId()), call.getNumber());
             }
+            closeIfInactive(call, state);
         }
-        return call;
     }
 
-    private CallRecord changeCall(WireChange change, int applicationKey) {
+    private void changeCall(WireChange change, int applicationKey) {
         long number = change.number();
         CallRecord call = calls.getCall(number);
         if (!call.isActive() || (!locks.isEmpty() && locks.containsKey(number))) {
@@ -325,7 +324,9 @@ public final class ShardState {
                     + (call.isActive() ? "under the lock " + locks.get(number) : "after it closed"));
         }
         calls.changeCall(call, change, getClockMicros(), applicationKey);
-        return call;
+        if (change.replacesState()) {
+            closeIfInactive(call, call.wrapState());
+        }
     }
 
     private void expireRecords() {
