@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -161,6 +162,11 @@ public final class WireReader {
 
     public byte[] toByteArray() {
         return Arrays.copyOfRange(bytes, position, limit);
+    }
+
+    /** Returns the remaining bytes, which share this reader's memory. */
+    public ByteBuffer toByteBuffer() {
+        return ByteBuffer.wrap(bytes, position, limit - position);
     }
 
     private boolean readTag(int field, int wireType) {
