@@ -5,6 +5,7 @@ import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.backup.BackupSource;
 import io.callswitch.backup.BackupWriter;
 import io.callswitch.backup.RestoredCluster;
@@ -16,17 +17,22 @@ import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.runtime.Messages;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
@@ -103,12 +109,16 @@ class BackupTest {
                 subscriptions.put(BILLING, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
         cluster.<Subscription>waitForValue(
                 callback -> subscriptions.seek(BILLING, getFeed().getFloorOffset() + 10, callback));
+        openSubscription();
         runBackup();
         long lostEpoch = openSubscription().consumerEpoch;
 
         restoreCluster();
 
         List<Event> events = cluster.readFeed("gateway-1");
+        ByteString snapshot = new RestoredCluster(backupDisk, 0).encodeFeedSnapshot();
+        assertThat(Messages.parseMessage(FeedSnapshot.parser(), snapshot).getSubscriptionsList())
+                .noneMatch(SubscriptionState::hasConnection);
         TestStream stream = openSubscription();
         assertThat(stream.events).isEqualTo(events.subList(10, events.size()));
         assertThat(stream.consumerEpoch).isGreaterThan(lostEpoch);
@@ -192,6 +202,22 @@ class BackupTest {
     }
 
     @Test
+    void refusesTheStateUntilARecoveryHasFinished() {
+        runBackup();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(envelope ->
+                        !(envelope.message() instanceof PublicationMessage message && message.hasReconciliation()));
+        startRestoredNodes();
+        cluster.simulation.runFor(15 * SECOND);
+
+        Result<byte[]> state =
+                cluster.waitForCallback(cluster.getNode("gateway-1").createBackupSource("two")::readState);
+
+        assertThat(state).isEqualTo(Result.ofError(ErrorCode.UNAVAILABLE, "A recovery has yet to finish."));
+    }
+
+    @Test
     void refusesToMixTheEventsOfTwoHistories() {
         backupDisk.openFile("notes.txt").close();
         assertThatThrownBy(this::runBackup).hasMessageContaining("not empty");
@@ -252,6 +278,11 @@ class BackupTest {
     }
 
     private void restoreCluster() {
+        startRestoredNodes();
+        cluster.waitUntilServing();
+    }
+
+    private void startRestoredNodes() {
         var genesis = new Genesis(
                 nodes,
                 new RestoredCluster(backupDisk, backupMachine.getWallMicros()),
@@ -265,7 +296,6 @@ class BackupTest {
             machine.losePower();
         }
         nodes.forEach(node -> cluster.startNode(node.getId()));
-        cluster.waitUntilServing();
     }
 
     private void setRetention(long micros) {

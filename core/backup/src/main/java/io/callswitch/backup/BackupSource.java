@@ -102,6 +102,10 @@ public final class BackupSource {
         worker.submit(
                 () -> {
                     state.setFeed(Messages.parseMessage(FeedSnapshot.parser(), snapshot.get()));
+                    // Until then, two live calls may hold the same leg, which a restore would end twice.
+                    if (state.getFeed().getSequencer().getLosses().getReconciling()) {
+                        return Result.<byte[]>ofError(ErrorCode.UNAVAILABLE, "A recovery has yet to finish.");
+                    }
                     liveCalls.calls().forEach(call -> state.addLiveCalls(describeCall(call)));
                     return Result.of(state.build().toByteArray());
                 },

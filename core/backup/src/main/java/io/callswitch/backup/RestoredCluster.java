@@ -15,6 +15,7 @@ import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.proto.FeedGeneration;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.OffsetHistory;
+import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.segment.SegmentImporter;
 import io.callswitch.protocol.EventBlockBuilder;
@@ -131,12 +132,18 @@ public final class RestoredCluster {
                 .setGeneration(generation.number())
                 .setPreviousShift(history.getShift())
                 .setStoredEndOffset(new OffsetMap(history).toStored(original.getEndOffset()));
-        return original.toBuilder()
-                .clearSequencer()
+        FeedSnapshot.Builder restored = original.toBuilder();
+        restored.getSubscriptionsBuilderList().forEach(RestoredCluster::clearConnections);
+        return restored.clearSequencer()
                 .clearBatchCounts()
                 .setEndOffset(closingEvents.getLastOffset())
                 .setOffsetHistory(history.toBuilder().addGenerations(start).setBasePending(true))
                 .build();
+    }
+
+    private static void clearConnections(SubscriptionState.Builder subscription) {
+        subscription.clearConnection().clearSuccessorId();
+        subscription.getPartitionsBuilderList().forEach(RestoredCluster::clearConnections);
     }
 
     /** Passes the events from {@code afterOffset} to the backup's end to {@code consumer}, each once. */
