@@ -95,7 +95,22 @@ test("lists subscriptions by lag", async () => {
 
   const consumer = client.consumeSubscription("warehouse", () => {});
   await getRow("warehouse").getByText("0 s", { exact: true }).waitFor();
+  await getRow("warehouse")
+    .getByText(/^127\.0\.0\.1:\d+ on gateway-\d$/)
+    .waitFor();
+  await getRow("warehouse")
+    .getByText(/ s ago$/)
+    .waitFor();
   await consumer.stop();
+  await getRow("warehouse").getByText("disconnected").waitFor();
+});
+
+test("shows each partition, and keeps the lag columns in view beside the longest name", async () => {
+  const name = "W".repeat(128);
+  await client.createSubscription(name, { partitions: 2, filter: { queues: [name] } });
+  await getRow("Partition 1").getByText("disconnected").waitFor();
+  const box = await page.getByRole("columnheader", { name: "Lag in time" }).boundingBox();
+  assert.ok(box!.x + box!.width <= page.viewportSize()!.width);
 });
 
 test("finds a call, and shows its attributes as text, its lineage and its live timeline", async () => {

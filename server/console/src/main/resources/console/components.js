@@ -13,6 +13,8 @@ const STATUS_CLASSES = {
   draining: "warning",
   removing: "warning",
   lagging: "warning",
+  blocked: "warning",
+  disconnected: "warning",
   offline: "critical",
   incompatible: "critical",
   unreachable: "critical",

@@ -1,4 +1,4 @@
-/** @import { Subscription } from "@callswitch/sdk" */
+/** @import { PartitionState, Subscription } from "@callswitch/sdk" */
 import { sendRequest } from "./api.js";
 import { renderPanel, renderStatus, renderTable, renderTruncated } from "./components.js";
 import { createElement, updateChildren } from "./dom.js";
@@ -8,15 +8,21 @@ const MAX_ROW_COUNT = 100;
 /** Well above the SDKs' acknowledgment interval of one second. */
 const LAGGING_SECONDS = 10;
 
-/** @type {import("./components.js").Column<Subscription>[]} */
+/** @typedef {Subscription | PartitionState} Row */
+
+/** @type {import("./components.js").Column<Row>[]} */
 const COLUMNS = [
-  { title: "Application", render: (subscription) => subscription.application },
-  { title: "Name", render: (subscription) => createElement("strong", {}, subscription.name) },
-  { title: "Status", render: (subscription) => renderStatus(getStatus(subscription)) },
-  { title: "Filter", render: (subscription) => renderTruncated(formatFields(subscription.filter) || "all events") },
-  { title: "Acknowledged offset", render: (subscription) => formatCount(subscription.acked_offset), alignRight: true },
-  { title: "Lag in events", render: (subscription) => formatCount(subscription.lag_events), alignRight: true },
-  { title: "Lag in time", render: (subscription) => formatDuration(subscription.lag_seconds), alignRight: true },
+  {
+    title: "Application",
+    render: (row) => ("name" in row ? createElement("span", { class: "wrapped" }, row.application) : ""),
+  },
+  { title: "Name and filter", render: (row) => ("name" in row ? renderName(row) : `Partition ${row.partition}`) },
+  { title: "Status", render: (row) => renderStatus(getStatus(row)) },
+  { title: "Connection", render: (row) => createElement("span", { class: "wrapped" }, formatConnection(row)) },
+  { title: "Last acknowledgment", render: formatLastAcknowledgment, alignRight: true },
+  { title: "Acknowledged offset", render: (row) => formatCount(row.acked_offset), alignRight: true },
+  { title: "Lag in events", render: (row) => formatCount(row.lag_events), alignRight: true },
+  { title: "Lag in time", render: (row) => formatDuration(row.lag_seconds), alignRight: true },
 ];
 
 /** @returns {import("./main.js").View} */
@@ -37,7 +43,14 @@ export function createSubscriptionsView() {
     );
     const rows = matches.slice(0, MAX_ROW_COUNT);
     const caption = `Showing ${rows.length} of ${formatCount(matches.length)}, largest lag first`;
-    updateChildren(results, renderTable(COLUMNS, rows), createElement("p", { class: "muted" }, caption));
+    updateChildren(
+      results,
+      renderTable(
+        COLUMNS,
+        rows.flatMap((row) => [row, ...(row.partition_states ?? [])]),
+      ),
+      createElement("p", { class: "muted" }, caption),
+    );
   }
 
   input.addEventListener("input", showMatches);
@@ -61,7 +74,34 @@ async function fetchSubscriptions(after) {
 }
 
 /** @param {Subscription} subscription */
-function getStatus(subscription) {
-  if (subscription.expired) return "expired";
-  return subscription.lag_seconds > LAGGING_SECONDS ? "lagging" : "current";
+function renderName({ name, filter }) {
+  return createElement(
+    "div",
+    { class: "wrapped" },
+    createElement("strong", {}, name),
+    renderTruncated(formatFields(filter) || "all events"),
+  );
+}
+
+/** @param {Row} row */
+function formatConnection(row) {
+  if ("name" in row && row.partition_states) {
+    return `${row.partition_states.filter((state) => state.connected).length} of ${row.partitions} partitions`;
+  }
+  const wait = row.awaited_partition === undefined ? "" : `, waits for partition ${row.awaited_partition}`;
+  return row.connected ? `${row.client_address} on ${row.gateway}${wait}` : "none";
+}
+
+/** @param {Row} row */
+function formatLastAcknowledgment({ last_ack_time }) {
+  if (!last_ack_time) return "none";
+  return `${formatDuration(Math.max(0, Math.round((Date.now() - Date.parse(last_ack_time)) / 1000)))} ago`;
+}
+
+/** @param {Row} row */
+function getStatus(row) {
+  if ("name" in row && row.expired) return "expired";
+  if (!row.connected) return "disconnected";
+  if (row.blocked) return "blocked";
+  return row.lag_seconds > LAGGING_SECONDS ? "lagging" : "current";
 }
