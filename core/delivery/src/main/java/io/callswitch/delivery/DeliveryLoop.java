@@ -105,13 +105,17 @@ public final class DeliveryLoop {
         context.feedClient().core().execute(() -> registry.removeStream(key, stream, closedByConsumer));
     }
 
+    List<EventStream> listStreams() {
+        return List.copyOf(streams);
+    }
+
     void closeStreams(Problem problem) {
-        List.copyOf(streams).forEach(stream -> stream.closeWithProblem(problem));
+        listStreams().forEach(stream -> stream.closeWithProblem(problem));
     }
 
     /** Spreads the closes over time, so that few consumers reconnect and catch up together. The others stay live. */
     void drainStreams(Problem problem) {
-        closeNextStreams(List.copyOf(streams).iterator(), Math.ceilDiv(streams.size(), DRAIN_STEP_COUNT), problem);
+        closeNextStreams(listStreams().iterator(), Math.ceilDiv(streams.size(), DRAIN_STEP_COUNT), problem);
     }
 
     private void closeNextStreams(Iterator<EventStream> remaining, int countPerStep, Problem problem) {

@@ -36,6 +36,7 @@ public final class EventStream {
     private final DeliveryMetrics metrics;
     private final StreamRequest request;
     private final StreamSink sink;
+    private final StreamCost cost;
     private final BacklogReader backlogReader = new StreamReader();
     private final SubscriptionFollower follower;
 
@@ -74,6 +75,7 @@ public final class EventStream {
         this.metrics = loop.getContext().metrics();
         this.request = request;
         this.sink = sink;
+        cost = new StreamCost(loop.getScheduler().getMonotonicMicros());
         follower = new SubscriptionFollower(loop, this, sink);
     }
 
@@ -122,6 +124,18 @@ public final class EventStream {
     /** Returns false if the gateway ended the stream and expects the consumer to reconnect. */
     boolean isClosedByConsumer() {
         return closedByConsumer;
+    }
+
+    StreamSink getSink() {
+        return sink;
+    }
+
+    StreamCost getCost() {
+        return cost;
+    }
+
+    boolean isLive() {
+        return state == State.LIVE;
     }
 
     boolean isStandby() {
@@ -366,6 +380,7 @@ public final class EventStream {
             gate.scheduleAckRequest();
         }
         hasSentEvent = true;
+        cost.recordEvents(eventCount);
         lastSendMicros = nowMicros;
         metrics.deliveredEvents.add(eventCount);
         metrics.writes.increment();

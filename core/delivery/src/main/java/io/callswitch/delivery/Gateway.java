@@ -4,6 +4,7 @@ import io.callswitch.feed.Feed;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
+import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Environment;
@@ -23,6 +24,7 @@ public final class Gateway {
     private final List<DeliveryLoop> loops;
     private final CallQueries queries;
     private final DeliveryMetrics metrics;
+    private volatile boolean warmingUp;
 
     /** Must be called on the core thread. Each of {@code schedulers} gets one {@link DeliveryLoop}. */
     public Gateway(
@@ -40,6 +42,16 @@ public final class Gateway {
         queries = new CallQueries(core, feed, settings, metrics);
         feed.addListener(registry);
         feed.addListener(new EventDispatcher(core, feed, loops, settings, metrics));
+    }
+
+    /** From now on, moves streams to the other gateways of {@code cluster}. Must be called on the core thread. */
+    public void startBalancer(Environment environment, ClusterView cluster) {
+        new StreamBalancer(environment, cluster, registry, loops, () -> warmingUp).start();
+    }
+
+    /** While {@code warmingUp}, the other gateways move no stream to this one. May be called from any thread. */
+    public void setWarmingUp(boolean warmingUp) {
+        this.warmingUp = warmingUp;
     }
 
     public List<DeliveryLoop> getLoops() {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The core thread's record of which streams may run. It passes changes of subscriptions on to their streams. */
 final class StreamRegistry implements FeedListener {
+    static final Problem DEGRADED =
+            new Problem(ErrorCode.UNAVAILABLE, "This gateway is much slower than the others. Connect to another one.");
+
     private static final Problem DRAINING =
             new Problem(ErrorCode.UNAVAILABLE, "This gateway is draining. Connect to another one.");
     private static final Problem FEED_LOST = new Problem(
@@ -38,6 +41,7 @@ final class StreamRegistry implements FeedListener {
 
     private final Set<SubscriptionKey> partitionedKeys = new LinkedHashSet<>();
     private boolean draining;
+    private boolean degraded;
 
     private record Registration(long consumerEpoch, int partition, EventStream stream) {
         boolean isNamedBy(SubscriptionKey key) {
@@ -67,10 +71,14 @@ final class StreamRegistry implements FeedListener {
     /** Returns why the gateway accepts no stream now, if that is so. */
     @Nullable
     Problem findRefusal() {
-        if (draining) {
-            return DRAINING;
+        if (draining || degraded) {
+            return draining ? DRAINING : DEGRADED;
         }
         return feed.isAvailable() ? null : FEED_LOST;
+    }
+
+    void setDegraded(boolean degraded) {
+        this.degraded = degraded;
     }
 
     void setDraining(boolean draining) {

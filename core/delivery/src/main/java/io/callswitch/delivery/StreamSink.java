@@ -49,6 +49,17 @@ public interface StreamSink {
     /** Reports that every matching event up to {@code scannedOffset} was sent or acknowledged. */
     void sendHeartbeat(long scannedOffset);
 
+    /** Returns whether the consumer may reach another gateway if this one, at {@code gatewayUrl}, closes its stream. The core thread calls it. */
+    default boolean isMovable(String gatewayUrl) {
+        return true;
+    }
+
+    /** Makes {@link #closeWithProblem} name the gateway to which the consumer should connect. */
+    default void suggestGateway(String url) {}
+
+    /** Disconnects a consumer that has yet to read the end of its stream, and discards the unread output. */
+    default void resetConnection() {}
+
     /** Ends the stream because it lost its subscription. The consumer must not reconnect. */
     void closeAsSuperseded(FeedListener.Cause cause);
 

@@ -29,6 +29,7 @@ final class RecordingSink implements StreamSink {
     long position;
 
     long bufferedBytes;
+    String suggestedUrl;
     Problem refusal;
     Problem closingProblem;
     FeedListener.Cause supersededCause;
@@ -129,6 +130,11 @@ final class RecordingSink implements StreamSink {
         assertThat(scannedOffset).isGreaterThanOrEqualTo(position);
         position = scannedOffset;
         heartbeats.add(new Heartbeat(scannedOffset, offsets.size()));
+    }
+
+    @Override
+    public void suggestGateway(String url) {
+        suggestedUrl = url;
     }
 
     @Override

@@ -34,6 +34,7 @@ final class TestGateway {
     static final long SECOND_MICROS = 1_000_000;
 
     final Simulation simulation;
+    final Environment environment;
     final InMemoryFeed feed;
     final Gateway gateway;
 
@@ -42,9 +43,13 @@ final class TestGateway {
     private int connectionCount;
 
     TestGateway(long seed, DeliverySettings settings) {
-        simulation = new Simulation(seed);
-        SimulatedMachine machine = simulation.addMachine("gateway-1");
-        Environment environment = machine.start(Function.identity());
+        this(new Simulation(seed), "gateway-1", settings);
+    }
+
+    TestGateway(Simulation simulation, String nodeId, DeliverySettings settings) {
+        this.simulation = simulation;
+        SimulatedMachine machine = simulation.addMachine(nodeId);
+        environment = machine.start(Function.identity());
         process = machine.getProcess();
         feed = new InMemoryFeed(environment.scheduler());
         gateway =

@@ -101,6 +101,14 @@ class AdmissionTest {
     }
 
     @Test
+    void limitsGradualRise() {
+        for (; calls.rate < 8_000; calls.rate += 50) {
+            cluster.runSeconds(1);
+            assertThat(cluster.maxDelayMillis).isLessThan(calls.rate < 5_000 ? 1000 : 200);
+        }
+    }
+
+    @Test
     void ignoresDelayOfDegradedNode() {
         cluster.health = Health.DEGRADED;
         cluster.baseLatencyMillis = 2_000;

@@ -45,12 +45,14 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private final Exchange exchange;
     private final StreamRequest request;
     private final StreamFormat format;
+
     private final DeliveryLoop loop;
     private final EventWriter eventWriter;
     private final DirectOutput eventOutput;
     private final Consumer<Result<Subscription>> acknowledgmentCallback = this::finishAcknowledgment;
     private @Nullable EventStream stream;
     private @Nullable StreamConnection connection;
+    private @Nullable String suggestedGatewayUrl;
     private long openedAtMicros;
     private long lastFlushNumber;
     private Scheduler.Timer ticketTimer = () -> {};
@@ -69,6 +71,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         this.exchange = exchange;
         this.request = request;
         this.format = format;
+
         this.loop = loop;
         this.eventWriter = eventWriter;
         eventOutput = exchange.createDirectOutput();
@@ -182,11 +185,32 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     public void closeWithProblem(Problem problem) {
         sendReplies();
         long retryMillis = createRetryMillis();
-        sendControl(
-                "closing",
-                formatRetryField(retryMillis),
-                generator -> ProblemJson.writeClosingProperties(generator, problem, retryMillis));
+        sendControl("closing", formatRetryField(retryMillis), generator -> {
+            ProblemJson.writeClosingProperties(generator, problem, retryMillis);
+            if (suggestedGatewayUrl != null) {
+                generator.writeStringProperty("gateway_url", suggestedGatewayUrl);
+            }
+        });
         getFlushedConnection().close();
+    }
+
+    /** A client that addresses this gateway by another name probably uses a load balancer. */
+    @Override
+    public boolean isMovable(String gatewayUrl) {
+        String movable = exchange.getQueryParameter("movable");
+        return movable == null ? !gatewayUrl.endsWith('/' + exchange.getHeader("Host")) : movable.equals("true");
+    }
+
+    @Override
+    public void suggestGateway(String url) {
+        suggestedGatewayUrl = url;
+    }
+
+    @Override
+    public void resetConnection() {
+        if (connection != null) {
+            connection.reset();
+        }
     }
 
     @Override

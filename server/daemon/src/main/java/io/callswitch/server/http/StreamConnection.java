@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -83,6 +84,14 @@ public final class StreamConnection {
     /** Sends what was written, then closes the connection. Idempotent. */
     public void close() {
         closeWithStatus(WebSocketCloseStatus.NORMAL_CLOSURE);
+    }
+
+    /** Closes the connection with a TCP reset, which discards the output that the client has not received. */
+    public void reset() {
+        if (channel.isActive()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.close();
+        }
     }
 
     boolean isClosing() {

@@ -1,0 +1,175 @@
+package io.callswitch.delivery;
+
+import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Health;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StreamBalancerTest implements ClusterView {
+    private static final List<String> NODE_IDS = List.of("a", "b", "c");
+    private static final int QUEUE_COUNT = 10;
+
+    private final Simulation simulation = new Simulation(1);
+    private final List<TestGateway> gateways = new ArrayList<>();
+    private final List<Client> clients = new ArrayList<>();
+    private final Map<String, Health> healthByNodeId = new HashMap<>();
+    private final List<Runnable> listeners = new ArrayList<>();
+    private int reconnectCount;
+
+    /** A consumer that reconnects to the suggested gateway or the next one, unless it knows only one. */
+    private final class Client {
+        private final Filter filter;
+        private final boolean failsOver;
+        private int gatewayIndex;
+        private RecordingSink sink;
+
+        Client(Filter filter, boolean failsOver) {
+            this.filter = filter;
+            this.failsOver = failsOver;
+            connect(0);
+        }
+
+        void reconnectIfClosed() {
+            if (sink.hasEnded()) {
+                reconnectCount++;
+                int nextIndex = sink.suggestedUrl == null ? gatewayIndex + 1 : NODE_IDS.indexOf(sink.suggestedUrl);
+                gatewayIndex = failsOver ? nextIndex % NODE_IDS.size() : gatewayIndex;
+                connect(sink.position);
+            }
+        }
+
+        private void connect(long afterOffset) {
+            var request = new StreamRequest(new StreamRequest.Ephemeral(filter), OptionalLong.of(afterOffset));
+            sink = gateways.get(gatewayIndex).startStream(request, Long.MAX_VALUE);
+            sink.position = afterOffset;
+        }
+    }
+
+    @BeforeEach
+    void startGateways() {
+        for (String nodeId : NODE_IDS) {
+            var node = new TestGateway(simulation, nodeId, DeliverySettings.createDefault());
+            NODE_IDS.forEach(peerId -> node.environment.network().addPeer(peerId, peerId));
+            node.submitToCore(() -> node.gateway.startBalancer(node.environment, this));
+            gateways.add(node);
+        }
+    }
+
+    @Test
+    void balancesCostsAndThenMovesNothing() {
+        addClients(/* failsOver= */ true);
+        runSeconds(30);
+
+        LongSummaryStatistics costs = gateways.stream()
+                .mapToLong(node -> (long) node.getMetric("stream_cost"))
+                .summaryStatistics();
+        assertThat((double) costs.getMax()).isLessThan(1.15 * costs.getAverage());
+        assertThat(reconnectCount).isLessThanOrEqualTo(clients.size() * 2 / 3);
+        reconnectCount = 0;
+        runSeconds(15);
+        assertThat(reconnectCount).isZero();
+    }
+
+    @Test
+    void movesNothingToRecoveringOrColdGateway() {
+        healthByNodeId.put("b", Health.RECOVERING);
+        gateways.getLast().gateway.setWarmingUp(true);
+        addClients(/* failsOver= */ true);
+        runSeconds(15);
+
+        assertThat(reconnectCount).isZero();
+    }
+
+    @Test
+    void backsOffIfConsumersReturn() {
+        addClients(/* failsOver= */ false);
+        runSeconds(35);
+        assertThat(reconnectCount).isPositive();
+        reconnectCount = 0;
+        runSeconds(30);
+
+        assertThat(reconnectCount).isZero();
+    }
+
+    @Test
+    void evacuatesDegradedGatewayButServesConsumerWithNoAlternative() {
+        addClients(/* failsOver= */ true);
+        var pinned = new Client(TestGateway.ALL, /* failsOver= */ false);
+        clients.add(pinned);
+        runSeconds(1);
+        long position = pinned.sink.position;
+        healthByNodeId.put("a", Health.DEGRADED);
+        gateways.getFirst().submitToCore(listeners.getFirst());
+
+        runSeconds(1);
+        assertThat(clients).filteredOn(client -> client.gatewayIndex == 0).containsExactly(pinned);
+        runSeconds(1);
+        assertThat(pinned.sink.position).isEqualTo(3 * position);
+    }
+
+    private void addClients(boolean failsOver) {
+        for (int index = 0; index < 120; index++) {
+            Filter filter =
+                    Filter.newBuilder().addQueues("q" + index % QUEUE_COUNT).build();
+            clients.add(new Client(index < 20 ? TestGateway.ALL : filter, failsOver));
+        }
+    }
+
+    private void runSeconds(int seconds) {
+        for (int step = 0; step < seconds * QUEUE_COUNT; step++) {
+            String queue = "q" + step % QUEUE_COUNT;
+            gateways.forEach(node -> node.submitToCore(() -> node.feed.appendEvents(node.createEvents(queue, 20))));
+            clients.forEach(Client::reconnectIfClosed);
+            simulation.runFor(SECOND_MICROS / QUEUE_COUNT);
+        }
+    }
+
+    @Override
+    public List<ClusterNode> getNodes() {
+        return NODE_IDS.stream()
+                .map(id -> ClusterNode.newBuilder()
+                        .setId(id)
+                        .setUrl(id)
+                        .addRoles(Role.GATEWAY)
+                        .build())
+                .toList();
+    }
+
+    @Override
+    public Health getHealth(String nodeId) {
+        return healthByNodeId.getOrDefault(nodeId, Health.HEALTHY);
+    }
+
+    @Override
+    public void addChangeListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public int getShardCount() {
+        return 0;
+    }
+
+    @Override
+    public boolean isOnline() {
+        return true;
+    }
+
+    @Override
+    public boolean isDraining() {
+        return false;
+    }
+}
