@@ -44,7 +44,7 @@ final class AdaptiveLimit {
     /**
      * The cluster's state for one kind of request.
      *
-     * @param excess from 0, for no congestion, to 1, at which only the floor is admitted
+     * @param excess the delay above its target, as a multiple of that; from 1, only the floor is admitted
      * @param severe whether the floor must fall below the usual rate
      * @param highestRate the highest rate that any node admits for one application
      */
@@ -114,7 +114,7 @@ final class AdaptiveLimit {
         private double usualFraction = 1;
         private double previousExcess;
         private double ageSeconds;
-        private double congestedSeconds;
+        private double mildSeconds;
         private double uncongestedSeconds;
         private double secondsSinceRefusal;
 
@@ -135,23 +135,26 @@ final class AdaptiveLimit {
             return true;
         }
 
-        /** If refusals do not end a mild congestion, it has another cause, and the floor must be able to follow the demand. */
         boolean isUsualTraffic(Congestion congestion) {
-            return refusedCount == 0
-                    ? !isSurging()
-                    : kind == Kind.NEW_CALL && congestedSeconds > TRANSIENT_SECONDS && !congestion.severe();
+            return refusedCount == 0 ? !isSurging() : kind == Kind.NEW_CALL && hasOtherCause();
+        }
+
+        /** If refusals do not end a mild congestion, they are useless, and the floor must be able to follow the demand. */
+        private boolean hasOtherCause() {
+            return mildSeconds > TRANSIENT_SECONDS;
         }
 
         /** Returns false once the limit is no longer needed. */
         boolean advanceTime(double seconds, Congestion congestion) {
             boolean congested = congestion.excess() > 0;
             ageSeconds += seconds;
-            congestedSeconds = congested ? congestedSeconds + seconds : 0;
+            boolean atFloor = limitRate * (1 - congestion.excess()) <= floorRate;
+            mildSeconds = congested && atFloor && !congestion.severe() ? mildSeconds + seconds : 0;
             uncongestedSeconds = congested ? 0 : uncongestedSeconds + seconds;
             secondsSinceRefusal = refusedCount > 0 ? 0 : secondsSinceRefusal + seconds;
             updateFloor(seconds, congestion);
             if (congested && congestion.excess() >= previousExcess) {
-                limitRate *= Math.exp(-DECREASE_PER_SECOND * congestion.excess() * seconds);
+                limitRate *= Math.exp(-DECREASE_PER_SECOND * Math.min(1, congestion.excess()) * seconds);
             } else if (!congested && refusedCount > 0) {
                 // Equal increases and proportional decreases make the limits of all applications converge.
                 limitRate += Math.max(limitRate, congestion.highestRate())
@@ -159,16 +162,18 @@ final class AdaptiveLimit {
                         * (1 + uncongestedSeconds * uncongestedSeconds)
                         * seconds;
             }
-            limitRate = Math.max(limitRate, floorRate);
+            limitRate = Math.max(limitRate, Math.min(floorRate, admittedRate));
             previousExcess = congestion.excess();
             return Math.min(uncongestedSeconds, secondsSinceRefusal) < TRANSIENT_SECONDS;
         }
 
         private void updateFloor(double seconds, Congestion congestion) {
             boolean lasting = ageSeconds > TRANSIENT_SECONDS;
-            double increase = congestion.excess() > 0 ? 0 : INCREASE_PER_SECOND * (1 + uncongestedSeconds);
-double change = lasting && congestion.severe() ? -DECREASE_PER_SECOND / 2 : increase;
-            usualFraction = Math.clamp(usualFraction + change * seconds, MIN_USUAL_FRACTION, 1);
+            if (lasting && congestion.severe()) {
+                usualFraction = MIN_USUAL_FRACTION;
+            } else if (hasOtherCause()) {
+                usualFraction = 1;
+            }
             floorRate = kind.minRate + usualRate * (lasting ? kind.usualRateFactor * usualFraction : SURGE_FACTOR);
             // An application that asks for much less than another one gets is not refused.
             if (offeredRate < congestion.highestRate() / 2) {

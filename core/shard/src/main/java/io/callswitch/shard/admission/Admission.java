@@ -115,7 +115,7 @@ public final class Admission {
         reportsByNodeId.values().removeIf(received -> received.expiryMicros() <= nowMicros);
         LoadReport.Builder worst = LoadReport.newBuilder();
         reportsByNodeId.values().forEach(received -> mergeReport(worst, received.report()));
-        double excess = Math.clamp(worst.getDelayFactor() - 1, 0, 1);
+        double excess = Math.max(0, worst.getDelayFactor() - 1);
         if (!worst.getSevere()) {
             commandLimitStartMicros = Math.max(commandLimitStartMicros, nowMicros + COMMAND_LIMIT_DELAY_MICROS);
         }
