@@ -148,7 +148,8 @@ public final class Node {
 
     private Gateway createGateway(FeedReplica feedReplica, List<Scheduler> deliverySchedulers) {
         Gateway created = new Gateway(environment, feedReplica, deliverySchedulers, settings.delivery());
-        controller.addChangeListener(() -> created.setDraining(controller.isRefusingStreams()));
+        controller.addChangeListener(() -> created.setDraining(controller.isDraining()));
+        created.startBalancer(environment, controller, controller::isRefusingStreams);
         return created;
     }
 

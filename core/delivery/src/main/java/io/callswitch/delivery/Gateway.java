@@ -11,6 +11,7 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -44,9 +45,13 @@ public final class Gateway {
         feed.addListener(new EventDispatcher(core, feed, loops, settings, metrics));
     }
 
-    /** From now on, moves streams to the other gateways of {@code cluster}. Must be called on the core thread. */
-    public void startBalancer(Environment environment, ClusterView cluster) {
-        new StreamBalancer(environment, cluster, registry, loops, () -> warmingUp).start();
+    /**
+     * From now on, moves streams to the other gateways of {@code cluster}. Must be called on the core thread.
+     *
+     * @param hasBetterGateways whether other gateways can take all streams while this one is degraded
+     */
+    public void startBalancer(Environment environment, ClusterView cluster, BooleanSupplier hasBetterGateways) {
+        new StreamBalancer(environment, cluster, registry, loops, () -> warmingUp, hasBetterGateways).start();
     }
 
     /** While {@code warmingUp}, the other gateways move no stream to this one. May be called from any thread. */

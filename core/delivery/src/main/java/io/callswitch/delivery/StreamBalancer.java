@@ -43,6 +43,7 @@ final class StreamBalancer {
     private final Map<String, ReceivedLoad> loadsByNodeId = new TreeMap<>();
     private final Queue<MovePlanner.Move<StreamMover.Candidate>> pendingMoves = new ArrayDeque<>();
     private final BooleanSupplier isWarmingUp;
+    private final BooleanSupplier hasBetterGateways;
     private boolean evacuating;
     private int waitTicks = MIN_WAIT_TICKS;
     private int imbalancedTicks;
@@ -58,12 +59,14 @@ final class StreamBalancer {
             ClusterView cluster,
             StreamRegistry registry,
             List<DeliveryLoop> loops,
-            BooleanSupplier isWarmingUp) {
+            BooleanSupplier isWarmingUp,
+            BooleanSupplier hasBetterGateways) {
         this.environment = environment;
         this.core = environment.scheduler();
         this.cluster = cluster;
         this.registry = registry;
         this.isWarmingUp = isWarmingUp;
+        this.hasBetterGateways = hasBetterGateways;
         movers = loops.stream().map(StreamMover::new).toList();
     }
 
@@ -172,7 +175,9 @@ final class StreamBalancer {
 
     /** A degraded gateway refuses streams only half of the time, so that a consumer with no alternative still gets its events. */
     private void evacuateIfDegraded() {
-        if (evacuating || cluster.getHealth(environment.nodeId()) != Health.DEGRADED) {
+        if (evacuating
+                || cluster.getHealth(environment.nodeId()) != Health.DEGRADED
+                || !hasBetterGateways.getAsBoolean()) {
             return;
         }
         evacuating = true;

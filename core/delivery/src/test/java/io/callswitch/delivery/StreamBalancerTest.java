@@ -63,7 +63,7 @@ class StreamBalancerTest implements ClusterView {
         for (String nodeId : NODE_IDS) {
             var node = new TestGateway(simulation, nodeId, DeliverySettings.createDefault());
             NODE_IDS.forEach(peerId -> node.environment.network().addPeer(peerId, peerId));
-            node.submitToCore(() -> node.gateway.startBalancer(node.environment, this));
+            node.submitToCore(() -> node.gateway.startBalancer(node.environment, this, () -> true));
             gateways.add(node);
         }
     }

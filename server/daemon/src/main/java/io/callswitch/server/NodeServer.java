@@ -113,6 +113,7 @@ final class NodeServer implements AutoCloseable {
 
     /** Opens both listeners and starts the warm-up, which readiness waits for. */
     void startServing() {
+        setWarm(false);
         HeapSizer.start();
         network.listen(config.peer().listen());
         startHttpServer();
@@ -128,7 +129,15 @@ final class NodeServer implements AutoCloseable {
         if (enabled && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
             LOGGER.info("Finished the warm-up");
         }
-        warm = true;
+        setWarm(true);
+    }
+
+    private void setWarm(boolean warm) {
+        this.warm = warm;
+        Gateway gateway = node.getGateway();
+        if (gateway != null) {
+            gateway.setWarmingUp(!warm);
+        }
     }
 
     /** Stops every thread with no handoff. */
