@@ -13,6 +13,8 @@ export class CallswitchError extends Error {
   readonly status: number;
   /** For `call_superseded`, the calls that replaced the addressed one. */
   readonly successors: string[];
+  /** How long an overloaded cluster asks its clients to wait before they retry. */
+  readonly retryAfterMs?: number;
   /** The id of a failed command. After the outcome `unknown`, send the command again with this id. */
   requestId?: string;
 
@@ -20,11 +22,12 @@ export class CallswitchError extends Error {
     readonly code: Code,
     readonly outcome: Outcome,
     message: string,
-    details: { status?: number; successors?: string[]; cause?: unknown } = {},
+    details: { status?: number; successors?: string[]; retry_after_ms?: number; cause?: unknown } = {},
   ) {
     super(message, details);
     this.status = details.status ?? 0;
     this.successors = details.successors ?? [];
+    this.retryAfterMs = details.retry_after_ms;
   }
 
   /** Whether the same request may succeed later or on another node. */

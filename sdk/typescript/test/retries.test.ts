@@ -116,3 +116,19 @@ test("an invalid option gets an error that names it", () => {
   assert.throws(() => new CallswitchClient({ ...options, token: "token\n" }), /token must/);
   assert.throws(() => new CallswitchClient({ ...options, requestTimeoutMs: NaN }), /requestTimeoutMs/);
 });
+
+test("does not retry before an overloaded cluster's delay, or at all without retryOverloaded", async (context) => {
+  let retryAfterMs = 600_000;
+  const { client, requests } = await startMockNode(context, (response) =>
+    response
+      .writeHead(429, { "content-type": "application/problem+json" })
+      .end(JSON.stringify({ status: 429, code: "overloaded", outcome: "refused", retry_after_ms: retryAfterMs })),
+  );
+  const originate = { type: "originate", to: "100" } as const;
+
+  await assert.rejects(client.createCall(originate), { code: "overloaded", retryAfterMs });
+  retryAfterMs = 1;
+  await assert.rejects(client.createCall(originate, { retryOverloaded: false }), { outcome: "refused" });
+
+  assert.equal(requests.length, 2);
+});

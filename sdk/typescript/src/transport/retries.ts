@@ -10,6 +10,8 @@ export interface RequestOptions {
   timeoutMs?: number;
   /** The limit for the first attempt, which doubles after each attempt that reaches it. The default is the client's. */
   attemptTimeoutMs?: number;
+  /** With false, a request that an overloaded cluster refuses fails at once, so that a new call can go elsewhere. */
+  retryOverloaded?: boolean;
   /** Ends the request early. The error's `outcome` says whether it may have taken effect. */
   signal?: AbortSignal;
 }
@@ -65,11 +67,12 @@ export async function sendWithRetries<T>(
     }
     mayHaveTakenEffect ||= failure.outcome === "unknown";
     if (!failure.retryable || policy.signal.aborted || policy.singleAttempt) break;
+    if (failure.code === "overloaded" && policy.retryOverloaded === false && !mayHaveTakenEffect) break;
     // Forwarding would only add to the work of an overloaded owner.
     if (failure.code !== "overloaded") route?.reportFailure();
     endpoints.reportFailure(url);
     // An attempt just before the deadline could only time out, and turn a refusal into an unknown outcome.
-    const backoffMs = getBackoffMs(attemptCount, MAX_BACKOFF_MS);
+    const backoffMs = (failure.retryAfterMs ?? 0) + getBackoffMs(attemptCount, MAX_BACKOFF_MS);
     if (2 * backoffMs >= getRemainingMs() || (mayHaveTakenEffect && !policy.idempotent)) break;
     if (!attempt.signal.aborted) await waitForDelay(backoffMs, policy.signal);
     else if (!isShort) attemptTimeoutMs *= 2;

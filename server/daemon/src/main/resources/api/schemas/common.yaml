@@ -28,6 +28,7 @@ Problem:
     outcome: {$ref: '#/components/schemas/Outcome'}
     call_id: {type: string, description: 'The call that has ended or is superseded. In a join it may be `other_call_id`.'}
     successors: {$ref: '#/components/schemas/Names'}
+    retry_after_ms: {type: integer, description: 'The whole cluster is overloaded, so wait this long before a retry on any node.'}
 ErrorCode:
   type: string
   enum: [invalid_request, unauthorized, forbidden, not_found, call_not_found, subscription_not_found,

@@ -81,6 +81,37 @@ class RequestRetryTest extends ScriptedCluster {
     }
 
     @Test
+    void waitsForDelayOfOverloadedCluster() throws Exception {
+        try (var client = configureClient().build()) {
+            var result = client.createCall(Command.originate("100"));
+            long startNanos = System.nanoTime();
+            first.takeRequest().respond(429, "{'code':'overloaded','outcome':'refused','retry_after_ms':300}");
+            second.takeRequest().respond(200, "{'sequence':1}");
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(300));
+            assertThat(result.join().getSequence()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void givesUpRefusedCallOnlyIfNoAttemptMayHaveApplied() throws Exception {
+        try (var client = configureClient()
+                .nodeUrls(List.of(first.getUrl()))
+                .retryRefusedCalls(false)
+                .build()) {
+            var refused = client.createCall(Command.originate("100"));
+            first.takeRequest().respondWithProblem(429, "overloaded", "refused");
+            assertThat(getFailure(refused).getOutcome()).isEqualTo(Outcome.REFUSED);
+
+            var interrupted = client.createCall(Command.originate("100"));
+            first.takeRequest().disconnect();
+            first.takeRequest().respondWithProblem(429, "overloaded", "refused");
+            first.takeRequest().respond(200, "{'sequence':1}");
+            assertThat(interrupted.join().getSequence()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void reportsUnknownOutcomeAfterTimeout() {
         try (var client =
                 configureClient().requestTimeout(Duration.ofMillis(200)).build()) {
