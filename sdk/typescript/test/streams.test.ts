@@ -5,7 +5,14 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { waitUntil } from "@callswitch/testing";
 import { Latch } from "./support/latch.js";
-import { formatMessages, sendJson, sendProblem, startMockNode, startStream } from "./support/mock-node.js";
+import {
+  formatMessages,
+  type Responder,
+  sendJson,
+  sendProblem,
+  startMockNode,
+  startStream,
+} from "./support/mock-node.js";
 import { listOffsets } from "./support/offsets.js";
 
 function createEvent(offset: number, text = "é😀") {
@@ -194,4 +201,27 @@ test("rejects an offset that a database driver returned as a string", async (con
   const { client } = await startMockNode(context, () => assert.fail("No request is expected"));
   const afterOffset = "7" as unknown as number;
   assert.throws(() => client.consumeEvents(() => undefined, { afterOffset }), /afterOffset .* not the string 7/);
+});
+
+test("moves to the suggested gateway, but never to a URL that is not configured", async (context) => {
+  const visitedUrls: string[] = [];
+  const respond: Responder = (response, request) => {
+    startStream(response, request);
+    const suggestedUrl = suggestedUrls[visitedUrls.length];
+    visitedUrls.push(request.url.origin);
+    if (!suggestedUrl) return;
+    response.end(formatMessages({ type: "closing", code: "unavailable", gateway_url: suggestedUrl() }));
+  };
+  const nodes = await Promise.all([1, 2, 3, 4].map(() => startMockNode(context, respond)));
+  const [unknownUrl, ...urls] = nodes.map((node) => node.url);
+  const findNextUrl = () => urls[(urls.indexOf(visitedUrls[0]!) + 1) % urls.length];
+  const suggestedUrls = [findNextUrl, () => unknownUrl];
+  const { client } = await startMockNode(context, respond, { urls });
+
+  const consumer = client.consumeEvents(() => undefined, { onRetry: assert.fail });
+  await waitUntil("the stream has moved twice", () => visitedUrls.length === 3);
+  await consumer.stop();
+
+  assert.equal(visitedUrls[1], findNextUrl());
+  assert.ok(urls.includes(visitedUrls[2]!) && visitedUrls[2] !== visitedUrls[1]);
 });

@@ -58,6 +58,9 @@ export class ResumingStream {
   #failureCount = 0;
   #retryHintMs = 0;
   #hasConnected = false;
+  /** The gateway to which another one has moved this stream. */
+  #assignedUrl: string | undefined;
+  #isMoving = false;
   #holdsPartition = false;
   readonly #usesShortTimeouts: boolean;
   readonly #timeoutMs: number;
@@ -82,7 +85,8 @@ export class ResumingStream {
   /** Resolves when `stopSignal` aborts, and rejects on a failure that a new connection cannot fix. */
   async readEvents(stopSignal: AbortSignal): Promise<void> {
     while (!stopSignal.aborted) {
-      const url = this.source.gateways.currentUrl;
+      const url = this.#assignedUrl ?? this.source.gateways.currentUrl;
+      this.#isMoving = false;
       const attempt = new AttemptController(stopSignal);
       const failure = await this.#readConnection(url, attempt).catch((error) => convertFailure(url, error));
       const timedOut = attempt.signal.aborted;
@@ -95,6 +99,8 @@ export class ResumingStream {
       // Only the end of a ticket is both temporary and `unauthorized`. That is no fault of the gateway.
       if (failure.code === "unauthorized") continue;
 
+      if (this.#isMoving) continue;
+      this.#assignedUrl = undefined;
       this.source.gateways.reportFailure(url);
       this.sink.onDisconnected(failure);
       // A retry hint describes one gateway, so the first failovers ignore it.
@@ -137,6 +143,7 @@ export class ResumingStream {
       appendQuery(url, {
         after_offset: this.sink.getResumeOffset() ?? this.receivedOffset,
         heartbeat_ms: this.#usesShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
+        movable: this.source.gateways.hasSingleUrl ? undefined : "true",
         instance_id: instance.id,
         attempt: ++instance.attemptCount,
         partition,
@@ -184,6 +191,10 @@ export class ResumingStream {
         await this.#deliverEvents(events, offset);
         // If the cause is permanent, the next connection gets it as an error response.
         this.#retryHintMs = message.retry_ms;
+        if (message.gateway_url !== undefined) {
+          this.#isMoving = true;
+          this.#assignedUrl = this.source.gateways.selectReplacement(url, message.gateway_url);
+        }
         throw new CallswitchError(message.code, "refused", `${url} closed the stream: ${message.reason}`);
       }
     }

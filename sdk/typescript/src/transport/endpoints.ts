@@ -34,6 +34,13 @@ export class Endpoints {
     return this.hasSingleUrl && this.#slowResponseFraction < 0.5;
   }
 
+  /** Returns `suggestedUrl` only if it is configured, because the token must go nowhere else. Otherwise avoids `previousUrl`. */
+  selectReplacement(previousUrl: string, suggestedUrl: string): string {
+    const otherUrls = this.urls.filter((url) => url !== previousUrl);
+    if (otherUrls.includes(suggestedUrl)) return suggestedUrl;
+    return otherUrls[Math.floor(Math.random() * otherUrls.length)] ?? previousUrl;
+  }
+
   reportSuccess(durationMs: number): void {
     const sample = durationMs > SHORT_ATTEMPT_TIMEOUT_MS / 2 ? 1 : 0;
     this.#slowResponseFraction += RESPONSE_WEIGHT * (sample - this.#slowResponseFraction);

@@ -155,6 +155,7 @@ paths:
         - $ref: '#/components/parameters/after_time'
         - $ref: '#/components/parameters/last_event_id'
         - $ref: '#/components/parameters/heartbeat_ms'
+        - $ref: '#/components/parameters/movable'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/compression'
         - $ref: '#/components/parameters/start'
@@ -263,6 +264,7 @@ paths:
         - $ref: '#/components/parameters/after_time'
         - $ref: '#/components/parameters/last_event_id'
         - $ref: '#/components/parameters/heartbeat_ms'
+        - $ref: '#/components/parameters/movable'
         - $ref: '#/components/parameters/format'
         - $ref: '#/components/parameters/compression'
         - $ref: '#/components/parameters/instance_id'
@@ -641,6 +643,11 @@ components:
       in: header
       description: Overrides `after_offset`.
       schema: {$ref: '#/components/schemas/Offset'}
+    movable:
+      name: movable
+      in: query
+      description: Whether the gateway may close the stream to balance its load. The default is true unless `Host` is the gateway's own address.
+      schema: {type: boolean}
     heartbeat_ms:
       name: heartbeat_ms
       in: query

@@ -159,6 +159,7 @@ ClosingMessage:
     code: {$ref: '#/components/schemas/ErrorCode'}
     reason: {type: string}
     retry_ms: {$ref: '#/components/schemas/Count'}
+    gateway_url: {type: string, description: 'A gateway with less load. Reconnect to it at once, if it is one of your URLs.'}
 SupersededMessage:
   description: This connection has lost the subscription. Do not reconnect.
   type: object

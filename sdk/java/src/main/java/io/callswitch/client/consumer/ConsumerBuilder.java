@@ -29,6 +29,7 @@ public final class ConsumerBuilder {
     private int maxBatchSize = 500;
     private Duration maxBatchDelay = Duration.ZERO;
     private @Nullable URI preferredGateway;
+    private boolean movable = true;
     private ConsumerListener listener = new ConsumerListener() {};
 
     ConsumerBuilder(Consumers consumers, @Nullable String subscriptionName, Filter filter, Executor executor) {
@@ -157,7 +158,13 @@ public final class ConsumerBuilder {
         return this;
     }
 
-    /** Connects to this one of the client's gateways if it is healthy. The default is a random one. */
+    /** Sets whether the gateways may move the stream to balance their load. The default is true. */
+    public ConsumerBuilder movable(boolean enabled) {
+        this.movable = enabled;
+        return this;
+    }
+
+    /** Connects first to this one of the client's gateways if it is healthy. The default is a random one. */
     public ConsumerBuilder preferredGateway(URI gatewayUrl) {
         this.preferredGateway = gatewayUrl;
         return this;
@@ -231,6 +238,7 @@ public final class ConsumerBuilder {
                 offsetLoader,
                 manualAck,
                 preferredGateway,
+                movable,
                 listener));
     }
 }

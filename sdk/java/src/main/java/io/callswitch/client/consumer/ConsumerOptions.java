@@ -24,4 +24,5 @@ record ConsumerOptions(
         @Nullable OffsetLoader offsetLoader,
         boolean manualAck,
         @Nullable URI preferredGateway,
+        boolean movable,
         ConsumerListener listener) {}

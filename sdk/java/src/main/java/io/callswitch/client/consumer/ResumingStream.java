@@ -14,6 +14,7 @@ import io.callswitch.client.transport.WebSocketConnection;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -31,13 +32,14 @@ final class ResumingStream implements MessageConnection.Listener {
     private final EndpointGroup gateways;
     private final ConsumerOptions options;
     private final Sink sink;
-    private final Failback failback;
+
     private final ReconnectPolicy policy;
     private final Assignment assignment;
     private final ConsumerListener listener;
     private @Nullable MessageConnection connection;
     private volatile @Nullable Endpoint gateway;
     private @Nullable Future<?> timer;
+    private int preferredIndex;
     private long attemptCount;
     private long attemptStartNanos;
     private boolean ready;
@@ -83,10 +85,10 @@ final class ResumingStream implements MessageConnection.Listener {
             Sink sink) {
         this.loop = loop;
         this.requests = requests;
-        int initialIndex = Math.floorMod(
+        preferredIndex = Math.floorMod(
                 gateways.selector().getAsInt(), gateways.endpoints().size());
-        this.gateways = new EndpointGroup(gateways.endpoints(), () -> initialIndex);
-        this.failback = new Failback(gateways.endpoints().get(initialIndex));
+        this.gateways = new EndpointGroup(gateways.endpoints(), () -> preferredIndex);
+
         this.policy = new ReconnectPolicy(gateways, failoverTimeout);
         this.options = options;
         this.assignment = assignment;
@@ -173,7 +175,7 @@ final class ResumingStream implements MessageConnection.Listener {
     }
 
     /** Returns whether the stream left a working connection for the one that it is opening. */
-    boolean isFailingBack() {
+    boolean isMoving() {
         return !ready && attemptCount > 1 && !policy.hasFailedSinceReady();
     }
 
@@ -265,10 +267,7 @@ final class ResumingStream implements MessageConnection.Listener {
                         "Subscription " + options.subscriptionName() + " has a newer consumer epoch than "
                                 + consumerEpoch);
             // If the cause of the close is permanent, the next connection gets it as an error response.
-            case "closing" -> {
-                policy.setRetryHint(message.path("retry_ms").asLong(0));
-                abortConnection(message.path("code").asString("unavailable"), "closed the stream: " + message);
-            }
+            case "closing" -> handleClosing(message);
             case "error" -> LOGGER.debug("Gateway {} refused an acknowledgment: {}", gateway, message);
             default -> LOGGER.trace("Ignoring the unknown control message {}", message);
         }
@@ -299,22 +298,34 @@ final class ResumingStream implements MessageConnection.Listener {
         idleCheckCount = reading && !readSinceIdleCheck ? idleCheckCount + 1 : 0;
         if (idleCheckCount >= policy.getIdleCheckCount()) {
             abortConnection("sent no heartbeat in " + policy.getIdleTimeoutMillis() + " ms");
-        } else if (reading && failback.recordCheck(Objects.requireNonNull(gateway))) {
-            returnToInitialGateway();
+
         } else {
             readSinceIdleCheck = false;
             scheduleIdleCheck();
         }
     }
 
-    private void returnToInitialGateway() {
+    private void handleClosing(JsonNode message) {
+        if (message.has("gateway_url")) {
+            moveToGateway(message.path("gateway_url").asString());
+        } else {
+            policy.setRetryHint(message.path("retry_ms").asLong(0));
+            abortConnection(message.path("code").asString("unavailable"), "closed the stream: " + message);
+        }
+    }
+
+    /** The token goes only to configured URLs. If {@code url} is not one of them, any other gateway is selected. */
+    private void moveToGateway(String url) {
+        List<String> urls = gateways.endpoints().stream()
+                .map(endpoint -> endpoint.getUrl().toString().replaceFirst("/$", ""))
+                .toList();
+        preferredIndex =
+                urls.contains(url) ? urls.indexOf(url) : gateways.endpoints().indexOf(gateway);
         close();
         setTimer(0, this::connect);
+        sink.onReadComplete();
         listener.onDisconnected(CallswitchException.createLocal(
-                "unavailable",
-                Outcome.REFUSED,
-                "The stream left gateway " + gateway + " for its initial gateway",
-                null));
+                "unavailable", Outcome.REFUSED, "Gateway " + gateway + " moved the stream to " + url, null));
     }
 
     private void failPermanently(String code, String detail) {
@@ -337,6 +348,10 @@ final class ResumingStream implements MessageConnection.Listener {
         }
         if (gateways.hasSingleUrl()) {
             query.addParam("heartbeat_ms", Long.toString(ReconnectPolicy.SINGLE_URL_HEARTBEAT_MILLIS));
+        }
+        // With one URL, only the gateway can tell whether that is a load balancer's.
+        if (!options.movable() || !gateways.hasSingleUrl()) {
+            query.addParam("movable", Boolean.toString(options.movable()));
         }
         if (options.usesCompression()) {
             query.addParam("compression", "zstd");

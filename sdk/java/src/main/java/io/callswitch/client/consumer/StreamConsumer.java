@@ -148,7 +148,7 @@ final class StreamConsumer implements PartitionContext {
         loop.execute(() -> {
             // A gateway that absorbs a reconnect storm is slow to answer a probe, and a failover would only overload
             // another gateway.
-            if (stream.usesGateway(gateway) && (stream.isReady() || stream.isFailingBack())) {
+            if (stream.usesGateway(gateway) && (stream.isReady() || stream.isMoving())) {
                 stream.abortConnection("failed a liveness probe");
             }
         });

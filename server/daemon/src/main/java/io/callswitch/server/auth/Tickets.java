@@ -28,8 +28,15 @@ public final class Tickets {
     public static final String QUERY_PARAMETER = "ticket";
 
     /** The parameters that a client chooses for each connection, which the signature does not cover. */
-    private static final Set<String> UNSIGNED_PARAMETERS =
-            Set.of(QUERY_PARAMETER, "after_offset", "after_time", "after", "heartbeat_ms", "instance_id", "attempt");
+    private static final Set<String> UNSIGNED_PARAMETERS = Set.of(
+            QUERY_PARAMETER,
+            "after_offset",
+            "after_time",
+            "after",
+            "heartbeat_ms",
+            "movable",
+            "instance_id",
+            "attempt");
 
     private static final Pattern SYNTAX = Pattern.compile("v1\\.(\\d{1,12})\\.(.+)\\.([\\w~-]+)");
 

@@ -27,6 +27,7 @@ public final class GatewayRoutes {
             "after_offset",
             "after_time",
             "heartbeat_ms",
+            "movable",
             "format",
             "compression",
             "instance_id",
@@ -105,6 +106,8 @@ public final class GatewayRoutes {
     }
 
     private void openStream(Exchange exchange, StreamRequest.Source source) {
+        // The connection reads this parameter only when it may be moved.
+        parseChoice(exchange, "movable", "false", "true");
         long heartbeatMillis = Inputs.parseQueryInteger(
                         exchange, "heartbeat_ms", MIN_HEARTBEAT_MILLIS, MAX_HEARTBEAT_MILLIS)
                 .orElse(StreamRequest.DEFAULT_HEARTBEAT_MICROS / TimeUnit.MILLISECONDS.toMicros(1));

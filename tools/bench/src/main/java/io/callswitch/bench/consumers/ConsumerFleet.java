@@ -212,6 +212,7 @@ public final class ConsumerFleet implements AutoCloseable {
                 .afterOffset(afterOffset)
                 .ackInterval(Duration.ofMillis(group.ackIntervalMs()))
                 .compression(group.compression())
+                .movable(group.gateway() == null)
                 .preferredGateway(gatewayUrls.get(placementIndex % gatewayUrls.size()))
                 .transport(group.transports()
                         .get(placementIndex
