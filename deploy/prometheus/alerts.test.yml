@@ -241,6 +241,17 @@ tests:
             exp_annotations:
               summary: failing uses over 80% of its file descriptors.
               description: Raise LimitNOFILE, or add gateways.
+  - interval: 1m
+    input_series:
+      - {series: callswitch_call_requests_shed_total, values: 0+5x20}
+    alert_rule_test:
+      - alertname: CallswitchOverloaded
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "The cluster is overloaded and refuses new calls."
+              description: Add capacity to the role whose nodes have the highest callswitch_queueing_delay_seconds.
   # One failover raises no cluster-wide alert.
   - interval: 1m
     input_series:

@@ -57,6 +57,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses actions at a quota."
           description: Check that the feed accepts events. If callswitch_shard_memory_bytes is high, raise -Xmx or add switch nodes. If callswitch_shard_live_call_bytes is high, raise max_live_call_memory.
+      - alert: CallswitchOverloaded
+        expr: sum(rate(callswitch_call_requests_shed_total[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is overloaded and refuses new calls."
+          description: Add capacity to the role whose nodes have the highest callswitch_queueing_delay_seconds.
       - alert: CallswitchDeliverySlow
         expr: histogram_quantile(0.99, rate(callswitch_delivery_latency_seconds_bucket[2m])) > 0.2
         for: 5m
