@@ -223,18 +223,15 @@ class EventConsumerTest extends ScriptedCluster {
     }
 
     @Test
-    void returnsToInitialGatewayAfterItRecovers() throws Exception {
+    void movesToSuggestedGatewayButNeverToUnconfiguredUrl() throws Exception {
         try (var client = configureClient().build()) {
             var consumer = configureStream(client).start(this::recordEvent);
-            first.takeRequest().startStream(0, 0).sendMessages("{'type':'closing','code':'unavailable'}");
-            Exchange temporary = second.takeRequest().startStream(0, 0);
-            temporary.sendMessages(formatEvent(1));
+            String move = "{'type':'closing','code':'unavailable','retry_ms':600000,'gateway_url':'%s'}";
+            first.takeRequest().startStream(0, 0).sendMessages(move.formatted(first.getUrl() + "/other"));
+            second.takeRequest().startStream(0, 0).sendMessages(formatEvent(1), move.formatted(first.getUrl()));
 
-            waitUntil(() -> {
-                temporary.sendMessages("{'type':'heartbeat','scanned_offset':1}");
-                return !first.listWaitingRequests().isEmpty();
-            });
             Exchange resumed = first.takeRequest();
+            assertThat(resumed.getParameter("movable")).containsExactly("true");
             resumed.startStream(0, 1).sendMessages(formatEvent(2));
             waitUntil(() -> consumer.getProcessedOffset() == 2);
 
