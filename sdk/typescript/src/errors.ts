@@ -22,12 +22,12 @@ export class CallswitchError extends Error {
     readonly code: Code,
     readonly outcome: Outcome,
     message: string,
-    details: { status?: number; successors?: string[]; retry_after_ms?: number; cause?: unknown } = {},
+    details: { status?: number; successors?: string[]; retryAfterMs?: number; cause?: unknown } = {},
   ) {
     super(message, details);
     this.status = details.status ?? 0;
     this.successors = details.successors ?? [];
-    this.retryAfterMs = details.retry_after_ms;
+    this.retryAfterMs = details.retryAfterMs;
   }
 
   /** Whether the same request may succeed later or on another node. */
@@ -37,7 +37,10 @@ export class CallswitchError extends Error {
 }
 
 export function convertProblem(problem: Problem): CallswitchError {
-  return new CallswitchError(problem.code, problem.outcome, problem.detail, problem);
+  return new CallswitchError(problem.code, problem.outcome, problem.detail, {
+    ...problem,
+    retryAfterMs: problem.retry_after_ms,
+  });
 }
 
 /** Converts an unexpected response from `url`. A body with no `outcome` is a proxy's, even if it is a problem document. */
