@@ -10,13 +10,18 @@ import org.jspecify.annotations.Nullable;
 final class AdaptiveLimit {
     private static final double RECENT_SECONDS = 0.5;
     private static final double USUAL_SECONDS = 10;
-    private static final double DECREASE_PER_SECOND = 1;
-    private static final double INCREASE_PER_SECOND = 0.08;
+    /** The relative change of the limit per second, at an excess of 1. A call's later actions make a higher one oscillate. */
+    private static final double GAIN = 0.3;
+    /** The gain while the limit is still a guess. */
+    private static final double INITIAL_GAIN = 1;
+    /** The part of its distance from the highest rate that a limit gains per second. */
+    private static final double FAIRNESS_GAIN = 0.15;
     /** A failover, or the handoff of a slow node's work, ends within this time. */
     private static final double TRANSIENT_SECONDS = 3;
     /** A rate of this many times the usual one is a surge. The failure of another node causes a smaller rise. */
     private static final double SURGE_FACTOR = 2;
 
+    private static final double USUAL_FRACTION_STEP = 0.8;
     private static final double MIN_USUAL_FRACTION = 0.25;
 
     private final Kind kind;
@@ -44,12 +49,12 @@ final class AdaptiveLimit {
     /**
      * The cluster's state for one kind of request.
      *
-     * @param excess the delay above its target, as a multiple of that; from 1, only the floor is admitted
+     * @param excess the delay less its target, as a multiple of the target; from 1, only the floor is admitted
      * @param severe whether the floor must fall below the usual rate
      * @param highestRate the highest rate that any node admits for one application
      */
     record Congestion(double excess, boolean severe, double highestRate) {
-        static final Congestion NONE = new Congestion(0, false, 0);
+        static final Congestion NONE = new Congestion(-1, false, 0);
     }
 
     AdaptiveLimit(Kind kind) {
@@ -113,7 +118,8 @@ final class AdaptiveLimit {
         private double floorRate;
         private double usualFraction = 1;
         private double previousExcess;
-        private double ageSeconds;
+        private double congestedSeconds;
+        private double severeSeconds;
         private double mildSeconds;
         private double uncongestedSeconds;
         private double secondsSinceRefusal;
@@ -123,7 +129,7 @@ final class AdaptiveLimit {
         }
 
         boolean tryTakeToken(double excess, long nowMicros) {
-            double rate = Math.max(floorRate, limitRate * (1 - excess));
+            double rate = Math.max(floorRate, limitRate * (1 - Math.max(0, excess)));
             if (tokens < maxTokens) {
                 tokens = Math.min(maxTokens, tokens + rate * (double) (nowMicros - refillMicros) / 1e6);
             }
@@ -147,30 +153,34 @@ final class AdaptiveLimit {
         /** Returns false once the limit is no longer needed. */
         boolean advanceTime(double seconds, Congestion congestion) {
             boolean congested = congestion.excess() > 0;
-            ageSeconds += seconds;
+            congestedSeconds = Math.clamp(
+                    congestedSeconds + (congested || refusedCount > 0 ? seconds : -seconds), 0, 2 * TRANSIENT_SECONDS);
+            severeSeconds = Math.max(0, severeSeconds + (congestion.severe() ? seconds : -seconds));
             boolean atFloor = limitRate * (1 - congestion.excess()) <= floorRate;
             mildSeconds = congested && atFloor && !congestion.severe() ? mildSeconds + seconds : 0;
             uncongestedSeconds = congested ? 0 : uncongestedSeconds + seconds;
             secondsSinceRefusal = refusedCount > 0 ? 0 : secondsSinceRefusal + seconds;
-            updateFloor(seconds, congestion);
-            if (congested && congestion.excess() >= previousExcess) {
-                limitRate *= Math.exp(-DECREASE_PER_SECOND * Math.min(1, congestion.excess()) * seconds);
+            updateFloor(congestion);
+            // A long queue that already shrinks at the floor says nothing about the limit.
+            if (congested && (congestion.excess() < 1 || congestion.excess() >= previousExcess)) {
+                double gain = congestedSeconds < TRANSIENT_SECONDS ? INITIAL_GAIN : GAIN;
+                limitRate *= Math.exp(-gain * Math.min(1, congestion.excess()) * seconds);
             } else if (!congested && refusedCount > 0) {
-                // Equal increases and proportional decreases make the limits of all applications converge.
-                limitRate += Math.max(limitRate, congestion.highestRate())
-                        * INCREASE_PER_SECOND
-                        * (1 + uncongestedSeconds * uncongestedSeconds)
-                        * seconds;
+                limitRate *= Math.exp(-GAIN * congestion.excess() * seconds);
+            }
+            if (refusedCount > 0) {
+                limitRate += FAIRNESS_GAIN * Math.max(0, congestion.highestRate() - admittedRate) * seconds;
             }
             limitRate = Math.max(limitRate, Math.min(floorRate, admittedRate));
             previousExcess = congestion.excess();
             return Math.min(uncongestedSeconds, secondsSinceRefusal) < TRANSIENT_SECONDS;
         }
 
-        private void updateFloor(double seconds, Congestion congestion) {
-            boolean lasting = ageSeconds > TRANSIENT_SECONDS;
-            if (lasting && congestion.severe()) {
-                usualFraction = MIN_USUAL_FRACTION;
+        private void updateFloor(Congestion congestion) {
+            boolean lasting = congestedSeconds > TRANSIENT_SECONDS;
+            if (severeSeconds > TRANSIENT_SECONDS) {
+                severeSeconds -= RECENT_SECONDS;
+                usualFraction = Math.max(MIN_USUAL_FRACTION, usualFraction * USUAL_FRACTION_STEP);
             } else if (hasOtherCause()) {
                 usualFraction = 1;
             }

@@ -86,9 +86,10 @@ public final class Admission {
         tickMicros += intervalMicros;
         monitor.sampleLoad(intervalMicros);
         // The placement policy moves the work off a node that is slower than the others, so its delay is no overload.
-        boolean congested = monitor.getDelayFactor() > 1 && cluster.getHealth(environment.nodeId()) != Health.DEGRADED;
+        double delayFactor = cluster.getHealth(environment.nodeId()) == Health.DEGRADED ? 0 : monitor.getDelayFactor();
+        boolean congested = delayFactor > 1;
         LoadReport report = LoadReport.newBuilder()
-                .setDelayFactor(congested ? monitor.getDelayFactor() : 0)
+                .setDelayFactor(delayFactor)
                 .setSevere(congested && monitor.isSevere())
                 .setCommandSurge(commandLimits.byApplication.values().stream().anyMatch(AdaptiveLimit::isSurging))
                 .setHighestCallRate(callLimits.findHighestRate())
@@ -115,7 +116,7 @@ public final class Admission {
         reportsByNodeId.values().removeIf(received -> received.expiryMicros() <= nowMicros);
         LoadReport.Builder worst = LoadReport.newBuilder();
         reportsByNodeId.values().forEach(received -> mergeReport(worst, received.report()));
-        double excess = Math.max(0, worst.getDelayFactor() - 1);
+        double excess = worst.getDelayFactor() - 1;
         if (!worst.getSevere()) {
             commandLimitStartMicros = Math.max(commandLimitStartMicros, nowMicros + COMMAND_LIMIT_DELAY_MICROS);
         }
@@ -123,7 +124,8 @@ public final class Admission {
                 worst.getCommandSurge() && (nowMicros >= commandLimitStartMicros || commandLimits.isLimiting());
         callLimits.congestion =
                 new Congestion(excess, worst.getSevere() && !worst.getCommandSurge(), worst.getHighestCallRate());
-        commandLimits.congestion = new Congestion(limitsCommands ? excess : 0, false, worst.getHighestCommandRate());
+        commandLimits.congestion = new Congestion(
+                limitsCommands ? excess : Congestion.NONE.excess(), false, worst.getHighestCommandRate());
     }
 
     private static void mergeReport(LoadReport.Builder worst, LoadReport report) {

@@ -78,7 +78,10 @@ class AdmissionTest {
     }
 
     @Test
-    void refusesNothingAfterFailover() {
+    void refusesNothingAfterFailoverOnNoisyMachine() {
+        cluster.pauseMillis = 700;
+        cluster.runSeconds(20);
+        cluster.pauseMillis = 0;
         cluster.actionsPerSecond = 0;
         cluster.runSeconds(2);
         cluster.actionsPerSecond = 50_000;

@@ -20,6 +20,9 @@ final class QueueingCluster implements ClusterView {
 
     int actionsPerSecond = 50_000;
     int baseLatencyMillis = 10;
+    /** The queue stops for this long every 4 s. */
+    int pauseMillis;
+
     Health health = Health.HEALTHY;
     long messageCount;
 
@@ -70,7 +73,11 @@ final class QueueingCluster implements ClusterView {
         }
     }
 
-    QueueingCluster() { simulation.getNetwork().addInterceptor(_ -> { messageCount++; return true; });
+    QueueingCluster() {
+        simulation.getNetwork().addInterceptor(_ -> {
+            messageCount++;
+            return true;
+        });
         for (String nodeId : NODE_IDS) {
             nodes.add(simulation.addMachine(nodeId).start(environment -> {
                 NODE_IDS.forEach(peerId -> environment.network().addPeer(peerId, peerId));
@@ -114,7 +121,7 @@ final class QueueingCluster implements ClusterView {
         int slot = nowMillis % arrivalsByMillisecond.length;
         queuedCount += arrivalsByMillisecond[slot];
         arrivalsByMillisecond[slot] = 0;
-        int count = (int) Math.min(queuedCount, actionsPerSecond / 1000);
+        int count = nowMillis % 4000 < pauseMillis ? 0 : (int) Math.min(queuedCount, actionsPerSecond / 1000);
         if (count > 0) {
             double delayMillis = (double) queuedCount * 1000 / actionsPerSecond;
             latencies.recordDuration((long) ((baseLatencyMillis + delayMillis) * 1000), count);
