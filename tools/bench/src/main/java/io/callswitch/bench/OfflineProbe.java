@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Times how long an isolated switch node takes to answer {@code call_offline} for one of its own calls. */
+/** Times how long an isolated switch node takes to report one of its own calls as offline, as it does once it refuses its commands. */
 final class OfflineProbe implements AutoCloseable {
     private static final double INTERVAL_SECONDS = 0.1;
 
@@ -46,7 +46,7 @@ final class OfflineProbe implements AutoCloseable {
                 : traffic.findLiveCallId(id -> shards.contains(CallIds.parseShard(id)));
     }
 
-    /** Reads the call for {@code seconds}. Returns null if the node owned none, and one hour if no read was refused. */
+    /** Reads the call for {@code seconds}. Returns null if the node owned none, and one hour if no read showed it as offline. */
     @Nullable
     Double measureOfflineMillis(double seconds) {
         long startMicros = clock.getMicros();
@@ -55,7 +55,7 @@ final class OfflineProbe implements AutoCloseable {
             clock.sleepUntil(startMicros + RunClock.toMicros(elapsedSeconds));
             if (callId.isPresent() && !offlineMicros.isDone()) {
                 var _ = fetchJson("/v1/calls/" + callId.get()).thenAccept(body -> {
-                    if (body.path("code").asString("").equals("call_offline")) {
+                    if (body.path("status").asString("").equals("offline")) {
                         offlineMicros.complete(clock.getMicros() - startMicros);
                     }
                 });

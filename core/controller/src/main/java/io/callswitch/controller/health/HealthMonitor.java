@@ -164,7 +164,7 @@ public final class HealthMonitor {
                 deliveryLag.measureLagMicros(
                         activity.getFeedOffset() == 0 ? Long.MAX_VALUE : activity.getDeliveredOffset(), nowMicros));
         // A neighbor's report is a tick old, so only a decaying peak shows that it has shared a brief stall.
-        peakDelayMicros = Math.max(delays.getMaxMicros(), peakDelayMicros * 3 / 4);
+        peakDelayMicros = Math.max(delays.getMaxMicros(), peakDelayMicros * 9 / 10);
         hadStreams = getHealth() == Health.DEGRADED ? hadStreams : activity.getConsumerCount() > 0;
         judgeLocalNode(ready ? delays.getMaxMicros() : 0, tickCount, nowMicros);
         for (Neighbor neighbor : neighbors.values()) {
@@ -197,10 +197,7 @@ public final class HealthMonitor {
         Health previous = getHealth();
         long baselineMicros = getBaselineMicros();
         tracker.addSample(delayMicros, baselineMicros, tickCount, nowMicros);
-        if (getHealth() == previous) {
-            return;
-        }
-        if (getHealth() == Health.DEGRADED) {
+        if (previous == Health.HEALTHY && getHealth() == Health.DEGRADED) {
             degradationCause =
                     "the delay was %d ms for peers, %d ms for its disk, %d ms for trunks and %d ms for delivery, against %d ms elsewhere"
                             .formatted(
@@ -210,8 +207,8 @@ public final class HealthMonitor {
                                     delays.deliveryMicros() / 1000,
                                     baselineMicros / 1000);
             LOGGER.warn("{} is degraded: {}", nodeId, degradationCause);
-        } else {
-            LOGGER.info("The health of {} is now {}", nodeId, getHealth());
+        } else if (previous != Health.HEALTHY && getHealth() == Health.HEALTHY) {
+            LOGGER.info("{} is healthy again", nodeId);
         }
     }
 

@@ -31,6 +31,10 @@ final class HealthTracker {
     /** {@code baselineMicros} is the delay of the node's alternatives. The sample covers {@code tickCount} ticks. */
     void addSample(long delayMicros, long baselineMicros, int tickCount, long nowMicros) {
         boolean slow = delayMicros >= MIN_SLOW_DELAY_MICROS && delayMicros / MIN_SLOW_RATIO >= baselineMicros;
+        if (!slow && baselineMicros >= MIN_SLOW_DELAY_MICROS && health != Health.DEGRADED) {
+            // The alternatives are slow too, so the earlier slow ticks were the start of a common overload.
+            slowTicks = 0;
+        }
         for (int count = 0; count < (slow ? Math.min(tickCount, MAX_TICKS_PER_SAMPLE) : 1); count++) {
             slowTicks = (slowTicks << 1) | (slow ? 1 : 0);
         }
