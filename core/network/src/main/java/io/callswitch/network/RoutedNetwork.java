@@ -146,6 +146,16 @@ public final class RoutedNetwork implements Network {
     private void handleRoutingMessage(String senderId, RoutingMessage message) {
         PeerRoute sender = routes.get(senderId);
         if (sender == null) {
+            if (message.hasProbe() && message.getAddressCase() == RoutingMessage.AddressCase.ADDRESS_NOT_SET) {
+                // A node with an empty disk knows no member. Its default route replaces the relayed one of its previous
+                // process.
+                links.send(
+                        senderId,
+                        CHANNEL,
+                        RoutingMessage.newBuilder()
+                                .setAnsweredProbeNumber(message.getProbe().getNumber())
+                                .build());
+            }
             return;
         }
         sender.inactivity.recordMessage();

@@ -120,6 +120,21 @@ class RoutedNetworkTest {
     }
 
     @Test
+    void acceptsDirectMessagesOfRestartedPeerThatKnowsNoMember() {
+        network.setConditions(LinkConditions.createDefault().withDelay(10_000, 10_000));
+        cutLinks("a", "b");
+        simulation.getMachine("a").crash();
+        network.heal();
+        // The relay delivers the last payloads of the previous process after the new one has connected.
+        Network restarted = simulation.getMachine("a").start(environment -> new RoutedNetwork(environment, 100_000));
+        simulation.runFor(SECOND);
+        long sendMicros = simulation.getNowMicros();
+        restarted.send("b", CHANNEL, Int64Value.of(sendMicros));
+        simulation.runFor(SECOND);
+        assertThat(getSendTimes("a", "b").getLast()).isEqualTo(sendMicros);
+    }
+
+    @Test
     void usesAtMostOneRelay() {
         network.partition(List.of("a"), List.of("b", "d", "e", "f", "g", "h"));
         cutLinks("b", "c");
