@@ -46,12 +46,6 @@ public final class GatewayRoutes {
     private final CallHistory history;
     private final Map<Scheduler, EventWriter> eventWriters = new HashMap<>();
 
-    /** Only until {@code NodeServer} passes the history. */
-    @SuppressWarnings("NullAway")
-    public GatewayRoutes(Gateway gateway) {
-        this(gateway, null);
-    }
-
     /** The loops of {@code gateway} must run on the schedulers that serve HTTP connections. */
     public GatewayRoutes(Gateway gateway, CallHistory history) {
         this.gateway = gateway;

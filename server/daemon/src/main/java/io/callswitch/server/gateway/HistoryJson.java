@@ -80,7 +80,7 @@ final class HistoryJson {
     private static void writeEnding(JsonGenerator generator, long timeMicros, Event.Reason reason, Bill bill) {
         writeOptionalTime(generator, "ended_at", timeMicros);
         writeOptionalReason(generator, "end_reason", reason);
-        if (bill.hasLeg()) {
+        if (bill.getEndedAtMicros() != 0) {
             generator.writeNumberProperty("cause", bill.getCause());
             Stream.of(HangupCause.values())
                     .filter(cause -> cause.getCode() == bill.getCause())
