@@ -24,7 +24,26 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the feed's log to the replicated state, and passes the effects to the event store and the listener. */
+/**
+ * Applies the feed's log to the replicated state, and passes the effects to the event store and the listener.
+ *
+ * <p><b>An offset names one event.</b> An entry holds the events themselves, and {@code Sequencer} derives their offsets from the
+ * committed log alone. So all replicas agree, and none needs a shard to fill an offset.
+ *
+ * <p><b>A saved event stays on a majority's disks until it expires.</b> It moves from its shard's log to the feed's log, and from
+ * there to segments. Each step drops a copy only after the next one is durable:
+ *
+ * <ol>
+ *   <li>A shard compacts only through an index that the feed's leader has reported. The leader reports its applied state, so a
+ *       majority of the feed's voters has synced those events.
+ *   <li>A replica compacts the feed's log only once its own segments are synced that far ({@link #canCompactThrough}).
+ *   <li>A replica that installs a snapshot skips events. It appends no entry and does not campaign ({@link #canAcceptEntries}), and is not
+ *       promoted ({@link #isReadyForPromotion}), until it has copied and synced them. So every voter that counts toward a
+ *       commit holds all earlier events, and a change of members, which is a commit too, leaves them on the new majority.
+ * </ol>
+ *
+ * <p>The simulation's {@code FeedDurabilityCheck} verifies the result.
+ */
 final class FeedStateMachine implements StateMachine {
     /** One compresses about 200 MB/s. */
     private static final int COMPRESSOR_COUNT = 3;

@@ -12,6 +12,7 @@ import io.callswitch.simulation.client.ApiClient;
 import io.callswitch.simulation.client.ClientNetwork;
 import io.callswitch.simulation.client.SimulatedPhones;
 import io.callswitch.simulation.cluster.ClusterLayout;
+import io.callswitch.simulation.cluster.FeedDurabilityCheck;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulationSettings;
 import io.callswitch.simulation.fault.FaultInjector;
@@ -84,6 +85,7 @@ public final class SeedRun {
         cluster.addTrace("complete healing");
         faults.healCompletely();
         endAllCalls();
+        FeedDurabilityCheck.verifyReplicas(cluster);
         cluster.verifyPromises();
     }
 
