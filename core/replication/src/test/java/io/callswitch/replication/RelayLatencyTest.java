@@ -2,6 +2,7 @@ package io.callswitch.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.testkit.LinkConditions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,16 @@ class RelayLatencyTest extends RelayFixture {
         scenario.getMachine("b").pause();
 
         assertLearnersApplied(proposeEntries(45));
+    }
+
+    @Test
+    void replacesAVoterThatProgressesButIsLate() {
+        scenario.network.setConditions("a", "b", LinkConditions.createDefault().withDelay(350_000, 350_000));
+        proposeEntries(100);
+
+        for (int step = 0; step < 30; step++) {
+            assertLearnersApplied(proposeEntries(10));
+        }
     }
 
     private void assertLearnersApplied(long index) {

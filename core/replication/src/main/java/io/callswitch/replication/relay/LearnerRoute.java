@@ -14,7 +14,7 @@ final class LearnerRoute {
     private static final int STALL_TICKS = 3;
 
     /** The ticks that a learner has to catch up with its relay. */
-    private static final int CATCH_UP_TICKS = 20;
+    private static final int CATCH_UP_TICKS = 8;
 
     private static final int FAILED_RELAY_TICKS = 100;
 
@@ -28,6 +28,7 @@ final class LearnerRoute {
     private long previousMatchIndex;
     private long previousRelayMatchIndex;
     private boolean relayStalled;
+    private boolean catchingUp;
     private int behindTicks;
     private int stalledTicks;
     private int relayStalledTicks;
@@ -45,6 +46,11 @@ final class LearnerRoute {
     /** Returns the relay's node id, or an empty string for the direct route. */
     String getRelayId() {
         return relay == null ? "" : relay.getPeer().getNodeId();
+    }
+
+    /** A learner that returns from an outage reports that it has caught up before it has reached the end of the log. */
+    boolean canRelay() {
+        return learner.canRelay() && !catchingUp;
     }
 
     void onRelayStalled() {
@@ -69,6 +75,7 @@ final class LearnerRoute {
         if (++ticksSinceFailure == FAILED_RELAY_TICKS) {
             failedRelays.clear();
         }
+        catchingUp = !learner.canRelay() || (catchingUp && learner.getMatchIndex() < dueIndex);
         boolean relayBehind = relay != null && relay.getMatchIndex() < dueIndex;
         // A learner that is behind as a relay is replaced through its own route, so its learners wait for that.
         boolean waiting = relay != null

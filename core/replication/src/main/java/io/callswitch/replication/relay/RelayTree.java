@@ -27,6 +27,9 @@ final class RelayTree implements Relaying.Router {
     /** Voters serve no consumers at the rates at which this applies, and it halves the depth of the tree. */
     private static final int MIN_VOTER_FAN_OUT = 2;
 
+    /** A voter that was behind relays again only after keeping up for this long. */
+    private static final int VOTER_RECOVERY_TICKS = 20;
+
     private static final long MICROS_PER_SECOND = 1_000_000;
 
     private final GroupContext group;
@@ -37,8 +40,9 @@ final class RelayTree implements Relaying.Router {
     /** A route's index is its priority for a source near the leader. */
     private final List<LearnerRoute> routes = new ArrayList<>();
 
-    private final Map<Replicator, Long> voterMatchIndexes = new HashMap<>();
-    private final List<Replicator> stalledVoters = new ArrayList<>();
+    /** The voters that are or recently were behind, and the ticks until each may relay again. */
+    private final Map<Replicator, Integer> recoveryTicksByVoter = new HashMap<>();
+
     private List<Replicator> voters = List.of();
     private long windowBytes;
     private int windowTicks;
@@ -70,7 +74,7 @@ final class RelayTree implements Relaying.Router {
     @Override
     public void setMembers(List<Replicator> members, List<Replicator> newVoters) {
         voters = newVoters;
-        voterMatchIndexes.clear();
+        recoveryTicksByVoter.keySet().retainAll(voters);
         List<Replicator> learners = new ArrayList<>(members);
         learners.removeAll(voters);
         routes.removeIf(route -> !learners.contains(route.getLearner()));
@@ -99,7 +103,7 @@ final class RelayTree implements Relaying.Router {
         if (++windowTicks == RATE_WINDOW_TICKS) {
             closeWindow();
         }
-        findStalledVoters(dueIndex);
+        findLateVoters(dueIndex);
         List<LearnerRoute> slowRoutes = new ArrayList<>();
         for (LearnerRoute route : routes) {
             if (route.onTick(dueIndex, voters)) {
@@ -111,12 +115,12 @@ final class RelayTree implements Relaying.Router {
         return relaying;
     }
 
-    private void findStalledVoters(long dueIndex) {
-        stalledVoters.clear();
+    private void findLateVoters(long dueIndex) {
         for (Replicator voter : voters) {
-            Long previousIndex = voterMatchIndexes.put(voter, voter.getMatchIndex());
-            if (previousIndex != null && previousIndex == voter.getMatchIndex() && previousIndex < dueIndex) {
-                stalledVoters.add(voter);
+            if (voter.getMatchIndex() < dueIndex) {
+                recoveryTicksByVoter.put(voter, VOTER_RECOVERY_TICKS);
+            } else {
+                recoveryTicksByVoter.computeIfPresent(voter, (_, ticks) -> ticks == 1 ? null : ticks - 1);
             }
         }
     }
@@ -154,20 +158,20 @@ final class RelayTree implements Relaying.Router {
         for (Replicator voter : voters) {
             if (voter.canRelay()) {
                 leader.freeCount--;
-                if (!stalledVoters.contains(voter)) {
+                if (!recoveryTicksByVoter.containsKey(voter)) {
                     sources.add(new Source(voter, voterFanOut));
                 }
             }
         }
         relaying = false;
         for (LearnerRoute route : routes) {
-            if (route.getLearner().canRelay()) {
+            if (route.canRelay()) {
                 assignRelay(route, sources);
                 sources.add(new Source(route.getLearner(), fanOut));
             }
         }
         for (LearnerRoute route : routes) {
-            if (route.getLearner().isReachable() && !route.getLearner().canRelay()) {
+            if (route.getLearner().isReachable() && !route.canRelay()) {
                 assignRelay(route, sources);
             }
         }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
-/** The publishers of one process, and one checking consumer on each gateway. */
+/** The publishers of one process, and one checking consumer that starts on each gateway. */
 final class FeedLoad implements AutoCloseable {
     static final long DRAIN_TIMEOUT_MICROS = 60_000_000;
 
@@ -39,12 +39,12 @@ final class FeedLoad implements AutoCloseable {
             var checker = new OrderChecker(options.isSampled());
             CallswitchClient client = CallswitchClient.builder()
                     .token(cluster.getClusterFile().token())
-                    .nodeUrls(List.of(url))
-                    .gatewayUrls(List.of(url))
+                    .nodeUrls(cluster.getGatewayUrls(null))
                     .build();
             EventConsumer consumer = client.consumeEvents(
                             options.isSampled() ? Filter.ALL.withQueues(options.getSampleQueue()) : Filter.ALL)
                     .afterOffset(0)
+                    .preferredGateway(url)
                     .handleOnIoThread()
                     .start(checker::checkEvent);
             streams.add(new GatewayStream(client, consumer, checker, new Histogram(3)));
@@ -78,7 +78,7 @@ final class FeedLoad implements AutoCloseable {
         } while (OrderChecker.getClockMicros() < endMicros);
     }
 
-    /** Returns the latencies since the previous call, of the gateway with the highest p99. */
+    /** Returns the latencies since the previous call, of the consumer with the highest p99. */
     Histogram takeLatencies() {
         collectLatencies();
         Histogram worst = selectWorst(
