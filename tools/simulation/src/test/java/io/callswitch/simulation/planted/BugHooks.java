@@ -52,6 +52,14 @@ public final class BugHooks {
                 : inquiry;
     }
 
+    public static long skipSegmentSync(long offset) {
+        return isActive(PlantedBug.COMPACT_FEED_BEFORE_SEGMENT_SYNC) ? 0 : offset;
+    }
+
+    public static long assumePublished(long publishedIndex) {
+        return isActive(PlantedBug.COMPACT_SHARD_BEFORE_FEED_COMMIT) ? Long.MAX_VALUE : publishedIndex;
+    }
+
     public static long ignoreLastEventIndex(long lastEventIndex) {
         return isActive(PlantedBug.RELEASE_JOIN_EARLY) ? 0 : lastEventIndex;
     }

@@ -5,6 +5,7 @@ import static io.callswitch.simulation.fault.FaultType.CRASH;
 import static io.callswitch.simulation.fault.FaultType.CRASH_DURING_JOIN;
 import static io.callswitch.simulation.fault.FaultType.DISTURBED_CHANNEL;
 import static io.callswitch.simulation.fault.FaultType.EMPTY_DISK;
+import static io.callswitch.simulation.fault.FaultType.FEED_OUTAGE;
 import static io.callswitch.simulation.fault.FaultType.ISOLATION;
 import static io.callswitch.simulation.fault.FaultType.PARTITION;
 import static io.callswitch.simulation.fault.FaultType.PAUSE;
@@ -42,6 +43,15 @@ public enum PlantedBug {
             "PARTITION_BEFORE_ANCESTOR",
             List.of(CRASH),
             Site.afterCall("delivery.Barriers", "containsOffset", "assumeAcknowledged")),
+    COMPACT_FEED_BEFORE_SEGMENT_SYNC(
+            "lost the same committed events",
+            List.of(CLUSTER_POWER_LOSS),
+            Site.beforeCall("feed.FeedStateMachine", "syncThrough", "skipSegmentSync"),
+            Site.beforeCall("feed.FeedStateMachine", "isSyncedThrough", "skipSegmentSync")),
+    COMPACT_SHARD_BEFORE_FEED_COMMIT(
+            "SEQUENCE_MISMATCH",
+            List.of(FEED_OUTAGE),
+            Site.afterCall("shard.owner.ShardReplica", "getPublishedIndex", "assumePublished")),
     FORGET_REQUEST_IDS_ON_FAILOVER(
             "OUTCOME_CHANGED|DUPLICATE_RESULT",
             List.of(CRASH),
