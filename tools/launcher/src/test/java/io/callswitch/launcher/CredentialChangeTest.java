@@ -63,7 +63,7 @@ class CredentialChangeTest {
         CertificateRenewal.renewCertificates(root, List.of(), null);
         X509Certificate renewed = await().atMost(ApiClient.TIMEOUT)
                 .until(() -> readCertificate("switch-1"), served -> !served.equals(previous));
-        long expirySeconds = renewed.getNotAfter().toInstant().getEpochSecond();
+        double expirySeconds = (double) renewed.getNotAfter().toInstant().getEpochSecond();
         waitForMetric("certificate_expiry_timestamp_seconds{listener=\"peer\"}", expirySeconds);
 
         Path keyFile = root.resolve("switch-1/tls/key.pem");
