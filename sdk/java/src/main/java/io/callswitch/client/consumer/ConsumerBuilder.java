@@ -1,5 +1,6 @@
 package io.callswitch.client.consumer;
 
+import io.callswitch.client.model.Event;
 import io.callswitch.client.model.Filter;
 import java.net.URI;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class ConsumerBuilder {
     private boolean usesCompression;
     private Duration ackInterval = Duration.ofSeconds(1);
     private Executor executor;
+    private boolean handlesInPlace;
     private int parallelism = 1;
     private int partition = Assignment.NO_PARTITION;
     private boolean standby;
@@ -92,12 +94,24 @@ public final class ConsumerBuilder {
     /** Runs the handler on {@code executor}. The default is a pool that the client's consumers share. */
     public ConsumerBuilder executor(Executor executor) {
         this.executor = executor;
+        handlesInPlace = false;
         return this;
     }
 
     /** Runs the handler on the I/O thread, which saves a thread hand-off. The handler must never block. */
     public ConsumerBuilder handleOnIoThread() {
         return executor(Runnable::run);
+    }
+
+    /**
+     * Does the same as {@link #handleOnIoThread}, and leaves each event in the receive buffer, which saves its allocation. It is off by
+     * default, because an event is unreadable after its handler unless that has called {@link Event#getBytes}. Turn it on for a handler
+     * that only forwards {@link Event#getBuffer}. See journal/generator-cache-misses.md.
+     */
+    public ConsumerBuilder handleInPlace() {
+        handleOnIoThread();
+        handlesInPlace = true;
+        return this;
     }
 
     /**
@@ -232,6 +246,7 @@ public final class ConsumerBuilder {
                 usesCompression,
                 ackInterval,
                 executor,
+                handlesInPlace,
                 dispatcherFactory,
                 partition,
                 standby,

@@ -18,6 +18,7 @@ record ConsumerOptions(
         boolean usesCompression,
         Duration ackInterval,
         Executor executor,
+        boolean handlesInPlace,
         Dispatcher.Factory dispatcherFactory,
         int partition,
         boolean standby,

@@ -54,7 +54,7 @@ final class ParallelDispatcher implements Dispatcher {
             }
         }
         window.add(task);
-        pendingBytes += event.getBytes().length;
+        pendingBytes += event.getByteCount();
         if (task.predecessorCount == 0) {
             readyTasks.add(task);
         }
@@ -125,7 +125,7 @@ final class ParallelDispatcher implements Dispatcher {
             }
         }
         while (!window.isEmpty() && window.getFirst().handled) {
-            pendingBytes -= window.removeFirst().event.getBytes().length;
+            pendingBytes -= window.removeFirst().event.getByteCount();
         }
         listener.onProgress();
     }

@@ -14,6 +14,8 @@ import io.callswitch.client.transport.WebSocketConnection;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
@@ -32,6 +34,7 @@ final class ResumingStream implements MessageConnection.Listener {
     private final EndpointGroup gateways;
     private final ConsumerOptions options;
     private final Sink sink;
+    private final List<Event> borrowedEvents = new ArrayList<>();
 
     private final ReconnectPolicy policy;
     private final Assignment assignment;
@@ -189,12 +192,12 @@ final class ResumingStream implements MessageConnection.Listener {
     }
 
     @Override
-    public void onMessage(byte[] json) {
-        if (!Event.isEvent(json)) {
-            handleControlMessage(Json.MAPPER.readTree(json));
+    public void onMessage(byte[] bytes, int start, int end) {
+        if (!Event.isEvent(bytes, start, end)) {
+            handleControlMessage(Json.MAPPER.readTree(bytes, start, end - start));
             return;
         }
-        Event event = Event.fromJson(json);
+        Event event = createEvent(bytes, start, end);
         if (event.getOffset() <= connectionOffset) {
             failPermanently(
                     "protocol_error",
@@ -207,6 +210,22 @@ final class ResumingStream implements MessageConnection.Listener {
             sink.onEvent(event);
             receivedOffset = connectionOffset;
             policy.recordDelivery();
+        }
+    }
+
+    @Override
+    public void releaseMessages() {
+        if (borrowedEvents.isEmpty()) {
+            return;
+        }
+        try {
+            sink.onReadComplete();
+        } finally {
+            long handledOffset = sink.getResumeOffset();
+            for (Event event : borrowedEvents) {
+                event.endLoan(/* keepJson= */ event.getOffset() > handledOffset);
+            }
+            borrowedEvents.clear();
         }
     }
 
@@ -234,6 +253,15 @@ final class ResumingStream implements MessageConnection.Listener {
         setTimer(policy.takeDelayMillis(failure, failed, connectingMillis), this::connect);
         sink.onReadComplete();
         listener.onDisconnected(failure);
+    }
+
+    private Event createEvent(byte[] bytes, int start, int end) {
+        if (!options.handlesInPlace()) {
+            return Event.fromJson(Arrays.copyOfRange(bytes, start, end));
+        }
+        Event event = Event.borrowJson(bytes, start, end);
+        borrowedEvents.add(event);
+        return event;
     }
 
     private void handleControlMessage(JsonNode message) {

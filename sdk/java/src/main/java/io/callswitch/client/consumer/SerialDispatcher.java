@@ -59,7 +59,7 @@ final class SerialDispatcher implements Dispatcher {
                     maxDelayNanos,
                     TimeUnit.NANOSECONDS);
         }
-        pendingBytes += event.getBytes().length;
+        pendingBytes += event.getByteCount();
     }
 
     @Override
@@ -154,7 +154,7 @@ final class SerialDispatcher implements Dispatcher {
     private void removeHandledEvents() {
         long offset = handledOffset;
         while (!pending.isEmpty() && pending.getFirst().getOffset() <= offset) {
-            pendingBytes -= pending.removeFirst().getBytes().length;
+            pendingBytes -= pending.removeFirst().getByteCount();
         }
     }
 }

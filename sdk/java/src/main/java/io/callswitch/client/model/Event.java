@@ -2,6 +2,7 @@ package io.callswitch.client.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -21,14 +22,25 @@ public final class Event {
     private static final ObjectReader RELATED_CALLS_READER =
             Json.MAPPER.readerFor(RelatedCall[].class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-    private final byte[] bytes;
+    private final byte[] array;
+    private final int start;
+    private final int length;
+    private final boolean borrowed;
     private final long offset;
+    /** The one thread that may read a borrowed {@code array}, until the loan ends. */
+    private @Nullable Thread borrower;
+
+    private volatile byte @Nullable [] copy;
     private volatile @Nullable EventHeader header;
     private volatile @Nullable JsonNode tree;
 
-    private Event(byte[] bytes, long offset) {
-        this.bytes = bytes;
-        this.offset = offset;
+    private Event(byte[] array, int start, int end, @Nullable Thread borrower) {
+        this.array = array;
+        this.start = start;
+        this.length = end - start;
+        this.borrowed = borrower != null;
+        this.borrower = borrower;
+        this.offset = parseOffset(array, start, end);
     }
 
     /** A source (with {@code lastSequence}) or target (with {@code legIds}) of a join or split. */
@@ -60,23 +72,43 @@ public final class Event {
             boolean estimated) {}
 
     /** Returns whether a stream's message is an event, as opposed to a control message. */
-    public static boolean isEvent(byte[] json) {
-        return json.length > PREFIX.length && Arrays.equals(json, 0, PREFIX.length, PREFIX, 0, PREFIX.length);
+    public static boolean isEvent(byte[] bytes, int start, int end) {
+        return end - start > PREFIX.length
+                && Arrays.equals(bytes, start, start + PREFIX.length, PREFIX, 0, PREFIX.length);
     }
 
     /** Wraps an event as a gateway renders it, without copying {@code json}. */
     public static Event fromJson(byte[] json) {
+        return new Event(json, 0, json.length, null);
+    }
+
+    /** Wraps part of an array that the calling thread reuses after {@link #endLoan}. */
+    public static Event borrowJson(byte[] bytes, int start, int end) {
+        return new Event(bytes, start, end, Thread.currentThread());
+    }
+
+    /** Makes a borrowed event's JSON unreadable, unless {@code keepJson} is set or {@link #getBytes} has copied it. */
+    public void endLoan(boolean keepJson) {
+        if (keepJson) {
+            getBytes();
+        }
+        borrower = null;
+    }
+
+    private static long parseOffset(byte[] bytes, int start, int end) {
         long offset = 0;
-        if (isEvent(json)) {
-            for (int index = PREFIX.length; index < json.length && json[index] >= '0' && json[index] <= '9'; index++) {
-                offset = offset * 10 + (json[index] - '0');
+        if (isEvent(bytes, start, end)) {
+            for (int index = start + PREFIX.length;
+                    index < end && bytes[index] >= '0' && bytes[index] <= '9';
+                    index++) {
+                offset = offset * 10 + (bytes[index] - '0');
             }
         }
         if (offset <= 0) {
             throw new IllegalArgumentException(
-                    "An event must start with a positive offset: " + new String(json, UTF_8));
+                    "An event must start with a positive offset: " + new String(bytes, start, end - start, UTF_8));
         }
-        return new Event(json, offset);
+        return offset;
     }
 
     public long getOffset() {
@@ -168,7 +200,7 @@ public final class Event {
     public JsonNode getJson() {
         JsonNode parsed = tree;
         if (parsed == null) {
-            parsed = Json.MAPPER.readTree(bytes);
+            parsed = Json.MAPPER.readTree(getBytes());
             tree = parsed;
         }
         return parsed;
@@ -176,12 +208,38 @@ public final class Event {
 
     /** Returns the UTF-8 JSON as received. The caller must not modify it. */
     public byte[] getBytes() {
-        return bytes;
+        if (!borrowed) {
+            return array;
+        }
+        byte[] copied = copy;
+        if (copied == null) {
+            copied = Arrays.copyOfRange(getReadableArray(), start, start + length);
+            copy = copied;
+        }
+        return copied;
+    }
+
+    /** Returns the same bytes with no copy, between the position and the limit of a buffer that has an array. */
+    public ByteBuffer getBuffer() {
+        byte[] copied = copy;
+        return ByteBuffer.wrap(copied == null ? getReadableArray() : copied, copied == null ? start : 0, length);
+    }
+
+    public int getByteCount() {
+        return length;
     }
 
     @Override
     public String toString() {
-        return new String(bytes, UTF_8);
+        return new String(getBytes(), UTF_8);
+    }
+
+    private byte[] getReadableArray() {
+        if (borrowed && !Thread.currentThread().equals(borrower)) {
+            throw new IllegalStateException("The event at offset " + offset
+                    + " was not copied. With handleInPlace, call getBytes in the handler to keep an event.");
+        }
+        return array;
     }
 
     private List<RelatedCall> getRelatedCalls(String name) {
@@ -189,7 +247,7 @@ public final class Event {
         if (type != EventType.CALL_JOINED && type != EventType.CALL_SPLIT) {
             return List.of();
         }
-        try (JsonParser parser = Json.MAPPER.createParser(bytes)) {
+        try (JsonParser parser = Json.MAPPER.createParser(getBytes())) {
             parser.nextToken();
             advanceToValue(parser, "data");
             advanceToValue(parser, name);
@@ -209,7 +267,7 @@ public final class Event {
     private EventHeader getHeader() {
         EventHeader parsed = header;
         if (parsed == null) {
-            parsed = new EventHeader(bytes);
+            parsed = new EventHeader(getBytes());
             header = parsed;
         }
         return parsed;

@@ -29,6 +29,9 @@ abstract class ChunkParser {
     /** Handles the complete units from {@code start} to {@code end}, and returns the index after the last one. */
     abstract int parseUnits(byte[] bytes, int start, int end);
 
+    /** Called after {@link #parseUnits}, even if that fails. Its array is then reused. */
+    void releaseUnits() {}
+
     /** Uses the thread's one array, so a parser must pass its output to another with {@link #parseBytes}. */
     final void parseChunk(ByteBuf chunk) {
         int end = remainderLength + chunk.readableBytes();
@@ -66,7 +69,12 @@ abstract class ChunkParser {
 
     @SuppressWarnings("ReferenceEquality") // A large unit grows in place.
     private void parseAndKeepRemainder(byte[] bytes, int start, int end) {
-        int remainderStart = parseUnits(bytes, start, end);
+        int remainderStart;
+        try {
+            remainderStart = parseUnits(bytes, start, end);
+        } finally {
+            releaseUnits();
+        }
         remainderLength = end - remainderStart;
         if (remainderLength == 0) {
             remainder = EMPTY;

@@ -81,9 +81,9 @@ final class CommandSocket implements MessageConnection.Listener {
     }
 
     @Override
-    public void onMessage(byte[] json) {
+    public void onMessage(byte[] bytes, int start, int end) {
         awaitingMessage = false;
-        JsonNode reply = Json.MAPPER.readTree(json);
+        JsonNode reply = Json.MAPPER.readTree(bytes, start, end - start);
         Pending pending = pendingById.get(reply.path("id").asLong(0));
         if (pending != null) {
             pending.attempt().complete(reply.path("status").asInt(), reply.path("body"));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A long-lived connection that receives JSON messages. Confined to its event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A close has no failure to handle.
-public abstract class MessageConnection extends SimpleChannelInboundHandler<Object> {
+public abstract class MessageConnection extends SimpleChannelInboundHandler<Object> implements MessageSink {
     static final int MAX_MESSAGE_BYTES = 16 << 20;
 
     final Connector connector;
@@ -22,12 +22,10 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
     private boolean open;
     private boolean closed;
 
-    /** Receives a connection's messages. Nothing is called after {@link #close} or {@link #onFailure}. */
-    public interface Listener {
+    /** Receives a connection's messages. Nothing but {@link #releaseMessages} is called after {@link #close} or {@link #onFailure}. */
+    public interface Listener extends MessageSink {
         /** Called when the node has accepted the request. */
         default void onOpen() {}
-
-        void onMessage(byte[] json);
 
         /** Called after the messages of one read from the socket. */
         default void onReadComplete() {}
@@ -103,9 +101,15 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
         }
     }
 
-    final void reportMessage(byte[] json) {
+    @Override
+    public final void onMessage(byte[] bytes, int start, int end) {
         if (!closed) {
-            listener.onMessage(json);
+            listener.onMessage(bytes, start, end);
         }
+    }
+
+    @Override
+    public final void releaseMessages() {
+        listener.releaseMessages();
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ServerSentEventConnection extends MessageConnection {
 
     private final ByteBuf errorBody = Unpooled.buffer(0, MAX_MESSAGE_BYTES);
-    private ChunkParser parser = new ServerSentEventParser(this::reportMessage);
+    private ChunkParser parser = new ServerSentEventParser(this);
     private @Nullable HttpResponse errorResponse;
 
     public ServerSentEventConnection(Connector connector, Endpoint endpoint, String path, Listener listener) {

@@ -3,8 +3,6 @@ package io.callswitch.client.transport;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.function.Consumer;
 
 /**
  * Extracts the JSON from a gateway's server-sent events. Each message has one {@code data} line, which repeats the
@@ -16,9 +14,9 @@ final class ServerSentEventParser extends ChunkParser {
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
 
-    private final Consumer<byte[]> listener;
+    private final MessageSink listener;
 
-    ServerSentEventParser(Consumer<byte[]> listener) {
+    ServerSentEventParser(MessageSink listener) {
         this.listener = listener;
     }
 
@@ -34,6 +32,11 @@ final class ServerSentEventParser extends ChunkParser {
         return lineStart;
     }
 
+    @Override
+    void releaseUnits() {
+        listener.releaseMessages();
+    }
+
     private void parseLine(byte[] bytes, int start, int end) {
         // The line feed ends the comparison of a shorter line.
         for (int index = 0; index < DATA_FIELD.length(); index++) {
@@ -43,7 +46,7 @@ final class ServerSentEventParser extends ChunkParser {
         }
         int valueStart = start + DATA_FIELD.length();
         if (valueStart < end) {
-            listener.accept(Arrays.copyOfRange(bytes, bytes[valueStart] == ' ' ? valueStart + 1 : valueStart, end));
+            listener.onMessage(bytes, bytes[valueStart] == ' ' ? valueStart + 1 : valueStart, end);
         }
     }
 

@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker13;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 
@@ -72,8 +71,7 @@ public final class WebSocketConnection extends MessageConnection {
     public void channelActive(ChannelHandlerContext context) {
         context.pipeline()
                 .addBefore(context.name(), null, new UpgradeDetector())
-                .addBefore(context.name(), null, new HttpObjectAggregator(MAX_MESSAGE_BYTES))
-                .addBefore(context.name(), null, new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
+                .addBefore(context.name(), null, new HttpObjectAggregator(MAX_MESSAGE_BYTES));
         handshaker.handshake(context.channel());
     }
 
@@ -96,11 +94,16 @@ public final class WebSocketConnection extends MessageConnection {
             implements WebSocketFrameDecoder {}
 
     private final class FrameListener implements WebSocketParser.Listener {
-        private final ChunkParser decompressor = new FrameDecompressor(new ServerSentEventParser(this::onText));
+        private final ChunkParser decompressor = new FrameDecompressor(new ServerSentEventParser(this));
 
         @Override
-        public void onText(byte[] message) {
-            reportMessage(message);
+        public void onMessage(byte[] bytes, int start, int end) {
+            WebSocketConnection.this.onMessage(bytes, start, end);
+        }
+
+        @Override
+        public void releaseMessages() {
+            WebSocketConnection.this.releaseMessages();
         }
 
         @Override

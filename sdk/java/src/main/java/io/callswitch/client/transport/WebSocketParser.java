@@ -25,8 +25,8 @@ final class WebSocketParser extends ChunkParser {
 
     private @Nullable ByteArrayOutputStream textFragments;
 
-    interface Listener {
-        void onText(byte[] message);
+    /** Its messages are the text messages. */
+    interface Listener extends MessageSink {
 
         /** The bytes are valid until this method returns. */
         void onBinaryFragment(byte[] bytes, int start, int end);
@@ -68,6 +68,11 @@ final class WebSocketParser extends ChunkParser {
         return frameStart;
     }
 
+    @Override
+    void releaseUnits() {
+        listener.releaseMessages();
+    }
+
     private void handleFrame(int firstByte, byte[] bytes, int start, int end) {
         switch (firstByte) {
             case FINAL_BIT | CLOSE -> listener.onClose();
@@ -86,14 +91,14 @@ final class WebSocketParser extends ChunkParser {
         if (binary) {
             listener.onBinaryFragment(bytes, start, end);
         } else if (last && opcode == TEXT) {
-            listener.onText(Arrays.copyOfRange(bytes, start, end));
+            listener.onMessage(bytes, start, end);
         } else {
             ByteArrayOutputStream message = textFragments == null ? new ByteArrayOutputStream() : textFragments;
             checkLength((long) message.size() + end - start);
             message.write(bytes, start, end - start);
             textFragments = last ? null : message;
             if (last) {
-                listener.onText(message.toByteArray());
+                listener.onMessage(message.toByteArray(), 0, message.size());
             }
         }
     }

@@ -56,7 +56,7 @@ class FrameDecompressorTest {
             ByteBuf frames =
                     Unpooled.copiedBuffer(frame, frame).setByte(random.nextInt(frame.length), random.nextInt());
             try {
-                new FrameDecompressor(new ServerSentEventParser(message -> {})).parseChunk(frames);
+                new FrameDecompressor(new ServerSentEventParser((bytes, start, end) -> {})).parseChunk(frames);
             } catch (ZstdException | TooLongFrameException exception) {
                 rejectionCount++;
             }

@@ -16,7 +16,8 @@ class ServerSentEventParserTest {
                         .getBytes(UTF_8);
         for (int chunkSize = 1; chunkSize <= stream.length; chunkSize++) {
             List<String> messages = new ArrayList<>();
-            var parser = new ServerSentEventParser(json -> messages.add(new String(json, UTF_8)));
+            var parser = new ServerSentEventParser(
+                    (bytes, from, to) -> messages.add(new String(bytes, from, to - from, UTF_8)));
             for (int start = 0; start < stream.length; start += chunkSize) {
                 parser.parseChunk(Unpooled.wrappedBuffer(stream, start, Math.min(chunkSize, stream.length - start)));
             }

@@ -72,8 +72,8 @@ class WebSocketParserTest implements WebSocketParser.Listener {
     }
 
     @Override
-    public void onText(byte[] message) {
-        received.add(new String(message, UTF_8));
+    public void onMessage(byte[] bytes, int start, int end) {
+        received.add(new String(bytes, start, end - start, UTF_8));
     }
 
     @Override

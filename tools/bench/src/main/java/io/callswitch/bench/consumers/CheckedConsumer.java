@@ -7,6 +7,7 @@ import io.callswitch.client.consumer.ConsumerListener;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Event;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -42,9 +43,10 @@ final class CheckedConsumer {
                 recorder.recordConfirmedAck(ackedOffset);
             }
         };
-        consumer = builder.handleOnIoThread().listener(listener).start(event -> {
+        consumer = builder.handleInPlace().listener(listener).start(event -> {
             measurement.accept(event);
-            recorder.recordEvent(event.getBytes());
+            ByteBuffer json = event.getBuffer();
+            recorder.recordEvent(json.array(), json.position(), json.limit());
         });
     }
 

@@ -225,7 +225,7 @@ public final class ConsumerFleet implements AutoCloseable {
         }
         var recorder = specification.createRecorder(checker, afterOffset);
         consumers.add(new CheckedConsumer(specification, recorder, clock, builder, event -> {
-            long actionTag = clock.getTagCodec().findTag(event.getBytes());
+            long actionTag = clock.getTagCodec().findTag(event.getBuffer());
             // One timestamp for all statistics, which excludes the time that they take to parse the event.
             long receivedMicros = clock.getMicros();
             thread.statistics().recordDelivery(statistics, specification.live(), actionTag, receivedMicros, clock);

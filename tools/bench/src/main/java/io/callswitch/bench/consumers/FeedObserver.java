@@ -4,6 +4,7 @@ import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.client.model.Event;
 import io.callswitch.protocol.CallIds;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ import java.util.Map;
 final class FeedObserver {
     private static final byte[] TYPE_FIELD = "\"type\":\"".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] CALL_TYPE_PREFIX = "call.".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] ATTRIBUTES_TYPE_PREFIX = "call.attr".getBytes(StandardCharsets.US_ASCII);
 
     private final RunClock clock;
     private final Map<Integer, String> ownersByShard = new HashMap<>();
@@ -32,7 +34,7 @@ final class FeedObserver {
 
     void recordEvent(Event event, long actionTag, long receivedMicros) {
         eventCount++;
-        eventBytes += event.getBytes().length;
+        eventBytes += event.getByteCount();
         boolean transfer = actionTag != ActionTagCodec.ABSENT && ActionTagCodec.isTransfer(actionTag);
         if (actionTag != ActionTagCodec.ABSENT) {
             actionCount++;
@@ -41,8 +43,8 @@ final class FeedObserver {
                 finishedMeasuredTransferCount += transfer ? 1 : 0;
             }
         }
-        // This one thread sees every event, so it parses only those that can be about a whole call.
-        if (hasCallType(event.getBytes())) {
+        // This one thread sees every event, so it parses only those that can start, move or end a call.
+        if (hasLifecycleType(event.getBuffer())) {
             recordCallEvent(event, transfer);
             otherCallsStalls.recordCallEvent(event, receivedMicros);
         }
@@ -62,10 +64,15 @@ final class FeedObserver {
                 finishedMeasuredTransferCount);
     }
 
-    private static boolean hasCallType(byte[] json) {
-        for (int index = 0; index + TYPE_FIELD.length + CALL_TYPE_PREFIX.length <= json.length; index++) {
+    private static boolean hasLifecycleType(ByteBuffer event) {
+        byte[] json = event.array();
+        for (int index = event.position();
+                index + TYPE_FIELD.length + ATTRIBUTES_TYPE_PREFIX.length <= event.limit();
+                index++) {
             if (json[index + 1] == TYPE_FIELD[1] && matchesAt(json, index, TYPE_FIELD)) {
-                return matchesAt(json, index + TYPE_FIELD.length, CALL_TYPE_PREFIX);
+                int typeIndex = index + TYPE_FIELD.length;
+                return matchesAt(json, typeIndex, CALL_TYPE_PREFIX)
+                        && !matchesAt(json, typeIndex, ATTRIBUTES_TYPE_PREFIX);
             }
         }
         return false;
