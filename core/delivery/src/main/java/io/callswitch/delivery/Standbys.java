@@ -7,8 +7,12 @@ import io.callswitch.feed.Subscriptions;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,9 @@ final class Standbys {
 
     /** How long a released partition is reserved for its successor. */
     private static final long RESERVATION_MICROS = 400_000;
+
+    /** A silent instance loses its standbys before its partitions. Otherwise they would claim others, each for a session timeout. */
+    private static final long SILENT_INSTANCE_MICROS = Subscriptions.SESSION_TIMEOUT_MICROS * 3 / 5;
 
     private final Scheduler core;
     private final Subscriptions subscriptions;
@@ -36,7 +43,7 @@ final class Standbys {
     boolean waitForPartition(
             EventStream stream, StreamRequest.Durable request, Consumer<Result<Subscription>> callback) {
         var standby = new Standby(request.key(), request.consumer(), callback);
-        if (standby.tryFinish()) {
+        if (standby.tryFinish(subscriptions.findLocal(request.key().withoutPartition()))) {
             return false;
         }
         standbys.put(stream, standby);
@@ -53,21 +60,47 @@ final class Standbys {
             pollScheduled = true;
             core.schedule(POLL_INTERVAL_MICROS, () -> {
                 pollScheduled = false;
-                standbys.values().removeIf(Standby::tryFinish);
+                Map<SubscriptionKey, Subscription> views = new HashMap<>();
+                standbys.values()
+                        .removeIf(standby -> standby.tryFinish(
+                                views.computeIfAbsent(standby.key.withoutPartition(), subscriptions::findLocal)));
                 schedulePoll();
             });
         }
     }
 
     /** The values of a partition that change while its consumer is alive, and when it disconnects. */
-    private record Activity(long consumerEpoch, boolean connected, long lastAckMicros) {}
+    private record Activity(long consumerEpoch, boolean connected, long lastAckMicros) {
+        Activity(Subscription partition) {
+            this(
+                    partition.consumerEpoch(),
+                    partition.holder().connection() != null,
+                    partition.holder().lastAckMicros());
+        }
+    }
+
+    /** Uses only the local monotonic clock, so that wrong wall clocks take no partition from its consumer. */
+    private final class IdleTimer {
+        private List<Activity> activities = List.of();
+        private long changeMicros;
+
+        /** Returns how long {@code current} has been the same, or 0 if it is empty. */
+        long measureIdleMicros(List<Activity> current) {
+            long nowMicros = core.getMonotonicMicros();
+            if (current.isEmpty() || !current.equals(activities)) {
+                activities = current;
+                changeMicros = nowMicros;
+            }
+            return nowMicros - changeMicros;
+        }
+    }
 
     private final class Standby {
         private final SubscriptionKey key;
         private final ConsumerIdentity consumer;
         private final Consumer<Result<Subscription>> callback;
-        private @Nullable Activity activity;
-        private long activityMicros;
+        private final IdleTimer holderTimer = new IdleTimer();
+        private final IdleTimer instanceTimer = new IdleTimer();
         private boolean claiming;
 
         Standby(SubscriptionKey key, ConsumerIdentity consumer, Consumer<Result<Subscription>> callback) {
@@ -76,13 +109,21 @@ final class Standbys {
             this.callback = callback;
         }
 
-        boolean tryFinish() {
-            Subscription partition = subscriptions.findLocal(key);
-            if (partition == null) {
+        /** {@code subscription} is the view of all partitions. */
+        boolean tryFinish(@Nullable Subscription subscription) {
+            if (subscription == null
+                    || key.partition() >= subscription.partitioning().count()) {
                 callback.accept(Result.ofError(
                         ErrorCode.SUBSCRIPTION_NOT_FOUND, "Subscription '" + key.name() + "' was deleted."));
                 return true;
             }
+            if (isInstanceSilent(subscription)) {
+                callback.accept(Result.ofError(
+                        ErrorCode.UNAVAILABLE,
+                        "instance_id '" + consumer.instanceId() + "' has stopped acknowledging its partitions."));
+                return true;
+            }
+            Subscription partition = Objects.requireNonNull(subscriptions.findLocal(key));
             if (isFree(partition)) {
                 callback.accept(Result.of(partition));
                 return true;
@@ -96,7 +137,7 @@ final class Standbys {
 
         private boolean isFree(Subscription partition) {
             Subscription.Holder holder = partition.holder();
-            long idleMicros = measureIdleMicros(partition);
+            long idleMicros = holderTimer.measureIdleMicros(List.of(new Activity(partition)));
             if (holder.connection() == null) {
                 return holder.successorId().isEmpty()
                         || holder.successorId().equals(consumer.instanceId())
@@ -109,17 +150,16 @@ final class Standbys {
                     || (holder.connection().getBalanced() && idleMicros >= Subscriptions.SESSION_TIMEOUT_MICROS);
         }
 
-        /** Uses only the local monotonic clock, so that wrong wall clocks take no partition from its consumer. */
-        private long measureIdleMicros(Subscription partition) {
-            var current = new Activity(
-                    partition.consumerEpoch(),
-                    partition.holder().connection() != null,
-                    partition.holder().lastAckMicros());
-            if (!current.equals(activity)) {
-                activity = current;
-                activityMicros = core.getMonotonicMicros();
+        private boolean isInstanceSilent(Subscription subscription) {
+            List<Activity> held = new ArrayList<>();
+            for (Subscription partition : subscription.partitions()) {
+                if (consumer.balanced()
+                        && partition.holder().connection() != null
+                        && partition.holder().instanceId().equals(consumer.instanceId())) {
+                    held.add(new Activity(partition));
+                }
             }
-            return core.getMonotonicMicros() - activityMicros;
+            return instanceTimer.measureIdleMicros(held) >= SILENT_INSTANCE_MICROS;
         }
     }
 }

@@ -77,6 +77,22 @@ class StandbyTest {
     }
 
     @Test
+    void givesAFrozenInstanceNoOtherPartitionAfterTakingItsOwn() {
+        node.createSubscription(ALL, new Partitioning(2, /* causal= */ false));
+        connectBalanced("frozen", 0, /* standby= */ true);
+        RecordingSink held = connectBalanced("healthy", 1, /* standby= */ true);
+        RecordingSink frozenStandby = connectBalanced("frozen", 1, /* standby= */ true);
+        RecordingSink healthyStandby = connectBalanced("healthy", 0, /* standby= */ true);
+        for (int count = 0; count < 35; count++) {
+            node.acknowledge(KEY.withPartition(1), new Acknowledgment.ThroughOffset(held.consumerEpoch, 0));
+        }
+
+        assertThat(healthyStandby.ready).isTrue();
+        assertThat(held.releaseRequested).isFalse();
+        assertThat(frozenStandby.closingProblem.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
     void reportsABlockedSocketAndTheEndOfAStreamThatTheGatewayClosed() {
         node.createSubscription(ALL);
         RecordingSink slow =
@@ -97,13 +113,24 @@ class StandbyTest {
     }
 
     private List<RecordingSink> startInstance(String instanceId, int partitionCount) {
-        return IntStream.range(0, partitionCount)
-                .mapToObj(partition -> connectBalanced(instanceId, partition, /* standby= */ true))
+        List<RecordingSink> sinks = IntStream.range(0, partitionCount)
+                .mapToObj(partition -> startBalanced(instanceId, partition, /* standby= */ true))
                 .toList();
+        node.runBriefly();
+        return sinks;
     }
 
     private RecordingSink connectBalanced(String instanceId, int partition, boolean standby) {
-        return node.connectPartition(
-                partition, new ConsumerIdentity(instanceId, ++attemptCount, "", standby, /* balanced= */ true));
+        RecordingSink sink = startBalanced(instanceId, partition, standby);
+        node.runBriefly();
+        return sink;
+    }
+
+    private RecordingSink startBalanced(String instanceId, int partition, boolean standby) {
+        var consumer = new ConsumerIdentity(instanceId, ++attemptCount, "", standby, /* balanced= */ true);
+        return node.startStream(
+                new StreamRequest(
+                        new StreamRequest.Durable(KEY.withPartition(partition), consumer), OptionalLong.empty()),
+                Long.MAX_VALUE);
     }
 }
