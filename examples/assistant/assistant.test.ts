@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Call, Signal } from "@callswitch/sdk";
-import { waitUntil } from "@callswitch/testing";
+import { countPartitionsByInstance, waitUntil } from "@callswitch/testing";
 import { startFixture } from "../support/test-fixture.js";
 
 const { client, startExample } = await startFixture();
@@ -26,6 +26,11 @@ async function callAssistant() {
     sendSignal,
     waitForMenu,
     waitForQueue: () => waitForValue("the caller is in a queue", (call) => call.queue_stay?.queue),
+    async assertTransferToSales() {
+      assert.equal(await this.waitForQueue(), "sales");
+      const results = (await client.getJournal(call_id)).filter((event) => event.request_id).map((event) => event.type);
+      assert.deepEqual(results, ["call.created", "leg.answered", "playback.started", "gather.started", "call.split"]);
+    },
     async hearMenu() {
       await sendSignal({ type: "playback_finished", playback_id: await waitForMenu() });
       await waitForValue("a gather starts", (call) => call.legs[0]?.gather);
@@ -60,9 +65,19 @@ test("transfers by a digit, and repeats no command when every event is redeliver
   await caller.hearMenu();
   await caller.sendSignal({ type: "dtmf", digit: "1" });
 
-  assert.equal(await caller.waitForQueue(), "sales");
-  const results = (await client.getJournal(caller.callId))
-    .filter((event) => event.request_id)
-    .map((event) => event.type);
-  assert.deepEqual(results, ["call.created", "leg.answered", "playback.started", "gather.started", "call.split"]);
+  await caller.assertTransferToSales();
+});
+
+test("serves every caller once while two of three instances are killed", async () => {
+  const others = [startExample("assistant"), startExample("assistant")];
+  await waitUntil(
+    "three instances share the partitions",
+    async () => countPartitionsByInstance(await client.getSubscription("assistant")) === "1,1,2",
+  );
+  const callers = await Promise.all(Array.from({ length: 24 }, callAssistant));
+  await others[0]!.kill();
+  await Promise.all(callers.map((caller) => caller.hearMenu()));
+  await Promise.all([...callers.map((caller) => caller.sendSignal({ type: "dtmf", digit: "1" })), others[1]!.kill()]);
+
+  for (const caller of callers) await caller.assertTransferToSales();
 });

@@ -1,5 +1,5 @@
 import { type CallEvent, CallswitchError, type Command } from "@callswitch/sdk";
-import { createClient } from "../support/client.js";
+import { createClient, getPartitionCount } from "../support/client.js";
 import { FALLBACK_QUEUE, GATHER_TIMEOUT_MS, MAX_ATTEMPT_COUNT, MENU_PROMPT, RULES } from "./rules.js";
 
 const NAME = "assistant";
@@ -7,8 +7,13 @@ const NAME = "assistant";
 const STALE_COMMAND_CODES = ["call_ended", "call_superseded", "invalid_state", "request_expired"];
 
 const client = createClient();
-await client.createSubscription(NAME, { filter: { queues: [NAME] }, start: "earliest" });
-await client.consumeSubscription(NAME, handleEvent, { concurrency: 64 }).done;
+await client.createSubscription(NAME, {
+  filter: { queues: [NAME] },
+  start: "earliest",
+  partitions: getPartitionCount(),
+  order: "call",
+});
+await client.consumeSubscription(NAME, handleEvent, { concurrency: 64, standby: true }).done;
 
 async function handleEvent(event: CallEvent): Promise<void> {
   const command = event.leg_id && (await selectCommand(event, event.leg_id));

@@ -4,7 +4,7 @@ import { cpSync, existsSync, readFileSync, renameSync, rmSync, writeFileSync } f
 import { join } from "node:path";
 import { test } from "node:test";
 import { CallswitchError } from "@callswitch/sdk";
-import { repeatUntilStopped, ROOT_DIRECTORY, waitUntil } from "@callswitch/testing";
+import { countPartitionsByInstance, repeatUntilStopped, ROOT_DIRECTORY, waitUntil } from "@callswitch/testing";
 import pg from "pg";
 import { startFixture } from "../support/test-fixture.js";
 
@@ -83,7 +83,7 @@ function readPhoneTalkTimes(): Map<string, number> {
   );
 }
 
-test("bills equal the phones' own records, although billing and nodes are killed", async (context) => {
+test("bills equal the phones' own records, although instances and nodes are killed, and an instance is frozen", async (context) => {
   const postgres = startProcess(["examples/billing/with-postgres", "sleep", "600"]);
   const DATABASE_URL = await postgres.waitForOutput(/postgresql:\S+(?=\n)/);
   const database = new pg.Pool({ connectionString: DATABASE_URL });
@@ -91,6 +91,7 @@ test("bills equal the phones' own records, although billing and nodes are killed
   await startRecordingPhones();
 
   let killCount = 0;
+  const survivor = startExample("billing", [], { DATABASE_URL });
   const stopTraffic = repeatUntilStopped(generateCalls, 50);
   const stopKilling = repeatUntilStopped(async () => {
     const billing = startExample("billing", [], { DATABASE_URL });
@@ -109,9 +110,26 @@ test("bills equal the phones' own records, although billing and nodes are killed
     await cluster.restartNode(nodeId);
   }
   await stopKilling();
+
+  const successor = startExample("billing", [], { DATABASE_URL });
+  context.after(() => Promise.all([survivor.kill(), successor.kill()]));
+  await waitUntil(
+    "two instances share the partitions",
+    async () => countPartitionsByInstance(await client.getSubscription("billing")) === "2,2",
+  );
+  // The survivor is frozen for good while each partition is in the middle of a write.
+  const blocker = await database.connect();
+  await blocker.query("BEGIN; LOCK TABLE totals");
+  await waitUntil(
+    "every partition waits for the lock",
+    async () => (await database.query("SELECT FROM pg_locks WHERE NOT granted")).rowCount! >= 4,
+  );
+  survivor.sendSignal("SIGSTOP");
+  await blocker.query("COMMIT");
+  blocker.release();
+  await generateCalls();
   await stopTraffic();
 
-  startExample("billing", [], { DATABASE_URL });
   const readBills = async () =>
     (await database.query<[string, number]>({ text: "SELECT leg_id, talk_ms::int FROM bills", rowMode: "array" })).rows;
   await waitUntil("every phone has hung up", () => readPhoneTalkTimes().size >= legCount);

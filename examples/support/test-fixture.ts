@@ -31,8 +31,14 @@ export class TestProcess {
     await this.stop("SIGKILL");
   }
 
+  sendSignal(signal: "SIGSTOP" | "SIGCONT"): void {
+    this.#assertRunning();
+    this.#child.kill(signal);
+  }
+
   async stop(signal: NodeJS.Signals = "SIGTERM"): Promise<void> {
     this.#child.kill(signal);
+    this.#child.kill("SIGCONT");
     await this.#exit;
   }
 
