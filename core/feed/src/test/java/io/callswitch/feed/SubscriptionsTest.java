@@ -46,19 +46,33 @@ class SubscriptionsTest {
         long firstEpoch = first.openConnection();
         long secondEpoch = second.openConnection();
         new SubscriptionClient(feeds, "gateway-4", new SubscriptionKey("routing", "third")).openConnection();
-        List<Integer> batchSizes = new ArrayList<>();
-        feeds.simulation.getNetwork().addInterceptor(envelope -> {
-            if (envelope.message() instanceof FeedMessage message && message.hasOperationBatch()) {
-                batchSizes.add(message.getOperationBatch().getOperationsCount());
-            }
-            return true;
-        });
+        List<Integer> batchSizes = recordBatchSizes(feeds);
 
         first.acknowledge(firstEpoch, 0).accept(_ -> {});
         feeds.simulation.runFor(500);
         feeds.awaitValue(second.acknowledge(secondEpoch, 0));
 
         assertThat(batchSizes).containsExactly(2);
+    }
+
+    @Test
+    void sendsTenBatchesASecondForManyInfrequentAcknowledgments() {
+        var feeds = new FeedCluster(1, FeedCluster.SMALL_SETTINGS);
+        List<Runnable> acknowledgments = new ArrayList<>();
+        for (int number = 0; number < 100; number++) {
+            var client = new SubscriptionClient(
+                    feeds, "gateway-4", new SubscriptionKey("application-" + number, "desk-" + number));
+            long epoch = client.openConnection();
+            acknowledgments.add(() -> client.acknowledge(epoch, 0).accept(_ -> {}));
+        }
+        List<Integer> batchSizes = recordBatchSizes(feeds);
+
+        for (Runnable acknowledgment : acknowledgments) {
+            acknowledgment.run();
+            feeds.simulation.runFor(10_000);
+        }
+
+        assertThat(batchSizes).hasSizeBetween(9, 11);
     }
 
     @Test
@@ -300,5 +314,16 @@ class SubscriptionsTest {
 
     private SubscriptionClient createClient(String application, String name) {
         return new SubscriptionClient(cluster, "gateway-4", new SubscriptionKey(application, name));
+    }
+
+    private static List<Integer> recordBatchSizes(FeedCluster feeds) {
+        List<Integer> batchSizes = new ArrayList<>();
+        feeds.simulation.getNetwork().addInterceptor(envelope -> {
+            if (envelope.message() instanceof FeedMessage message && message.hasOperationBatch()) {
+                batchSizes.add(message.getOperationBatch().getOperationsCount());
+            }
+            return true;
+        });
+        return batchSizes;
     }
 }

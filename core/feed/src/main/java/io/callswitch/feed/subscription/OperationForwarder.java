@@ -12,7 +12,9 @@ import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.SharedBudget;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -25,7 +27,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperationForwarder {
     private static final long RESEND_INTERVAL_MICROS = 50_000;
-    private static final long ACKNOWLEDGMENT_INTERVAL_MICROS = 20_000;
+    private static final long FREQUENT_BATCH_INTERVAL_MICROS = 20_000;
+    private static final long INFREQUENT_BATCH_INTERVAL_MICROS = 100_000;
+
+    /** A subscription's operations are frequent if they are at most this far apart. */
+    private static final long MAX_FREQUENT_GAP_MICROS = 500_000;
+
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_QUEUED_BYTES = 32 << 20;
     private static final int MAX_QUEUED_OPERATIONS = 65_536;
@@ -38,9 +45,14 @@ public final class OperationForwarder {
     private final CycleEndTask batchStart;
     private final FairQueue<Request> queue = new FairQueue<>();
     private final Set<String> lastBatchNames = new HashSet<>();
+
+    /** The time of each subscription's latest operation, oldest first, for {@link #MAX_FREQUENT_GAP_MICROS}. */
+    private final SequencedMap<String, Long> recentMicrosByName = new LinkedHashMap<>();
+
     private SharedBudget<String> budget = new SharedBudget<>();
     private boolean batchDue;
-    private boolean batchScheduled;
+    private long batchDeadlineMicros = Long.MAX_VALUE;
+    private Scheduler.Timer batchTimer = () -> {};
     private @Nullable SentBatch sentBatch;
     private Scheduler.Timer resendTimer = () -> {};
     private long timeoutCount;
@@ -89,8 +101,11 @@ public final class OperationForwarder {
         // A subscription in consecutive batches probably waits for each acknowledgment before it continues.
         if (urgent || lastBatchNames.contains(operation.getName())) {
             requestBatch();
-        } else if (!batchScheduled) {
-            scheduleBatch();
+        } else {
+            scheduleBatch(
+                    recordOperation(operation.getName())
+                            ? FREQUENT_BATCH_INTERVAL_MICROS
+                            : INFREQUENT_BATCH_INTERVAL_MICROS);
         }
     }
 
@@ -142,12 +157,27 @@ public final class OperationForwarder {
     }
 
     /** Aligned to the wall clock, so that the acknowledgments of all gateways share a commit. */
-    private void scheduleBatch() {
-        batchScheduled = true;
-        scheduler.schedule(Math.floorMod(-scheduler.getWallMicros(), ACKNOWLEDGMENT_INTERVAL_MICROS), () -> {
-            batchScheduled = false;
-            requestBatch();
-        });
+    private void scheduleBatch(long intervalMicros) {
+        long delayMicros = Math.floorMod(-scheduler.getWallMicros(), intervalMicros);
+        long deadlineMicros = scheduler.getMonotonicMicros() + delayMicros;
+        if (deadlineMicros < batchDeadlineMicros) {
+            batchDeadlineMicros = deadlineMicros;
+            batchTimer.cancel();
+            batchTimer = scheduler.schedule(delayMicros, () -> {
+                batchDeadlineMicros = Long.MAX_VALUE;
+                requestBatch();
+            });
+        }
+    }
+
+    /** Returns whether the operations of the subscription {@code name} are frequent. */
+    private boolean recordOperation(String name) {
+        long nowMicros = scheduler.getMonotonicMicros();
+        while (!recentMicrosByName.isEmpty()
+                && recentMicrosByName.firstEntry().getValue() < nowMicros - MAX_FREQUENT_GAP_MICROS) {
+            recentMicrosByName.pollFirstEntry();
+        }
+        return recentMicrosByName.putLast(name, nowMicros) != null;
     }
 
     private void startBatch() {
