@@ -13,9 +13,12 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Derives this node's availability, announces it, and moves the node's groups as that and the placement require. */
 final class LocalAvailability {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LocalAvailability.class);
     private static final long HANDOFF_INTERVAL_MICROS = 10_000;
 
     /** How often a healthy node that has nothing to move visits all its groups. */
@@ -71,6 +74,12 @@ final class LocalAvailability {
         this.changeListener = changeListener;
         this.reconciler = new GroupReconciler(environment.nodeId(), replication, settings);
         this.mover = new LeadershipMover(environment.nodeId(), replication, peers, health, settings);
+        replication.addLeaderListener(groupId -> {
+            ReplicatedLog feedLog = groupId == Groups.FEED ? replication.getLog(groupId) : null;
+            if (feedLog != null && feedLog.isLeader()) {
+                LOGGER.info("{} now leads the feed", environment.nodeId());
+            }
+        });
         Metrics metrics = environment.metrics();
         metrics.registerGauge(
                 "node_online",

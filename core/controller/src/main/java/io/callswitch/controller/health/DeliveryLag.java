@@ -2,26 +2,22 @@ package io.callswitch.controller.health;
 
 import java.util.ArrayDeque;
 
-/** Measures how long ago the first event that this node has not delivered was known to exist. It compares no clocks. */
+/** Measures how long the oldest applied event has waited for its delivery. A lag in applying it is left out, since the feed's leader or a relay may be the cause. */
 final class DeliveryLag {
-    /** Bounds the queue, and lets an offset of a lost generation expire. */
-    private static final long MAX_LAG_MICROS = 5_000_000;
+    private static final int MAX_SAMPLE_COUNT = 50;
 
-    private final ArrayDeque<Observation> observations = new ArrayDeque<>();
+    private final ArrayDeque<Sample> undeliveredSamples = new ArrayDeque<>();
 
-    private record Observation(long offset, long timeMicros) {}
+    private record Sample(long appliedOffset, long timeMicros) {}
 
-    /** Records that a replica of the feed has applied {@code offset}. */
-    void recordOffset(long offset, long nowMicros) {
-        if (observations.isEmpty() || offset > observations.getLast().offset()) {
-            observations.add(new Observation(offset, nowMicros));
+    /** Called on every tick, so the result is a lower bound that is up to one tick too short. */
+    long measureLagMicros(long appliedOffset, long deliveredOffset, long nowMicros) {
+        if (undeliveredSamples.size() < MAX_SAMPLE_COUNT) {
+            undeliveredSamples.add(new Sample(appliedOffset, nowMicros));
         }
-    }
-
-    /** Forgets the offsets through {@code deliveredOffset}, and returns the age of the next one. */
-    long measureLagMicros(long deliveredOffset, long nowMicros) {
-        observations.removeIf(observation ->
-                observation.offset() <= deliveredOffset || nowMicros - observation.timeMicros() > MAX_LAG_MICROS);
-        return observations.isEmpty() ? 0 : nowMicros - observations.getFirst().timeMicros();
+        undeliveredSamples.removeIf(sample -> sample.appliedOffset() <= deliveredOffset);
+        return undeliveredSamples.isEmpty()
+                ? 0
+                : nowMicros - undeliveredSamples.getFirst().timeMicros();
     }
 }

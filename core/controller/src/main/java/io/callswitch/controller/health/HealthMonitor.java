@@ -3,7 +3,6 @@ package io.callswitch.controller.health;
 import io.callswitch.controller.NodeActivity;
 import io.callswitch.controller.proto.HealthProbe;
 import io.callswitch.controller.proto.Topology;
-import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Health;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
@@ -141,9 +140,7 @@ public final class HealthMonitor {
     public void handleProbe(String senderId, HealthProbe probe) {
         Neighbor neighbor = neighbors.get(senderId);
         if (neighbor != null) {
-            long nowMicros = scheduler.getMonotonicMicros();
-            neighbor.handleProbe(probe, nowMicros);
-            deliveryLag.recordOffset(probe.getFeedOffset(), nowMicros);
+            neighbor.handleProbe(probe, scheduler.getMonotonicMicros());
         }
     }
 
@@ -156,22 +153,21 @@ public final class HealthMonitor {
                 neighbor.restartSession(nowMicros);
             }
         });
-        deliveryLag.recordOffset(activity.getFeedOffset(), nowMicros);
+
         delays = new Delays(
                 getMinQueueingMicros(nowMicros),
                 storage.getRecentSyncMicros(),
                 activity.getTrunkDelayMicros(),
-                deliveryLag.measureLagMicros(
-                        activity.getFeedOffset() == 0 ? Long.MAX_VALUE : activity.getDeliveredOffset(), nowMicros));
+                deliveryLag.measureLagMicros(activity.getFeedOffset(), activity.getDeliveredOffset(), nowMicros));
         // A neighbor's report is a tick old, so only a decaying peak shows that it has shared a brief stall.
         peakDelayMicros = Math.max(delays.getMaxMicros(), peakDelayMicros * 9 / 10);
         hadStreams = getHealth() == Health.DEGRADED ? hadStreams : activity.getConsumerCount() > 0;
-        judgeLocalNode(ready ? delays.getMaxMicros() : 0, tickCount, nowMicros);
+        judgeLocalNode(ready || getHealth() != Health.HEALTHY ? delays.getMaxMicros() : 0, tickCount, nowMicros);
         for (Neighbor neighbor : neighbors.values()) {
             long queueingMicros = neighbor.isMeasured() ? neighbor.getQueueingMicros(nowMicros, tickMicros) : 0;
             neighbor.tracker.addSample(queueingMicros, peakDelayMicros, 1, nowMicros);
         }
-        sendProbes(activity, nowMicros);
+        sendProbes(nowMicros);
     }
 
     private void updateUtilization(long nowMicros) {
@@ -224,22 +220,11 @@ public final class HealthMonitor {
         return index == 0 ? Long.MAX_VALUE : delaysMicros[index / 2];
     }
 
-    /** Only then is a neighbor that lags this node the cause of its own lag. */
-    private boolean isFollowingFastFeedLeader(long nowMicros) {
-        String leaderId = replication.getLeaderId(Groups.FEED);
-        Neighbor leader = neighbors.get(leaderId);
-        return leader == null
-                ? !nodeId.equals(leaderId)
-                : leader.isMeasured()
-                        && leader.getQueueingMicros(nowMicros, tickMicros) < HealthTracker.MIN_SLOW_DELAY_MICROS;
-    }
-
-    private void sendProbes(NodeActivity activity, long nowMicros) {
+    private void sendProbes(long nowMicros) {
         HealthProbe probe = HealthProbe.newBuilder()
                 .setSentMicros(nowMicros)
                 .setPeakDelayMicros(peakDelayMicros)
                 .setUtilization((float) utilization)
-                .setFeedOffset(isFollowingFastFeedLeader(nowMicros) ? activity.getFeedOffset() : 0)
                 .addAllUnresponsiveIds(listUnresponsiveNeighbors())
                 .build();
         neighbors.forEach((id, neighbor) -> {

@@ -5,7 +5,7 @@ import io.callswitch.protocol.Health;
 /** Derives one node's {@link Health} from a sample of its delay on each tick, with hysteresis. See {@code journal/gray-failures.md}. */
 final class HealthTracker {
     /** An event passes a node two or three times, so a shorter delay leaves it within 200 ms. */
-    static final long MIN_SLOW_DELAY_MICROS = 50_000;
+    private static final long MIN_SLOW_DELAY_MICROS = 50_000;
 
     private static final int MIN_SLOW_RATIO = 3;
 
