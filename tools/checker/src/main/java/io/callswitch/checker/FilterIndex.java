@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class FilterIndex {
     private final Map<FilterKey, List<Registration>> registrationsByKey = new HashMap<>();
     private final List<Registration> unfilteredPartitions = new ArrayList<>();
+    private final Map<Integer, List<Registration>> unfilteredPartitionsByShard = new HashMap<>();
     private final Set<FilterKey> watchedLineageKeys = new HashSet<>();
 
     /** Registers {@code stream} until it is finished, and passes it the matches among {@code earlierEvents}. */
@@ -41,6 +43,7 @@ final class FilterIndex {
         if (fields.isEmpty()) {
             unfilteredPartitions.removeIf(other -> other.stream.isFinished());
             unfilteredPartitions.add(registration);
+            unfilteredPartitionsByShard.clear();
             earlierEvents.forEach(event -> registration.offerEvent(event, List.of()));
             return;
         }
@@ -60,8 +63,12 @@ final class FilterIndex {
     }
 
     void dispatchEvent(EventSummary event) {
-        for (Registration registration : unfilteredPartitions) {
-            registration.offerEvent(event, List.of());
+        if (!unfilteredPartitions.isEmpty()) {
+            int shard = SubscriptionPartition.parseShard(event.callId());
+            for (Registration registration :
+                    unfilteredPartitionsByShard.computeIfAbsent(shard, this::selectUnfilteredPartitions)) {
+                registration.stream.expectOffset(event.offset());
+            }
         }
         for (Subject subject : event.subjects()) {
             List<FilterKey> keys = listKeys(event, subject);
@@ -71,6 +78,13 @@ final class FilterIndex {
                 }
             }
         }
+    }
+
+    private List<Registration> selectUnfilteredPartitions(int shard) {
+        return unfilteredPartitions.stream()
+                .filter(registration ->
+                        Objects.requireNonNull(registration.partition).containsShard(shard))
+                .toList();
     }
 
     private List<FilterKey> listKeys(EventSummary event, Subject subject) {
@@ -99,7 +113,7 @@ final class FilterIndex {
                     return;
                 }
             }
-            if (partition == null || partition.containsCall(event.callId())) {
+            if (partition == null || partition.containsShard(SubscriptionPartition.parseShard(event.callId()))) {
                 stream.expectOffset(event.offset());
             }
         }

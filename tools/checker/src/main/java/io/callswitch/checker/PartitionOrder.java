@@ -1,7 +1,8 @@
 package io.callswitch.checker;
 
-import it.unimi.dsi.fastutil.objects.Object2LongMap;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,7 +26,7 @@ final class PartitionOrder {
     private final Queue<EventSummary> waitingEvents = new ArrayDeque<>();
 
     /** The highest ordinal among the deliveries of each live call and its ancestors. */
-    private final Object2LongMap<String> ordinalsByCall = new Object2LongOpenHashMap<>();
+    private final Long2LongMap ordinalsByCall = new Long2LongOpenHashMap();
 
     /** The first deliveries of one partition that are not verified. */
     final class Deliveries {
@@ -93,12 +94,22 @@ final class PartitionOrder {
         }
     }
 
-    private void verifyEvent(EventSummary event) {
-        long ancestorOrdinal = ordinalsByCall.getLong(event.callId());
-        for (Event.RelatedCall source : event.sources()) {
-            ancestorOrdinal = Math.max(ancestorOrdinal, ordinalsByCall.removeLong(source.callId()));
+    /** A 64-bit key avoids the two cache misses of comparing strings. */
+    private static long hashCallId(String callId) {
+        long hash = 0;
+        for (int index = 0; index < callId.length(); index++) {
+            hash = HashCommon.mix(hash + callId.charAt(index));
         }
-        int index = SubscriptionPartition.selectIndex(event.callId(), first.count());
+        return hash;
+    }
+
+    private void verifyEvent(EventSummary event) {
+        long callHash = hashCallId(event.callId());
+        long ancestorOrdinal = ordinalsByCall.get(callHash);
+        for (Event.RelatedCall source : event.sources()) {
+            ancestorOrdinal = Math.max(ancestorOrdinal, ordinalsByCall.remove(hashCallId(source.callId())));
+        }
+        int index = SubscriptionPartition.parseShard(event.callId()) % first.count();
         Deliveries deliveries = deliveriesByIndex.get(index);
         long ordinal = deliveries == null ? 0 : deliveries.removeOrdinal(event.offset());
         if (ordinal != 0 && ordinal < ancestorOrdinal) {
@@ -115,11 +126,11 @@ final class PartitionOrder {
         }
         long highestOrdinal = Math.max(ordinal, ancestorOrdinal);
         if (event.type().equals("call.ended")) {
-            ordinalsByCall.removeLong(event.callId());
+            ordinalsByCall.remove(callHash);
         } else if (event.targets().isEmpty()) {
-            ordinalsByCall.put(event.callId(), highestOrdinal);
+            ordinalsByCall.put(callHash, highestOrdinal);
         } else {
-            event.targets().forEach(target -> ordinalsByCall.put(target.callId(), highestOrdinal));
+            event.targets().forEach(target -> ordinalsByCall.put(hashCallId(target.callId()), highestOrdinal));
         }
     }
 }

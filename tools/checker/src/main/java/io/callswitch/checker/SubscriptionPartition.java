@@ -13,16 +13,16 @@ public record SubscriptionPartition(String subscription, int index, int count, b
         }
     }
 
-    /** Returns the shard of an id of the form {@code c<shard>-<number>}, modulo {@code count}. */
-    static int selectIndex(String callId, int count) {
+    /** Returns the shard of an id of the form {@code c<shard>-<number>}. */
+    static int parseShard(String callId) {
         int shard = 0;
         for (int position = 1; position < callId.length() && Character.isDigit(callId.charAt(position)); position++) {
             shard = 10 * shard + Character.digit(callId.charAt(position), 10);
         }
-        return Math.floorMod(shard, count);
+        return shard;
     }
 
-    boolean containsCall(String callId) {
-        return selectIndex(callId, count) == index;
+    boolean containsShard(int shard) {
+        return shard % count == index;
     }
 }
