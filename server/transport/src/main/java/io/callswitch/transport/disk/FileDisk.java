@@ -82,12 +82,20 @@ public final class FileDisk implements Disk, AutoCloseable {
         return ChannelFile.open(root.resolve(path));
     }
 
-    /** Some file systems refuse {@code O_DIRECT}, or need large blocks for it. Any other failure repeats without it. */
     @Override
     public SequentialFile openSequentialFile(String path) {
+        return openSequentialFile(path, DirectFile::new);
+    }
+
+    interface DirectOpener {
+        SequentialFile openFile(Path path) throws IOException;
+    }
+
+    /** Some file systems refuse {@code O_DIRECT}, or need large blocks for it. Any other failure repeats without it. */
+    SequentialFile openSequentialFile(String path, DirectOpener directOpener) {
         try {
             if (fileStore.getBlockSize() <= DirectFile.BLOCK_BYTES) {
-                return new DirectFile(root.resolve(path));
+                return directOpener.openFile(root.resolve(path));
             }
         } catch (IOException | UnsupportedOperationException exception) {
             LOGGER.debug("Writing {} through the page cache: {}", path, exception.toString());

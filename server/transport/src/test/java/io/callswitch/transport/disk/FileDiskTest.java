@@ -15,19 +15,24 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileDiskTest {
     @TempDir
     Path directory;
 
-    @Test
-    void writesASequentialFileInPiecesOfAnySize() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void writesASequentialFileInPiecesOfAnySize(boolean supportsDirectWrites) throws IOException {
         var random = new SplittableRandom(1);
         try (var disk = FileDisk.open(directory)) {
             for (String name : List.of("first", "second")) {
                 disk.openFile(name).close();
                 var expected = new ByteArrayOutputStream();
-                try (SequentialFile file = disk.openSequentialFile(name)) {
+                try (SequentialFile file = supportsDirectWrites
+                        ? disk.openSequentialFile(name)
+                        : disk.openSequentialFile(name, FileDiskTest::refuseDirectWrites)) {
                     for (int size : new int[] {1, 4095, 4096, 100, 5000, 1_200_000, 7}) {
                         byte[] piece = new byte[size];
                         random.nextBytes(piece);
@@ -39,6 +44,10 @@ class FileDiskTest {
                 }
             }
         }
+    }
+
+    private static SequentialFile refuseDirectWrites(Path path) throws IOException {
+        throw new IOException(path + ": Invalid argument");
     }
 
     @Test
