@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.replication.message.Append;
 import io.callswitch.replication.message.AppendReply;
 import io.callswitch.storage.proto.LogEntry;
+import io.callswitch.testkit.MessageInterceptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,6 +47,25 @@ class LogReplicationTest {
 
         assertThat(scenario.getLog("b").getAppliedIndex()).isEqualTo(committedIndex);
         assertThat(scenario.getLog("b").isLeader()).isFalse();
+    }
+
+    @Test
+    void followersRefuseEntriesThatChangedInTransit() {
+        MessageInterceptor corruption = scenario.replaceMessages((_, message) -> {
+            byte[] bytes = message.bytes().toByteArray();
+            if (!message.parseEntries().isEmpty()) {
+                bytes[bytes.length - 1] = 0;
+            }
+            return ByteString.copyFrom(bytes);
+        });
+        long index = scenario.getStateMachine("a").proposePayload(ByteString.copyFromUtf8("payload"));
+        scenario.simulation.runFor(SECOND);
+        assertThat(scenario.getStore("b").getLastIndex()).isLessThan(index);
+        assertThat(scenario.getLog("a").getAppliedIndex()).isLessThan(index);
+        assertThat(scenario.getCount("corrupt_appends")).isPositive();
+
+        scenario.network.removeInterceptor(corruption);
+        scenario.waitUntil(() -> scenario.getLog("b").getAppliedIndex() == index);
     }
 
     @Test

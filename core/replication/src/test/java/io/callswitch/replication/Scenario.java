@@ -13,6 +13,7 @@ import io.callswitch.testkit.Simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
@@ -146,19 +147,24 @@ final class Scenario {
 
     /** Drops the matching group messages, and delivers the rest of their batches. */
     MessageInterceptor dropMessages(BiPredicate<Envelope, SentMessage> filter) {
+        return replaceMessages(
+                (envelope, message) -> filter.test(envelope, message) ? ByteString.EMPTY : message.bytes());
+    }
+
+    /** Delivers the result of the idempotent {@code replacement} for each group message. */
+    MessageInterceptor replaceMessages(BiFunction<Envelope, SentMessage, ByteString> replacement) {
         MessageInterceptor interceptor = envelope -> {
             var batch = (PeerBatch) envelope.message();
-            PeerBatch rest = batch.toBuilder()
+            PeerBatch replaced = batch.toBuilder()
                     .setMessages(ByteString.copyFrom(SentMessage.readMessages(envelope).stream()
-                            .filter(message -> !filter.test(envelope, message))
-                            .map(SentMessage::bytes)
+                            .map(message -> replacement.apply(envelope, message))
                             .toList()))
                     .build();
-            if (rest.equals(envelope.message())) {
+            if (replaced.equals(envelope.message())) {
                 return true;
             }
             network.injectMessage(
-                    new Envelope(envelope.senderId(), envelope.receiverId(), envelope.channelId(), rest), 500);
+                    new Envelope(envelope.senderId(), envelope.receiverId(), envelope.channelId(), replaced), 500);
             return false;
         };
         network.addInterceptor(interceptor);

@@ -52,20 +52,24 @@ public final class EntryRecord {
 
     /** Verifies and consumes one record of {@code source}. The result shares its bytes. */
     static EntryRecord decode(ByteBuffer source) {
-        if (source.remaining() < HEADER_BYTES) {
-            throw new CorruptionException("entry record has only " + source.remaining() + " bytes");
+        EntryRecord entry = new EntryRecord().wrap(source, source.position());
+        if (!entry.isIntact(source.remaining())) {
+            throw new CorruptionException("the entry record at position %d of %d is truncated or fails its checksum"
+                    .formatted(source.position(), source.limit()));
         }
-        int start = source.position();
-        EntryRecord entry = new EntryRecord().wrap(source, start);
-        int length = source.position(start + HEADER_BYTES).getInt(start + LENGTH_OFFSET);
-        if (length < 0 || length > source.remaining()) {
-            throw new CorruptionException("entry record has length " + length + " of " + source.remaining());
-        }
-        source.position(source.position() + length);
-        if (source.getInt(start) != computeChecksum(source, start)) {
-            throw new CorruptionException(entry + " fails its checksum");
-        }
+        source.position(source.position() + entry.getRecordBytes());
         return entry;
+    }
+
+    /** Returns whether the record ends within {@code maxBytes}, and matches its checksum. */
+    public boolean isIntact(int maxBytes) {
+        if (maxBytes < HEADER_BYTES) {
+            return false;
+        }
+        int recordBytes = getRecordBytes();
+        return recordBytes >= HEADER_BYTES
+                && recordBytes <= maxBytes
+                && buffer.getInt(offset) == computeChecksum(buffer, offset, offset + recordBytes);
     }
 
     public EntryRecord wrap(ByteBuffer newBuffer, int newOffset) {
@@ -172,10 +176,10 @@ public final class EntryRecord {
         target.putInt(start + GROUP_ID_OFFSET, groupId)
                 .putLong(start + INDEX_OFFSET, index)
                 .putInt(start + LENGTH_OFFSET, target.position() - start - HEADER_BYTES);
-        target.putInt(start, computeChecksum(target, start));
+        target.putInt(start, computeChecksum(target, start, target.position()));
     }
 
-    private static int computeChecksum(ByteBuffer buffer, int start) {
-        return DiskIo.computeChecksum(buffer, start + Integer.BYTES, buffer.position() - start - Integer.BYTES);
+    private static int computeChecksum(ByteBuffer buffer, int start, int end) {
+        return DiskIo.computeChecksum(buffer, start + Integer.BYTES, end - start - Integer.BYTES);
     }
 }

@@ -101,6 +101,17 @@ public final class Append extends MessageView {
         return getMessageBytes() - FIXED_BYTES;
     }
 
+    /** Returns whether every record matches the checksum that its leader computed. */
+    public boolean hasIntactEntries() {
+        int entryBytes = getEntryBytes();
+        for (int position = 0; position < entryBytes; position += entry.getRecordBytes()) {
+            if (!getEntryAt(position).isIntact(entryBytes - position)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns the record that starts {@code position} bytes into the entries. It is valid until the next call. */
     public EntryRecord getEntryAt(int position) {
         return entry.wrap(buffer, offset + FIXED_BYTES + position);

@@ -1,5 +1,6 @@
 package io.callswitch.replication.peer;
 
+import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.replication.ReplicationSettings.Timing;
 import io.callswitch.replication.message.MessageReader;
 import io.callswitch.replication.message.MessageView;
@@ -146,7 +147,7 @@ public final class PeerExchange {
         }
         liveness.onBatchReceived(peer);
         if (addressed && isStarted()) {
-            ByteBuffer messages = batch.getMessages().asReadOnlyByteBuffer();
+            ByteBuffer messages = WireReader.wrapContent(batch.getMessages()).toByteBuffer();
             while (messages.hasRemaining()) {
                 listener.onGroupMessage(peer, reader.readMessage(messages));
             }

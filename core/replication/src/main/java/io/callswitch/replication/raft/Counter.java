@@ -12,6 +12,7 @@ public enum Counter {
     SPLIT_VOTES("Campaigns that met another candidate of the same term."),
     APPEND_REWINDS("Rejected appends after which a leader resent entries."),
     APPENDS_DROPPED("Appends dropped because the storage or the state machine was backlogged."),
+    CORRUPT_APPENDS("Appends dropped because an entry failed its checksum."),
     APPENDS_RELAYED("Appends that a follower sent to a learner."),
     RELAY_TIMEOUTS("Learners that got another route because their relay failed."),
     LOG_TRUNCATIONS("Uncommitted log suffixes that a leader overwrote."),

@@ -67,6 +67,10 @@ final class Replica implements ReplicatedLog {
     }
 
     private void handleAppend(Peer sender, Append append) {
+        if (!append.hasIntactEntries()) {
+            node.incrementCounter(Counter.CORRUPT_APPENDS);
+            return;
+        }
         enterTermIfLater(append.getTerm());
         if (!isCurrentTerm(append.getTerm())) {
             deposeLeader(sender);
