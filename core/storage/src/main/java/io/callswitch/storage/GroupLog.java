@@ -22,6 +22,7 @@ final class GroupLog implements GroupStore {
     private SnapshotMetadata snapshot = SnapshotMetadata.getDefaultInstance();
     private SnapshotHeader snapshotHeader = new SnapshotHeader(0, 0, ByteString.EMPTY);
     private boolean savingSnapshot;
+    private boolean snapshotChanged;
     private boolean syncDeferred;
     private long clearCount;
 
@@ -190,13 +191,19 @@ final class GroupLog implements GroupStore {
         return !hardState.isEmpty() || getLastIndex() > 0 || snapshot.getSerializedSize() > 0;
     }
 
-    GroupMetadata createMetadata() {
-        return GroupMetadata.newBuilder()
+    /** Returns the metadata for the next batch. Only a {@code checkpoint} repeats an unchanged snapshot. */
+    GroupMetadata takeMetadata(boolean checkpoint) {
+        var metadata = GroupMetadata.newBuilder()
                 .setGroupId(getGroupId())
                 .setHardState(hardState)
-                .setSnapshot(snapshot)
-                .setLastIndex(getLastIndex())
-                .build();
+                .setLastIndex(getLastIndex());
+        if (checkpoint || snapshotChanged) {
+            metadata.setSnapshot(snapshot);
+        } else {
+            metadata.setSnapshotUnchanged(true);
+        }
+        snapshotChanged = false;
+        return metadata.build();
     }
 
     void restoreState(RecoveredGroup recovered) {
@@ -225,6 +232,7 @@ final class GroupLog implements GroupStore {
 
     private void setSnapshot(SnapshotMetadata newSnapshot) {
         snapshot = newSnapshot;
+        snapshotChanged = true;
         snapshotHeader = new SnapshotHeader(snapshot.getIndex(), snapshot.getTerm(), snapshot.getConfiguration());
     }
 

@@ -3,9 +3,11 @@ package io.callswitch.storage;
 import com.google.protobuf.ByteString;
 import io.callswitch.storage.proto.BatchMetadata;
 import io.callswitch.storage.proto.StoredValue;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,9 +16,8 @@ import java.util.function.Function;
 /** The groups and node-wide values, and which of them the next batch has to record. */
 final class MetadataTracker {
     private final SortedMap<Integer, GroupLog> groups = new TreeMap<>();
-    private final SortedMap<String, ByteString> values = new TreeMap<>();
-    private final SortedMap<String, ByteString> valuesView = Collections.unmodifiableSortedMap(values);
-    private final Set<GroupLog> changedGroups = new LinkedHashSet<>();
+    private final Map<String, ByteString> values = new LinkedHashMap<>();
+    private final Set<GroupLog> changedGroups = new ObjectLinkedOpenHashSet<>();
     private final Set<String> changedKeys = new LinkedHashSet<>();
 
     /** Returns the opened groups in the order of their ids. */
@@ -33,7 +34,7 @@ final class MetadataTracker {
     }
 
     SortedMap<String, ByteString> getValues() {
-        return valuesView;
+        return new TreeMap<>(values);
     }
 
     void putValue(String key, ByteString value) {
@@ -62,19 +63,20 @@ final class MetadataTracker {
         if (changedGroups.isEmpty() && changedKeys.isEmpty()) {
             return BatchMetadata.getDefaultInstance();
         }
-        return takeMetadata(changedGroups, changedKeys).build();
+        return takeMetadata(changedGroups, changedKeys, /* checkpoint= */ false).build();
     }
 
     BatchMetadata takeCheckpoint(long bootCount) {
-        return takeMetadata(groups.values(), values.keySet())
+        return takeMetadata(groups.values(), values.keySet(), /* checkpoint= */ true)
                 .setBootCount(bootCount)
                 .build();
     }
 
-    private BatchMetadata.Builder takeMetadata(Collection<GroupLog> includedGroups, Set<String> includedKeys) {
+    private BatchMetadata.Builder takeMetadata(
+            Collection<GroupLog> includedGroups, Set<String> includedKeys, boolean checkpoint) {
         BatchMetadata.Builder metadata = BatchMetadata.newBuilder();
         for (GroupLog group : includedGroups) {
-            metadata.addGroups(group.createMetadata());
+            metadata.addGroups(group.takeMetadata(checkpoint));
         }
         for (String key : includedKeys) {
             metadata.addValues(

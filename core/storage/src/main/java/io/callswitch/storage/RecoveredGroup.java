@@ -2,6 +2,7 @@ package io.callswitch.storage;
 
 import io.callswitch.storage.proto.GroupMetadata;
 import io.callswitch.storage.proto.LogEntry;
+import io.callswitch.storage.proto.SnapshotMetadata;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -9,6 +10,7 @@ import java.util.Map;
 final class RecoveredGroup {
     private final Map<Long, EntryRecord> configurationsByLocation = new HashMap<>();
     private GroupMetadata metadata;
+    private SnapshotMetadata snapshot = SnapshotMetadata.getDefaultInstance();
     private long lastIndex;
     private long[] locations = new long[0];
     private long[] terms = new long[0];
@@ -19,11 +21,17 @@ final class RecoveredGroup {
     }
 
     GroupMetadata getMetadata() {
-        return metadata;
+        return metadata.toBuilder()
+                .clearSnapshotUnchanged()
+                .setSnapshot(snapshot)
+                .build();
     }
 
     void applyMetadata(GroupMetadata newMetadata) {
         metadata = newMetadata;
+        if (!newMetadata.getSnapshotUnchanged()) {
+            snapshot = newMetadata.getSnapshot();
+        }
         lastIndex = newMetadata.getLastIndex();
     }
 
@@ -66,7 +74,7 @@ final class RecoveredGroup {
     }
 
     void copyEntriesTo(EntryIndex entries) {
-        entries.reset(getSnapshotIndex(), metadata.getSnapshot().getTerm());
+        entries.reset(getSnapshotIndex(), snapshot.getTerm());
         for (int slot = 0; slot < locations.length; slot++) {
             long location = locations[slot];
             entries.addEntry(terms[slot], location, recordSizes[slot]);
@@ -78,6 +86,6 @@ final class RecoveredGroup {
     }
 
     private long getSnapshotIndex() {
-        return metadata.getSnapshot().getIndex();
+        return snapshot.getIndex();
     }
 }

@@ -35,7 +35,7 @@ public interface Storage {
     /** Returns a group's store, which is empty if the group is new. */
     GroupStore openGroup(int groupId);
 
-    /** Returns a read-only view of the small node-wide values, such as the positions witnessed for peers. */
+    /** Returns a copy of the small node-wide values, such as the positions witnessed for peers. */
     SortedMap<String, ByteString> getValues();
 
     /** Saves a value with the next batch, without causing a batch. An empty {@code value} removes the key. */
