@@ -1,8 +1,8 @@
 package io.callswitch.runtime;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.DoubleAdder;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
@@ -19,14 +19,16 @@ public final class LatencyHistogram {
             .toArray();
 
     private final AtomicLongArray counts = new AtomicLongArray(UPPER_BOUNDS_SECONDS.length);
-    private final DoubleAdder sumSeconds = new DoubleAdder();
+    private final AtomicLong sumMicros = new AtomicLong();
 
     /** Records {@code count} equal durations. A negative one, which clock skew can cause, counts as 0. */
     public void recordDuration(long durationMicros, int count) {
-        double seconds = Math.max(0, durationMicros / MICROS_PER_SECOND);
-        int index = Arrays.binarySearch(UPPER_BOUNDS_SECONDS, seconds);
-        counts.addAndGet(index >= 0 ? index : -index - 1, count);
-        sumSeconds.add(seconds * count);
+        int index = 0;
+        while (index < FINITE_BOUNDS_MICROS.length && FINITE_BOUNDS_MICROS[index] < durationMicros) {
+            index++;
+        }
+        counts.addAndGet(index, count);
+        sumMicros.addAndGet(Math.max(0, durationMicros) * count);
     }
 
     /** Returns each bucket's inclusive upper bound. */
@@ -44,6 +46,6 @@ public final class LatencyHistogram {
     }
 
     public double getSumSeconds() {
-        return sumSeconds.sum();
+        return (double) sumMicros.get() / MICROS_PER_SECOND;
     }
 }

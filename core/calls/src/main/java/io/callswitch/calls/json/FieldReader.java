@@ -7,6 +7,7 @@ import io.callswitch.calls.HangupCause;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -71,22 +72,27 @@ final class FieldReader {
 
     /** Reads a string of any length, which may be empty. */
     String readText(String field) {
-        JsonNode node = readNode(field);
-        return node == null ? "" : convertText(field, node);
+        return Objects.requireNonNullElse(findText(field), "");
+    }
+
+    private @Nullable String findText(String field) {
+        int index = findMember(field);
+        String text = index < 0 ? null : object.getPlainString(index);
+        return text != null || index < 0 ? text : convertText(field, object.getValue(index));
     }
 
     String requireText(String field) {
-        return convertText(field, requireNode(field));
+        return requirePresent(field, findText(field));
     }
 
     /** Reads an id or name, which is short and not empty. */
     String readName(String field) {
-        JsonNode node = readNode(field);
-        return node == null ? "" : convertName(field, node);
+        String name = findText(field);
+        return name == null ? "" : requireLength(field, name, CallLimits.MAX_NAME_LENGTH);
     }
 
     String requireName(String field) {
-        return convertName(field, requireNode(field));
+        return requireLength(field, requireText(field), CallLimits.MAX_NAME_LENGTH);
     }
 
     /** Reads a name that the call will store. */

@@ -39,6 +39,18 @@ final class JsonBuffer {
         length = 0;
     }
 
+    /** Returns an offset before which the bytes from {@code start} are ASCII and need no escape. It may stop up to 7 early. */
+    static int skipPlainAscii(byte[] text, int start) {
+        int index = start;
+        for (; index + Long.BYTES <= text.length; index += Long.BYTES) {
+            long word = (long) WORDS.get(text, index);
+            if (((word & HIGH_BITS) | findSpecialBytes(word)) != 0) {
+                break;
+            }
+        }
+        return index;
+    }
+
     /** Returns the content and clears the buffer. */
     byte[] takeBytes() {
         byte[] content = Arrays.copyOf(bytes, length);

@@ -2,9 +2,12 @@ package io.callswitch.calls.json;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.protocol.ProblemException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.LongNode;
 
 /** Finds the tokens of a {@link RequestObject}. A string is <i>plain</i> if it is valid UTF-8 with no escape or control character. */
@@ -72,7 +75,7 @@ final class JsonScanner {
     boolean skipString() {
         requireNext('"');
         int start = position;
-        int end = start;
+        int end = JsonBuffer.skipPlainAscii(bytes, start);
         boolean plain = true;
         boolean ascii = true;
         while (end < bytes.length && bytes[end] != '"') {
@@ -100,6 +103,11 @@ final class JsonScanner {
         if (peekToken() == '"') {
             return skipString() ? null : RequestJson.parseValue(bytes, start, position);
         }
+        JsonNode strings = readPlainStrings(depth);
+        if (strings != null) {
+            return strings;
+        }
+        position = start;
         skipValue(depth);
         long number = parseNaturalNumber(start);
         if (number > 0) {
@@ -110,6 +118,22 @@ final class JsonScanner {
             throw createUnexpectedToken("a value");
         }
         return RequestJson.parseValue(bytes, start, position);
+    }
+
+    /** Returns null unless the next value is an array of one or more plain strings. */
+    private @Nullable JsonNode readPlainStrings(int depth) {
+        if (depth == RequestJson.MAX_NESTING_DEPTH || !skipIfNext('[')) {
+            return null;
+        }
+        ArrayNode array = JsonNodeFactory.instance.arrayNode();
+        do {
+            int start = findToken();
+            if (peekToken() != '"' || !skipString()) {
+                return null;
+            }
+            array.add(new String(bytes, start + 1, position - start - 2, StandardCharsets.UTF_8));
+        } while (skipIfNext(','));
+        return skipIfNext(']') ? array : null;
     }
 
     /** Stops at the comma or the closing brace of the enclosing object. */

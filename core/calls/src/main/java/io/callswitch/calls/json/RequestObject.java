@@ -83,12 +83,13 @@ public final class RequestObject {
     }
 
     JsonNode getValue(int index) {
-        int start = getOffset(index, VALUE_START);
-        int end = getOffset(index, VALUE_END);
-        if (values[index] == null) {
-            return StringNode.valueOf(new String(bytes, start + 1, end - start - 2, UTF_8));
+        String text = getPlainString(index);
+        if (text != null) {
+            return StringNode.valueOf(text);
         }
-        return values[index] instanceof JsonNode node ? node : RequestJson.parseValue(bytes, start, end);
+        return values[index] instanceof JsonNode node
+                ? node
+                : RequestJson.parseValue(bytes, getOffset(index, VALUE_START), getOffset(index, VALUE_END));
     }
 
     /** Returns the body in the member {@code name}, or throws {@link ProblemException}. */
@@ -127,6 +128,13 @@ public final class RequestObject {
 
     boolean isNull(int index) {
         return values[index] instanceof NullNode;
+    }
+
+    /** Returns the value if it is a plain string, which is always well-formed, and otherwise null. */
+    @Nullable
+    String getPlainString(int index) {
+        int start = getOffset(index, VALUE_START) + 1;
+        return values[index] == null ? new String(bytes, start, getOffset(index, VALUE_END) - 1 - start, UTF_8) : null;
     }
 
     /** Returns null for a value of another type. */

@@ -16,6 +16,7 @@ import io.callswitch.server.auth.Principal;
 import io.callswitch.shard.CallRequests;
 import io.callswitch.shard.CallView;
 import io.callswitch.shard.admission.Admission;
+import io.callswitch.shard.routing.Request;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The call operations in JSON, for both transports. Each method parses and authorizes on the calling thread, where it
- * may throw a {@link io.callswitch.protocol.ProblemException}, and replies on the core thread.
+ * may throw a {@link io.callswitch.protocol.ProblemException}, and replies on the core thread. A {@code prepare} method returns the
+ * task that submits its request.
  */
 record CallApi(
         Scheduler core,
@@ -31,22 +33,21 @@ record CallApi(
         Admission admission,
         LatencyHistogram commandLatency,
         CallReadLimiter readLimiter) {
-    void createCall(
+    Runnable prepareCreation(
             Principal principal, RequestObject body, @Nullable String idempotencyKey, Consumer<Result<byte[]>> reply) {
         boolean incoming = "incoming".equals(body.getValue("type").stringValue(""));
         principal.requireScope(incoming ? Scope.TRUNK : Scope.COMMANDS);
         long startMicros = getMonotonicMicros();
         Problem refusal = admission.admitCall(principal.application(), startMicros);
         if (refusal != null) {
-            reply.accept(new Result.Failure<>(refusal));
-            return;
+            return () -> reply.accept(new Result.Failure<>(refusal));
         }
         Command command = CommandJson.parseCreation(body, idempotencyKey);
         Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
-        core.executeInline(() -> requests.createCall(principal.application(), command, renderer));
+        return () -> core.executeInline(() -> requests.createCall(principal.application(), command, renderer));
     }
 
-    void sendCommand(
+    Runnable prepareCommand(
             Principal principal,
             String callId,
             RequestObject body,
@@ -57,17 +58,17 @@ record CallApi(
         long startMicros = getMonotonicMicros();
         Problem refusal = admission.admitCommand(principal.application(), command.getType(), startMicros);
         if (refusal != null) {
-            reply.accept(new Result.Failure<>(refusal));
-            return;
+            return () -> reply.accept(new Result.Failure<>(refusal));
         }
         Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
-        core.executeInline(() -> requests.sendCommand(principal.application(), callId, command, renderer));
+        Request request = Request.ofCommand(principal.application(), callId, command);
+        return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
 
-    void sendSignal(Principal principal, String callId, RequestObject body, Consumer<Result<byte[]>> reply) {
+    Runnable prepareSignal(Principal principal, String callId, RequestObject body, Consumer<Result<byte[]>> reply) {
         principal.requireScope(Scope.TRUNK);
         Signal signal = SignalJson.parseSignal(callId, body);
-        core.executeInline(() -> requests.sendSignal(
+        return () -> core.executeInline(() -> requests.sendSignal(
                 signal, result -> reply.accept(result.map(_ -> SignalJson.renderConfirmation(signal)))));
     }
 

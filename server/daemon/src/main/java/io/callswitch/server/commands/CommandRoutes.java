@@ -13,6 +13,8 @@ import io.callswitch.shard.CallRequests;
 import io.callswitch.shard.admission.Admission;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The routes that control calls. Every node serves them. */
 public final class CommandRoutes {
@@ -20,6 +22,7 @@ public final class CommandRoutes {
 
     private final CallApi api;
     private final ApplicationQuotas quotas;
+    private final Map<Scheduler, MessageParser> parsers = new ConcurrentHashMap<>();
 
     public CommandRoutes(
             Scheduler core,
@@ -40,25 +43,31 @@ public final class CommandRoutes {
     }
 
     private void createCall(Exchange exchange) {
-        api.createCall(
-                exchange.getPrincipal(),
-                readAction(exchange),
-                IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
-                exchange::respond);
+        api.prepareCreation(
+                        exchange.getPrincipal(),
+                        readAction(exchange),
+                        IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
+                        exchange::respond)
+                .run();
     }
 
     private void sendCommand(Exchange exchange) {
-        api.sendCommand(
-                exchange.getPrincipal(),
-                exchange.getPathParameter(CALL_ID),
-                readAction(exchange),
-                IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
-                exchange::respond);
+        api.prepareCommand(
+                        exchange.getPrincipal(),
+                        exchange.getPathParameter(CALL_ID),
+                        readAction(exchange),
+                        IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
+                        exchange::respond)
+                .run();
     }
 
     private void sendSignal(Exchange exchange) {
-        api.sendSignal(
-                exchange.getPrincipal(), exchange.getPathParameter(CALL_ID), readAction(exchange), exchange::respond);
+        api.prepareSignal(
+                        exchange.getPrincipal(),
+                        exchange.getPathParameter(CALL_ID),
+                        readAction(exchange),
+                        exchange::respond)
+                .run();
     }
 
     private void readCall(Exchange exchange) {
@@ -70,7 +79,7 @@ public final class CommandRoutes {
         if (!exchange.isWebSocketUpgrade()) {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "/v1/commands accepts only WebSocket connections.");
         }
-        new CommandSocket(api, quotas, exchange);
+        new CommandSocket(api, quotas, parsers.computeIfAbsent(exchange.getScheduler(), MessageParser::new), exchange);
     }
 
     private static RequestObject readAction(Exchange exchange) {

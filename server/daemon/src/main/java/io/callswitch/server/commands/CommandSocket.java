@@ -19,6 +19,8 @@ import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -27,6 +29,8 @@ import tools.jackson.databind.node.StringNode;
 
 /** One WebSocket of pipelined commands and signals. Replies go out as they complete, in one buffer per cycle. */
 final class CommandSocket implements StreamListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CommandSocket.class);
+
     /** Reading pauses at this many unanswered messages, and while the client does not read its replies. */
     private static final int MAX_PENDING_MESSAGES = 16_384;
 
@@ -38,6 +42,7 @@ final class CommandSocket implements StreamListener {
     private final ApplicationQuotas quotas;
     private final Principal principal;
     private final Scheduler scheduler;
+    private final MessageParser parser;
     private final CycleEndTask sendTask;
     private final StreamConnection connection;
     private @Nullable ByteBuf replies;
@@ -47,9 +52,10 @@ final class CommandSocket implements StreamListener {
     private long pendingBytes;
 
     /** Accepts the WebSocket, which then keeps this object alive. */
-    CommandSocket(CallApi api, ApplicationQuotas quotas, Exchange exchange) {
+    CommandSocket(CallApi api, ApplicationQuotas quotas, MessageParser parser, Exchange exchange) {
         this.api = api;
         this.quotas = quotas;
+        this.parser = parser;
         this.principal = exchange.getPrincipal();
         this.scheduler = exchange.getScheduler();
         this.sendTask = new CycleEndTask(scheduler, this::sendReplies);
@@ -59,49 +65,23 @@ final class CommandSocket implements StreamListener {
 
     @Override
     public void onTextMessage(byte[] json) {
-        int messageBytes = json.length;
         pendingMessageCount++;
-        pendingBytes += messageBytes;
+        pendingBytes += json.length;
+        var message = new PendingMessage(json);
         try {
             quotas.acquireRequest(principal);
-            RequestObject message = RequestObject.parseBody(json);
-            String idJson = formatId(message.getValue("id"));
-            dispatchMessage(message, result -> scheduler.executeInline(() -> addReply(idJson, result, messageBytes)));
+            parser.addMessage(message);
         } catch (ProblemException exception) {
-            addReply(findIdInRefusedMessage(json), new Result.Failure<>(exception.getProblem()), messageBytes);
+            message.refuseMessage(exception.getProblem());
+        }
+        if (!hasCapacity()) {
+            updateReading();
         }
     }
 
     @Override
     public void onWritable() {
         updateReading();
-    }
-
-    private void dispatchMessage(RequestObject message, Consumer<Result<byte[]>> reply) {
-        JsonNode callId = message.getValue("call_id");
-        boolean isSignal = message.hasValue("signal");
-        if (isSignal == message.hasValue("command")) {
-            throw new ProblemException(ErrorCode.INVALID_REQUEST, "A message needs exactly one of command and signal.");
-        } else if (!isSignal && !message.hasValue("call_id")) {
-            api.createCall(principal, message.requireBody("command"), null, reply);
-        } else if (!callId.isString()) {
-            throw new ProblemException(ErrorCode.INVALID_REQUEST, "call_id must be a string.");
-        } else if (isSignal) {
-            api.sendSignal(principal, callId.stringValue(), message.requireBody("signal"), reply);
-        } else {
-            api.sendCommand(principal, callId.stringValue(), message.requireBody("command"), null, reply);
-        }
-        updateReading();
-    }
-
-    private void addReply(String idJson, Result<byte[]> result, int messageBytes) {
-        pendingMessageCount--;
-        pendingBytes -= messageBytes;
-        switch (result) {
-            case Result.Success<byte[]>(byte[] body) -> writeReply(idJson, 200, body);
-            case Result.Failure<byte[]>(Problem problem) ->
-                writeReply(idJson, problem.code().getStatus(), renderProblem(problem));
-        }
     }
 
     /** An overloaded node refuses most messages with the same problem. */
@@ -132,9 +112,11 @@ final class CommandSocket implements StreamListener {
     }
 
     private void updateReading() {
-        connection.setReading(connection.isWritable()
-                && pendingMessageCount < MAX_PENDING_MESSAGES
-                && pendingBytes < MAX_PENDING_BYTES);
+        connection.setReading(connection.isWritable() && hasCapacity());
+    }
+
+    private boolean hasCapacity() {
+        return pendingMessageCount < MAX_PENDING_MESSAGES && pendingBytes < MAX_PENDING_BYTES;
     }
 
     private static String formatId(JsonNode id) {
@@ -161,6 +143,74 @@ final class CommandSocket implements StreamListener {
             return NO_ID;
         } catch (JacksonException _) {
             return NO_ID;
+        }
+    }
+
+    /** One message until its reply. */
+    private final class PendingMessage implements MessageParser.Input, Consumer<Result<byte[]>> {
+        private final byte[] json;
+        private String idJson = NO_ID;
+        private Runnable submission = () -> {};
+
+        PendingMessage(byte[] json) {
+            this.json = json;
+        }
+
+        @Override
+        public void parseRequest() {
+            try {
+                submission = prepareRequest(RequestObject.parseBody(json));
+            } catch (ProblemException exception) {
+                submission = () -> refuseMessage(exception.getProblem());
+            } catch (RuntimeException exception) {
+                LOGGER.error("Closing a command socket of application {}", principal.application(), exception);
+                submission = connection::close;
+            }
+        }
+
+        @Override
+        public void submitRequest() {
+            submission.run();
+        }
+
+        @Override
+        public void accept(Result<byte[]> result) {
+            scheduler.executeInline(() -> addReply(result));
+        }
+
+        void refuseMessage(Problem problem) {
+            idJson = findIdInRefusedMessage(json);
+            addReply(new Result.Failure<>(problem));
+        }
+
+        private Runnable prepareRequest(RequestObject message) {
+            idJson = formatId(message.getValue("id"));
+            JsonNode callId = message.getValue("call_id");
+            boolean isSignal = message.hasValue("signal");
+            if (isSignal == message.hasValue("command")) {
+                throw new ProblemException(
+                        ErrorCode.INVALID_REQUEST, "A message needs exactly one of command and signal.");
+            }
+            if (callId.isString()) {
+                return isSignal
+                        ? api.prepareSignal(principal, callId.stringValue(), message.requireBody("signal"), this)
+                        : api.prepareCommand(
+                                principal, callId.stringValue(), message.requireBody("command"), null, this);
+            }
+            if (isSignal || message.hasValue("call_id")) {
+                throw new ProblemException(ErrorCode.INVALID_REQUEST, "call_id must be a string.");
+            }
+            return api.prepareCreation(principal, message.requireBody("command"), null, this);
+        }
+
+        private void addReply(Result<byte[]> result) {
+            pendingMessageCount--;
+            pendingBytes -= json.length;
+            switch (result) {
+                case Result.Success<byte[]>(byte[] body) -> writeReply(idJson, 200, body);
+                case Result.Failure<byte[]>(Problem problem) ->
+                    writeReply(idJson, problem.code().getStatus(), renderProblem(problem));
+            }
         }
     }
 }
