@@ -20,6 +20,15 @@ public class ResizableBytes {
         return size;
     }
 
+    public final int getCapacityBytes() {
+        return bytes.length;
+    }
+
+    /** See {@link Wire#loadCacheLines}. */
+    public final int loadCacheLines() {
+        return Wire.loadCacheLines(bytes, size);
+    }
+
     public final void reserveBytes(int addedBytes) {
         if (size + addedBytes > bytes.length) {
             growArray(addedBytes);

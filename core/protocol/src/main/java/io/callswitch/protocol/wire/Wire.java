@@ -12,7 +12,19 @@ public final class Wire {
     static final int VARINT_BITS = 7;
     static final int VARINT_MASK = 0x7f;
 
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int MAX_LOADED_BYTES = 1024;
+
     private Wire() {}
+
+    /** Reads a byte of each cache line at the start of {@code bytes}, and returns their sum. Hardware prefetches the rest. */
+    public static int loadCacheLines(byte[] bytes, int size) {
+        int sum = 0;
+        for (int offset = Math.min(size, MAX_LOADED_BYTES) - 1; offset >= 0; offset -= CACHE_LINE_BYTES) {
+            sum += bytes[offset];
+        }
+        return sum;
+    }
 
     public static long readVarint(byte[] bytes, int offset) {
         return offset < bytes.length && bytes[offset] >= 0 ? bytes[offset] : readLongVarint(bytes, offset);

@@ -51,6 +51,11 @@ final class RequestTask implements Task, Attempt {
     }
 
     @Override
+    public long getCallNumber() {
+        return request.getTargetNumber();
+    }
+
+    @Override
     public void onNotServed() {
         sendRedirect();
     }

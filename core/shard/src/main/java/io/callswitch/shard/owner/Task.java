@@ -6,6 +6,11 @@ import io.callswitch.protocol.Problem;
 interface Task {
     void run();
 
+    /** Returns the number of the call that the task will probably use, or 0. */
+    default long getCallNumber() {
+        return 0;
+    }
+
     /** Called instead of {@link #run} if the node stops serving the shard. */
     default void onNotServed() {}
 

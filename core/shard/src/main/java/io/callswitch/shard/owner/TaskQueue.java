@@ -4,7 +4,10 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.stage.Stage;
+import io.callswitch.shard.state.CallPrefetcher;
+import io.callswitch.shard.state.CallTable;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 
 /** Runs an owner's tasks in order. They wait while its log takes no proposal, as during a handoff. */
@@ -23,7 +26,7 @@ final class TaskQueue {
     TaskQueue(NodeContext node, Proposer proposer) {
         this.node = node;
         this.proposer = proposer;
-        this.job = node.stages().decision.createJob(this::runTasks);
+        this.job = node.stages().decision.createJob(this::listCalls, this::runTasks);
     }
 
     /** Queues a new task, or refuses it if too many are waiting for the log. A lane must not call this. */
@@ -72,6 +75,14 @@ final class TaskQueue {
 
     boolean isClosed() {
         return closed;
+    }
+
+    private void listCalls(CallPrefetcher prefetcher) {
+        CallTable calls = proposer.getAppliedState().getCalls();
+        Iterator<Task> iterator = tasks.iterator();
+        while (iterator.hasNext() && prefetcher.hasCapacity()) {
+            prefetcher.addCall(calls, iterator.next().getCallNumber());
+        }
     }
 
     private void runTasks() {

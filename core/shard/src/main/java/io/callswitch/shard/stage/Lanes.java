@@ -2,6 +2,7 @@ package io.callswitch.shard.stage;
 
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.state.CallPrefetcher;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -76,7 +77,12 @@ public final class Lanes {
         return lanes;
     }
 
-    private static void runInOrder(List<Stage.Job> jobs) {
+    private void runInOrder(List<Stage.Job> jobs) {
+        CallPrefetcher prefetcher = getLane().prefetcher;
+        for (int index = 0; index < jobs.size(); index++) {
+            jobs.get(index).listCalls(prefetcher);
+        }
+        prefetcher.loadCalls();
         for (int index = 0; index < jobs.size(); index++) {
             jobs.get(index).runTask();
         }
@@ -89,6 +95,7 @@ public final class Lanes {
     private static final class Lane {
         final List<Stage.Job> jobs = new ArrayList<>();
         final List<Runnable> effects = new ArrayList<>();
+        final CallPrefetcher prefetcher = new CallPrefetcher();
         final WireWriter eventBuffer = new WireWriter(INITIAL_BUFFER_BYTES);
         final WireWriter entryBuffer = new WireWriter(INITIAL_BUFFER_BYTES);
     }

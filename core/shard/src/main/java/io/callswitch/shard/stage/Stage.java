@@ -1,7 +1,9 @@
 package io.callswitch.shard.stage;
 
+import io.callswitch.shard.state.CallPrefetcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One kind of work that each shard does on its own state, collected so that all shards do it together. */
 public final class Stage {
@@ -18,7 +20,12 @@ public final class Stage {
 
     /** A shard has at most one job in a stage. */
     public Job createJob(Runnable task) {
-        return new Job(task);
+        return createJob(_ -> {}, task);
+    }
+
+    /** {@code listCalls} names the calls that {@code task} will use. */
+    public Job createJob(Consumer<CallPrefetcher> listCalls, Runnable task) {
+        return new Job(listCalls, task);
     }
 
     public boolean hasJobs() {
@@ -37,10 +44,12 @@ public final class Stage {
 
     /** One shard's part of the stage. It runs once, however often it was requested. */
     public final class Job {
+        private final Consumer<CallPrefetcher> listCalls;
         private final Runnable task;
         private long estimatedMicros;
 
-        private Job(Runnable task) {
+        private Job(Consumer<CallPrefetcher> listCalls, Runnable task) {
+            this.listCalls = listCalls;
             this.task = task;
         }
 
@@ -51,6 +60,10 @@ public final class Stage {
 
         long getEstimatedMicros() {
             return estimatedMicros;
+        }
+
+        void listCalls(CallPrefetcher prefetcher) {
+            listCalls.accept(prefetcher);
         }
 
         void runTask() {

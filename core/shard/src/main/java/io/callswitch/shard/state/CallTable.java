@@ -30,6 +30,11 @@ public final class CallTable {
         return call != null ? call : closedCalls.findCall(number);
     }
 
+    @Nullable
+    CallRecord findActiveCall(long number) {
+        return activeCalls.get(number);
+    }
+
     public @Nullable Conference findConference(long number) {
         return conferences.get(number);
     }

@@ -2,6 +2,7 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireWriter;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -91,6 +92,14 @@ public final class OutcomeLog {
 
     public int getSizeBytes() {
         return size;
+    }
+
+    int getCapacityBytes() {
+        return bytes.length;
+    }
+
+    int loadCacheLines() {
+        return Wire.loadCacheLines(bytes, size);
     }
 
     /** Counts the spare capacity, and for a large log its index and the copies in an encoded snapshot. */
