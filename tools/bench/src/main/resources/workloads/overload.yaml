@@ -2,8 +2,6 @@
 extends: steady
 # The servers get few cores, so that the generator can offer a multiple of their capacity.
 server_cores: 4
-# The capacity would otherwise still rise during the surge, as the servers compile their code.
-warm_up_seconds: 40
 retries: {call_attempts: 1}
 flows:
   short_call:
@@ -19,7 +17,9 @@ flows:
       - {signal: speech, with: {leg_id: $agent, text: $payload}, delay_ms: 500}
       - {signal: hangup, with: {leg_id: $customer}, delay_ms: 1000, extra_events: 2}
 faults:
-  - {type: surge, target: short_call, factor: 3, after_seconds: 5, seconds: 40}
+  # In the first surge, the capacity still rises while the servers compile the code of high rates. The other limits apply to both.
+  - {type: surge, target: short_call, factor: 3, after_seconds: 2, seconds: 15}
+  - {type: surge, target: short_call, factor: 3, after_seconds: 8, seconds: 40}
 limits:
   - {figure: p99_ms, max: 200}
   - {figure: sustained_p99_ms, max: 200}

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -21,6 +22,9 @@ final class HeapPages {
     private static final Path MAPPINGS_FILE = Path.of("/proc/self/maps");
     private static final int MADV_POPULATE_WRITE = 23;
     private static final int MADV_COLLAPSE = 25;
+
+    /** A call locks the address space, and the node already runs. */
+    private static final long BYTES_PER_CALL = 2 << 20;
 
     private HeapPages() {}
 
@@ -35,13 +39,18 @@ final class HeapPages {
             MethodHandle madvise = linker.downcallHandle(
                     linker.defaultLookup().findOrThrow("madvise"),
                     FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
-            for (String mapping : Files.readAllLines(MAPPINGS_FILE, StandardCharsets.ISO_8859_1)) {
-                if (mapping.contains("/memfd:java_heap")) {
+            List<String> mappings = Files.readAllLines(MAPPINGS_FILE, StandardCharsets.ISO_8859_1).stream()
+                    .filter(mapping -> mapping.contains("/memfd:java_heap"))
+                    .toList();
+            for (int advice : List.of(MADV_POPULATE_WRITE, MADV_COLLAPSE)) {
+                for (String mapping : mappings) {
                     String[] fields = mapping.split("[- ]", 3);
-                    long startAddress = Long.parseUnsignedLong(fields[0], 16);
                     long endAddress = Long.parseUnsignedLong(fields[1], 16);
-                    madvise.invokeExact(startAddress, endAddress - startAddress, MADV_POPULATE_WRITE);
-                    madvise.invokeExact(startAddress, endAddress - startAddress, MADV_COLLAPSE);
+                    for (long address = Long.parseUnsignedLong(fields[0], 16);
+                            address < endAddress;
+                            address += BYTES_PER_CALL) {
+                        madvise.invokeExact(address, BYTES_PER_CALL, advice);
+                    }
                 }
             }
         } catch (Throwable failure) {

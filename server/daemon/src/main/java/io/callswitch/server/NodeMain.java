@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
@@ -44,9 +45,11 @@ public final class NodeMain {
             DirectoryConverter.createDefault().convertDirectory(disk);
         }
         waitForFreeSpace(config.dataDir());
-        HeapPages.prepareHeap();
+        // This takes seconds, for which calls would wait after a crash of the whole cluster.
+        CompletableFuture<Void> heapPrepared = CompletableFuture.runAsync(
+                HeapPages::prepareHeap, Thread.ofPlatform().name("heap-pages").daemon()::start);
         NodeServer server = new NodeServer(config, configFiles, ProcessLifecycle::haltAfterFatalError);
-        server.startServing();
+        server.startServing(heapPrepared);
         ProcessLifecycle.runUntilTerminated(server::handOffAndWait);
     }
 

@@ -55,6 +55,8 @@ final class NodeServer implements AutoCloseable {
     /** Added to the node's own handoff timeout, in case the core thread is blocked. */
     private static final long HANDOFF_MARGIN_MICROS = 1_000_000;
 
+    private static final int WARM_COMMAND_COUNT = 1_000;
+
     private final NodeConfig config;
     private final NodeCredentials credentials;
     private final int maxConnections;
@@ -111,8 +113,8 @@ final class NodeServer implements AutoCloseable {
         });
     }
 
-    /** Opens both listeners and starts the warm-up, which readiness waits for. */
-    void startServing() {
+    /** Opens both listeners and starts the warm-up, which readiness waits for, as it does for {@code heapPrepared}. */
+    void startServing(CompletableFuture<Void> heapPrepared) {
         setWarm(false);
         HeapSizer.start();
         network.listen(config.peer().listen());
@@ -121,15 +123,21 @@ final class NodeServer implements AutoCloseable {
                 "Listening on {} for applications and on {} for peers",
                 config.http().listen(),
                 config.peer().listen());
-        Thread.ofPlatform().name("warm-up").daemon().start(() -> core.runGuarded(this::warmUpProcess));
+        Thread.ofPlatform().name("warm-up").daemon().start(() -> core.runGuarded(() -> warmUpProcess(heapPrepared)));
     }
 
-    private void warmUpProcess() {
+    private void warmUpProcess(CompletableFuture<Void> heapPrepared) {
         boolean enabled = config.warmUpNewCluster() || !node.isFirstStartOfCluster();
         if (enabled && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
             LOGGER.info("Finished the warm-up");
         }
+        heapPrepared.join();
         setWarm(true);
+    }
+
+    /** Clients send to a cold node only if they have no other. Its warm-up is then no reason to avoid it. */
+    private boolean isWarm() {
+        return warm || commandLatency.getTotalCount() >= WARM_COMMAND_COUNT;
     }
 
     private void setWarm(boolean warm) {
@@ -214,7 +222,7 @@ final class NodeServer implements AutoCloseable {
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
         new TicketRoutes(access.tickets()).register(router);
-        new HealthRoutes(core, () -> warm && node.isReady(), controller::isRefusingStreams).register(router);
+        new HealthRoutes(core, () -> isWarm() && node.isReady(), controller::isRefusingStreams).register(router);
         new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);
         ApiDocumentRoutes.register(router);
         return router;

@@ -14,6 +14,8 @@ final class AdaptiveLimit {
     private static final double GAIN = 0.3;
     /** The gain while the limit is still a guess. */
     private static final double INITIAL_GAIN = 1;
+
+    private static final double IDLE_EXCESS = -0.75;
     /** The part of its distance from the highest rate that a limit gains per second. */
     private static final double FAIRNESS_GAIN = 0.15;
     /** A failover, or the handoff of a slow node's work, ends within this time. */
@@ -166,7 +168,9 @@ final class AdaptiveLimit {
                 double gain = congestedSeconds < TRANSIENT_SECONDS ? INITIAL_GAIN : GAIN;
                 limitRate *= Math.exp(-gain * Math.min(1, congestion.excess()) * seconds);
             } else if (!congested && refusedCount > 0) {
-                limitRate *= Math.exp(-GAIN * congestion.excess() * seconds);
+                // After a backlog has drained, the limit is far too low.
+                double gain = uncongestedSeconds > 1 && congestion.excess() < IDLE_EXCESS ? INITIAL_GAIN : GAIN;
+                limitRate *= Math.exp(-gain * congestion.excess() * seconds);
             }
             if (refusedCount > 0) {
                 limitRate += FAIRNESS_GAIN * Math.max(0, congestion.highestRate() - admittedRate) * seconds;
