@@ -3,6 +3,7 @@ package io.callswitch.delivery;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.FairQueue;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Schedules the readers of stored events on one loop. Applications take turns within a small budget per cycle, and so do
@@ -10,7 +11,7 @@ import java.util.List;
  * reader whose consumer is slow is not here at all.
  */
 final class CatchUp {
-    private static final int RENDERED_CACHE_READS = 5;
+    private static final int CACHED_READ_COUNT = 5;
 
     /** JSON is about twice as large, so catch-up may read at about three times the feed's rate. */
     private static final int JSON_BYTES_PER_LIVE_BYTE = 6;
@@ -41,9 +42,10 @@ final class CatchUp {
         this.context = context;
         this.fanOut = fanOut;
         DeliverySettings settings = context.settings();
-        var renderedCache =
-                new PageCache(() -> (long) RENDERED_CACHE_READS * settings.pagesPerRead() * settings.pageBytes());
-        var compactCache = new PageCache(() -> context.divideLimit(settings.pageCacheBytes()));
+        LongSupplier readAheadBytes = () -> (long) CACHED_READ_COUNT * fanOut.getPagesPerRead() * settings.pageBytes();
+        var renderedCache = new PageCache(readAheadBytes);
+        var compactCache = new PageCache(
+                () -> Math.max(readAheadBytes.getAsLong(), context.divideLimit(settings.pageCacheBytes())));
         renderedLoader = new PageLoader(
                 context, fanOut, renderedCache, batch -> new RenderedPage(batch, expectedEncoders), this::addReader);
         compactLoader = new PageLoader(

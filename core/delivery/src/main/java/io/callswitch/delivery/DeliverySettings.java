@@ -4,7 +4,7 @@ import io.callswitch.feed.FeedSettings;
 
 /**
  * The limits of delivery. Sizes count encoded events, which are about half as large as their JSON, except for {@code
- * catchUpJsonBytesPerCycle}.
+ * catchUpJsonBytesPerCycle}. Fan-outs, recent events and reads grow with a high {@link FeedRate}.
  *
  * @param maxStreams the limit on a gateway's streams
  * @param maxStartingStreams the limit on one application's streams on a gateway that are connecting or catching up

@@ -27,6 +27,7 @@ final class LiveFanOut {
     private final DeliverySettings settings;
     private final StreamGroups groups;
     private final BarrierScanners scanners = new BarrierScanners();
+    private final FeedRate rate;
     private final PageCache recentPages;
     private final Queue<RenderedPage> pendingPages = new ArrayDeque<>();
     private final CycleEndTask fanOutTask;
@@ -53,8 +54,9 @@ final class LiveFanOut {
         this.settings = context.settings();
         this.offset = offset;
         groups = new StreamGroups(context.scheduler().getMonotonicMicros());
-        recentPages = new PageCache(
-                () -> (long) settings.recentBytes() * (delayedStreamCount > 0 ? WAITING_RECENT_BYTES_FACTOR : 1));
+        rate = new FeedRate(settings, context.scheduler().getMonotonicMicros());
+        recentPages = new PageCache(() -> (long) settings.recentBytes()
+                * (delayedStreamCount > 0 ? WAITING_RECENT_BYTES_FACTOR : rate.getMultiple()));
         fanOutTask = new CycleEndTask(context.scheduler(), this::runFanOut);
     }
 
@@ -70,6 +72,11 @@ final class LiveFanOut {
     /** Counts the causal streams that wait at a barrier or catch up. */
     void addDelayedStreams(int delta) {
         delayedStreamCount += delta;
+    }
+
+    /** A reader gets one read per round trip to the store, so the size of a read must follow the rate of the feed. */
+    int getPagesPerRead() {
+        return settings.pagesPerRead() * rate.getBatchFactor();
     }
 
     long getTotalWriteCount() {
@@ -156,7 +163,7 @@ final class LiveFanOut {
         }
         List<RenderedPage> pages = new ArrayList<>();
         long fanOutBytes = 0;
-        while (!pendingPages.isEmpty() && fanOutBytes < settings.fanOutBytes()) {
+        while (!pendingPages.isEmpty() && fanOutBytes < (long) settings.fanOutBytes() * rate.getBatchFactor()) {
             RenderedPage page = pendingPages.remove();
             pages.add(page);
             recentPages.addPage(page);
@@ -164,6 +171,7 @@ final class LiveFanOut {
         }
         pendingBytes -= fanOutBytes;
         sentBytes += fanOutBytes;
+        rate.addBytes(fanOutBytes, context.scheduler().getMonotonicMicros());
         if (!pages.isEmpty()) {
             scanners.scanLivePages(pages);
             if (!groups.isEmpty()) {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * stay cached for a short time, so that consumers that reconnect together share their common backlog.
  */
 final class PageLoader {
-    private static final int WORKER_COUNT = 2;
+    private static final int WORKER_COUNT = 3;
     private static final int MIN_DISTANCE_EVENTS = 256;
     private static final long CACHE_IDLE_MICROS = 2_000_000;
 
@@ -51,29 +51,31 @@ final class PageLoader {
     private final Map<String, BacklogReader> priorityReadersByApplication = new HashMap<>();
 
     /** The pages that are being read or prepared, for the priority readers and for the others. */
-    private final Lane priorityLane;
+    private final Lane priorityLane = new Lane(/* hasPriority= */ true);
 
-    private final Lane sharedLane;
+    private final Lane sharedLane = new Lane(/* hasPriority= */ false);
 
-    private static final class Lane {
-
-        final int pagesPerRead;
-        final int readAheadPages;
-        final int maxLoadCount;
+    private final class Lane {
+        final boolean hasPriority;
         int loadCount;
 
         /** The positions that were requested since loads or priorities last changed. Thousands of readers may share one. */
         final LongSet requestedPositions = new LongOpenHashSet();
 
-        Lane(int pagesPerRead, int readAheadPages, int maxLoadCount) {
+        Lane(boolean hasPriority) {
+            this.hasPriority = hasPriority;
+        }
 
-            this.pagesPerRead = pagesPerRead;
-            this.readAheadPages = readAheadPages;
-            this.maxLoadCount = maxLoadCount;
+        int getPagesPerRead() {
+            return Math.ceilDiv(fanOut.getPagesPerRead(), hasPriority ? 1 : 2);
+        }
+
+        int getMaxLoadCount() {
+            return 2 * fanOut.getPagesPerRead();
         }
 
         boolean hasCapacity() {
-            return loadCount < maxLoadCount;
+            return loadCount < getMaxLoadCount();
         }
     }
 
@@ -87,10 +89,7 @@ final class PageLoader {
         this.fanOut = fanOut;
         this.cache = cache;
         missingPagesTask = new CycleEndTask(context.scheduler(), this::requestMissingPages);
-        int pagesPerRead = context.settings().pagesPerRead();
-        int maxLoadCount = 2 * pagesPerRead;
-        priorityLane = new Lane(pagesPerRead, maxLoadCount - 1, maxLoadCount);
-        sharedLane = new Lane(Math.ceilDiv(pagesPerRead, 2), 0, maxLoadCount);
+
         this.pageFactory = pageFactory;
         this.onReaderReady = onReaderReady;
     }
@@ -151,7 +150,7 @@ final class PageLoader {
             return;
         }
         int previousLoadCount = lane.loadCount;
-        requestPagesAfter(reader.getPosition(), 1 + lane.readAheadPages, lane);
+        requestPagesAfter(reader.getPosition(), lane.hasPriority ? lane.getMaxLoadCount() : 1, lane);
         if (lane.loadCount > previousLoadCount) {
             waitingReaders.finishTurn(reader.getApplication());
         }
@@ -253,7 +252,7 @@ final class PageLoader {
                 .callFeed(
                         (feed, callback) -> feed.readEvents(
                                 afterOffset,
-                                lane.pagesPerRead * context.settings().pageBytes(),
+                                lane.getPagesPerRead() * context.settings().pageBytes(),
                                 callback),
                         onSuccess,
                         onFailure);
