@@ -2,6 +2,8 @@ package io.callswitch.checker;
 
 import io.callswitch.checker.EventSummary.Subject;
 import io.callswitch.checker.FilterKey.Field;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells each filtered stream which offsets to expect. It shares no code with the server's filters. */
 final class FilterIndex {
-    private final Map<FilterKey, List<Registration>> registrationsByKey = new HashMap<>();
+    /** Keyed by {@link #hashKey}, for the same reason as an {@link IdMap}. */
+    private final Long2ObjectMap<List<Registration>> registrationsByKey = new Long2ObjectOpenHashMap<>();
+
     private final List<Registration> unfilteredPartitions = new ArrayList<>();
     private final Map<Integer, List<Registration>> unfilteredPartitionsByShard = new HashMap<>();
     private final Set<FilterKey> watchedLineageKeys = new HashSet<>();
@@ -48,7 +52,8 @@ final class FilterIndex {
             return;
         }
         for (FilterKey key : fields.getFirst()) {
-            List<Registration> registrations = registrationsByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+            List<Registration> registrations =
+                    registrationsByKey.computeIfAbsent(hashKey(key), _ -> new ArrayList<>(1));
             registrations.removeIf(other -> other.stream.isFinished());
             registrations.add(registration);
         }
@@ -73,7 +78,7 @@ final class FilterIndex {
         for (Subject subject : event.subjects()) {
             List<FilterKey> keys = listKeys(event, subject);
             for (FilterKey key : keys) {
-                for (Registration registration : registrationsByKey.getOrDefault(key, List.of())) {
+                for (Registration registration : registrationsByKey.getOrDefault(hashKey(key), List.of())) {
                     registration.offerEvent(event, keys);
                 }
             }
@@ -98,6 +103,10 @@ final class FilterIndex {
             keys.addAll(subject.lineage().findKeys(watchedLineageKeys));
         }
         return keys;
+    }
+
+    private static long hashKey(FilterKey key) {
+        return IdMap.hashId(key.value()) + key.field().name().hashCode();
     }
 
     private static Set<FilterKey> createKeys(Field field, List<String> values) {

@@ -93,7 +93,8 @@ final class Stages {
     }
 
     void checkLegs(int partition, Input input) {
-        for (LegUpdate update : input.legUpdates) {
+        for (int index = 0; index < input.legUpdates.size(); index++) {
+            LegUpdate update = input.legUpdates.get(index);
             if (update.partition() != partition) {
                 continue;
             }

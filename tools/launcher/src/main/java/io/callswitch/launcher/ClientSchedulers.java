@@ -8,14 +8,19 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Starts the event loops of trunks and load generators, which have no rounds. */
 public final class ClientSchedulers {
+    public static final long DEFAULT_CYCLE_INTERVAL_MICROS = 500;
+
     private static final int BURST_CYCLE_COUNT = 16;
-    private static final long CYCLE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     private ClientSchedulers() {}
 
     /** Starts an event loop that batches its wake-ups under load. An exception that escapes a task ends the process. */
     public static EventLoopScheduler startScheduler(String name) {
-        var cycleTokens = new TokenBucket(BURST_CYCLE_COUNT, CYCLE_INTERVAL_NANOS);
+        return startScheduler(name, DEFAULT_CYCLE_INTERVAL_MICROS);
+    }
+
+    static EventLoopScheduler startScheduler(String name, long cycleIntervalMicros) {
+        var cycleTokens = new TokenBucket(BURST_CYCLE_COUNT, TimeUnit.MICROSECONDS.toNanos(cycleIntervalMicros));
         // A parked thread is not in epoll_wait, so neither packets nor submitted tasks cost a wake-up.
         return EventLoopScheduler.startWithCycleListener(
                 name,

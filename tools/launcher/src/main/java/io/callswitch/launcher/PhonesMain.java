@@ -28,7 +28,7 @@ public final class PhonesMain {
         TrunkClient.Listener observer =
                 recordFile == null ? new TrunkClient.Listener() {} : new PhoneRecordWriter(recordFile);
         Logging.startJsonLog(Trunks.toPeerId(config.trunk()), Level.INFO);
-        var trunk = new TrunkRuntime(config);
+        var trunk = new TrunkRuntime(config, ClientSchedulers.DEFAULT_CYCLE_INTERVAL_MICROS);
         trunk.getScheduler()
                 .execute(() -> new PhoneSimulator(
                         trunk.getScheduler(),

@@ -19,21 +19,22 @@ public final class TrunkRuntime implements AutoCloseable {
     private final PeerNetwork network;
     private final List<String> switchNodeIds;
 
-    TrunkRuntime(TrunkConfig config) {
+    TrunkRuntime(TrunkConfig config, long cycleIntervalMicros) {
         String peerId = Trunks.toPeerId(config.trunk());
         var credentials = new PeerCredentials(
                 peerId,
                 config.clusterId(),
                 config.key(),
                 config.tls() == null ? null : TlsIdentity.watchFiles(reloader, config.tls(), ClientAuth.REQUIRE));
-        scheduler = ClientSchedulers.startScheduler(peerId);
+        scheduler = ClientSchedulers.startScheduler(peerId, cycleIntervalMicros);
         network = new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), config.switchNodes());
         switchNodeIds = List.copyOf(config.switchNodes().keySet());
         scheduler.execute(() -> config.switchNodes().forEach((id, address) -> network.addPeer(id, address.toString())));
     }
 
-    public static TrunkRuntime start(ClusterFile cluster, String trunkName) {
-        return new TrunkRuntime(TrunkConfig.createForCluster(cluster, trunkName, TrunkKey.FIRST_VERSION));
+    public static TrunkRuntime start(ClusterFile cluster, String trunkName, long cycleIntervalMicros) {
+        return new TrunkRuntime(
+                TrunkConfig.createForCluster(cluster, trunkName, TrunkKey.FIRST_VERSION), cycleIntervalMicros);
     }
 
     public EventLoopScheduler getScheduler() {

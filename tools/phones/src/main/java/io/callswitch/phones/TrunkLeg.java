@@ -128,8 +128,8 @@ public final class TrunkLeg {
             builder.setOccurredAtMicros(wallMicros);
         }
         if (directive != null
-                && directive.getMaskDigits()
                 && !builder.getDigit().isEmpty()
+                && directive.getMaskDigits()
                 && Character.isDigit(builder.getDigit().charAt(0))) {
             builder.setDigit(MASKED_DIGIT);
         }

@@ -42,9 +42,8 @@ final class CheckedPhones implements TrunkClient.Listener {
     /** Returns whether the phone has the directive that {@code signal} reacts to. */
     boolean hasDirectiveFor(Signal.Builder signal) {
         TrunkLeg leg = trunk.getLeg(signal.getLegId());
-        Directive directive = leg == null ? null : leg.getDirective();
+        Directive directive = leg == null || leg.isReleased() ? null : leg.getDirective();
         return directive != null
-                && directive.getState() != Directive.State.RELEASE
                 && (signal.getPlaybackId().isEmpty()
                         || directive.getPlaybacksList().stream()
                                 .anyMatch(playback -> playback.getPlaybackId().equals(signal.getPlaybackId())));
