@@ -47,8 +47,11 @@ print_generator_options() {
   if [[ $(<"$JAVA_HOME/release") == *'IMPLEMENTOR="Oracle'* ]]; then
     collector=ZGC # Oracle's builds have no Shenandoah.
   fi
+  local heap_gib=$(($(getconf _NPROCESSORS_ONLN) / 2))
+  heap_gib=$((heap_gib < 5 ? 5 : heap_gib > 16 ? 16 : heap_gib))
   echo "-XX:+Use$collector -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders" \
-    "-XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=5g -XX:+AlwaysPreTouch -Dio.netty.leakDetection.level=disabled"
+    "-XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=${heap_gib}g -XX:+AlwaysPreTouch" \
+    "-Dio.netty.leakDetection.level=disabled"
 }
 
 run_maven() {

@@ -91,6 +91,7 @@ public record BenchOptions(
 
     /** Returns a thread count with which the generator uses at most half of this machine's cores. */
     public static int getDefaultThreadCount() {
-        return Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return Math.max(coreCount / 4, Math.clamp(coreCount / 2, 1, 3));
     }
 }

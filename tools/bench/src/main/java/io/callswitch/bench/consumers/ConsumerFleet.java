@@ -64,7 +64,10 @@ public final class ConsumerFleet implements AutoCloseable {
         subscriptions = new RunSubscriptions(cluster);
         otherCallsStalls = new OtherCallsStalls(cluster.getSwitchNodeIds());
         observer = new FeedObserver(clock, otherCallsStalls);
-        for (int index = 0; index <= threadCount; index++) {
+        // With a multiple of the gateways' number, each thread reads one gateway, which then wakes fewer threads.
+        int gatewayCount = cluster.getGatewayUrls(null).size();
+        int usedThreadCount = threadCount < gatewayCount ? threadCount : threadCount / gatewayCount * gatewayCount;
+        for (int index = 0; index <= usedThreadCount; index++) {
             EventLoopScheduler scheduler = ClientSchedulers.startScheduler("consumers-" + index);
             threads.add(new ConsumerThread(
                     scheduler,
