@@ -256,9 +256,9 @@ public final class EventStore {
         return opened && status.checkpointDue();
     }
 
-    /** Returns whether expired segments, which wait for a checkpoint, exceed a quarter of the size cap or fill the disk. */
-    boolean isDeletionOverdue() {
-        return spaceLow || status.storedBytes() - status.maxStoredBytes() > status.maxStoredBytes() / 4;
+    /** Returns the part of the size cap by which expired segments, which wait for a checkpoint, exceed it, or 1 if they fill the disk. */
+    double getExcessRatio() {
+        return spaceLow ? 1 : (double) status.storedBytes() / status.maxStoredBytes() - 1;
     }
 
     long getWrittenOffset() {

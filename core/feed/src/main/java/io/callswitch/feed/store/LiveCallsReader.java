@@ -33,7 +33,17 @@ final class LiveCallsReader {
     private static final long TICK_MICROS = 500_000;
     private static final int MAX_WAITING_QUERIES = 1024;
     private static final int BLOCKS_PER_STEP = 16;
-    private static final int BLOCKS_PER_PARALLEL_CHUNK = 128;
+    private static final int MAX_BLOCKS_PER_PARALLEL_CHUNK = 128;
+
+    /** Bounds the memory of a parallel step, which holds a copy of its events. */
+    private static final int EVENTS_PER_PARALLEL_CHUNK = 12_000;
+
+    /** One thread needs about a tick for this many events, so it could not follow the feed. */
+    private static final int MAX_SERIAL_FOLLOW_EVENTS = 100_000;
+
+    // All replicas reach these excesses over the size cap together, so they take no more cores than necessary.
+    private static final double UNPACED_EXCESS_RATIO = 0.25;
+    private static final double PARALLEL_EXCESS_RATIO = 0.5;
 
     /** A rate over a shorter time would often be low at the peak too, because events are written in bursts. */
     private static final long UNQUERIED_TICK_MICROS = 2_000_000;
@@ -55,7 +65,7 @@ final class LiveCallsReader {
     private final Disk disk;
     private final Worker worker;
 
-    /** One for each partition. They run only a replay for which something waits. */
+    /** One for each partition. They run only a replay for which one thread is too slow. */
     private final List<Worker> partitionWorkers;
 
     private final boolean servesSnapshots;
@@ -201,9 +211,11 @@ final class LiveCallsReader {
     }
 
     private void runParallelStep(ReplayJob job) {
+        int blockCount =
+                Math.min(MAX_BLOCKS_PER_PARALLEL_CHUNK, job.replay().estimateBlockCount(EVENTS_PER_PARALLEL_CHUNK));
         List<ReplayChunk> chunks = Arrays.asList(new ReplayChunk[partitionWorkers.size()]);
         runOnPartitionWorkers(
-                index -> chunks.set(index, projection.readChunk(job.replay(), index, BLOCKS_PER_PARALLEL_CHUNK)),
+                index -> chunks.set(index, projection.readChunk(job.replay(), index, blockCount)),
                 () -> runOnPartitionWorkers(
                         partition -> projection.applyChunks(chunks, partition),
                         () -> runStep(job, () -> projection.finishStep(job.replay(), chunks))));
@@ -233,20 +245,23 @@ final class LiveCallsReader {
             } else if (!step.unfinished()) {
                 position = job.replay().getEnd();
                 job.onSuccess().run();
-            } else if (isReplayAwaited()) {
+            } else if (needsParallelSteps(job.replay())) {
                 runParallelStep(job);
             } else {
                 long pauseMicros =
                         Math.min(PAUSE_TO_STEP_RATIO * (scheduler.getMonotonicMicros() - startMicros), TICK_MICROS);
-                boolean paced = checkpointRanLast || !queried;
+                boolean paced = (checkpointRanLast || !queried) && store.getExcessRatio() <= UNPACED_EXCESS_RATIO;
                 scheduler.schedule(
                         paced ? pauseMicros : 0, () -> runReplay(job.replay(), job.onSuccess(), job.onDamage()));
             }
         });
     }
 
-    private boolean isReplayAwaited() {
-        return answeringQueries || !waitingQueries.isEmpty() || store.isDeletionOverdue();
+    private boolean needsParallelSteps(Replay replay) {
+        return answeringQueries
+                || !waitingQueries.isEmpty()
+                || store.getExcessRatio() > PARALLEL_EXCESS_RATIO
+                || (queried && !checkpointRanLast && replay.countEvents() > MAX_SERIAL_FOLLOW_EVENTS);
     }
 
     private void finishReplay() {

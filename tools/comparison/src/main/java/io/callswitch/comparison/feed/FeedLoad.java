@@ -56,6 +56,7 @@ final class FeedLoad implements AutoCloseable {
         printedMicros = startMicros;
     }
 
+    /** Returns the latest known leader. */
     String getLeaderId() {
         return leaderId;
     }
@@ -64,12 +65,13 @@ final class FeedLoad implements AutoCloseable {
     void offerLoad(double rate, int seconds) throws InterruptedException {
         long endMicros = OrderChecker.getClockMicros() + seconds * MICROS_PER_SECOND;
         do {
-            leaderId = cluster.getClient()
+            String reportedId = cluster.getClient()
                     .getAdministration()
                     .getCluster()
                     .join()
                     .path("feed_leader")
                     .asString("");
+            leaderId = reportedId.isEmpty() ? leaderId : reportedId;
             threads.forEach(thread -> thread.setLoad(rate / threads.size(), leaderId));
             Thread.sleep(POLL_INTERVAL_MILLIS);
             if (OrderChecker.getClockMicros() - printedMicros >= MICROS_PER_SECOND) {
