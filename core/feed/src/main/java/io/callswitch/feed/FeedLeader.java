@@ -5,6 +5,7 @@ import io.callswitch.feed.proto.Retention;
 import io.callswitch.feed.recovery.Reconciliation;
 import io.callswitch.feed.sequencer.EntryProposer;
 import io.callswitch.feed.sequencer.PublicationIntake;
+import io.callswitch.feed.sequencer.PublicationRanges;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterView;
@@ -37,7 +38,8 @@ final class FeedLeader {
             FeedState state,
             EventStore store,
             FeedSpace space,
-            List<Worker> compressors) {
+            List<Worker> compressors,
+            PublicationRanges ranges) {
         nodeId = environment.nodeId();
         this.cluster = cluster;
         this.log = log;
@@ -51,7 +53,8 @@ final class FeedLeader {
                 state.getClockOffsetMicros(),
                 settings,
                 compressors,
-                store::canAcceptEvents);
+                store::canAcceptEvents,
+                ranges);
         reconciliation = new Reconciliation(
                 environment, replication, state.getSequencer(), store, proposer, cluster::getShardCount);
         if (state.getOffsets().needsBase(log.getTerm())) {
@@ -75,9 +78,9 @@ final class FeedLeader {
         boolean hasAcceptedEntry = false;
         var entry = new PublicationReader(message.getPublication());
         boolean refusingEvents = space.isRefusingEvents();
-        while (!refusingEvents && !proposer.isFull() && entry.readEntry()) {
+        for (int number = 0; !refusingEvents && !proposer.isFull() && entry.readEntry(); number++) {
             if (intake.acceptEntry(senderId, entry)) {
-                proposer.addShardEntry(entry);
+                proposer.addShardEntry(entry, message.getId(), number);
                 hasAcceptedEntry = true;
             }
         }

@@ -1,6 +1,7 @@
 package io.callswitch.replication.raft;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.replication.RangeCodec;
 import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.proto.GroupMember;
@@ -96,7 +97,9 @@ final class Leader implements Role {
     long propose(ByteString payload) {
         unappliedBytes += log.appendProposal(payload);
         long index = log.getLastIndex();
-        router.addProposedBytes(payload.size());
+        RangeCodec codec = group.getStateMachine().getRangeCodec();
+        ByteString ranges = codec == null ? null : codec.findRanges(log.getLastIndex() - 1);
+        router.addProposedBytes((ranges == null ? payload : ranges).size());
         if (index == releasedIndex + 1) {
             pacing.scheduleRelease(this::releaseEntries);
         }
