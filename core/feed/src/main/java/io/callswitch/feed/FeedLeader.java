@@ -5,7 +5,6 @@ import io.callswitch.feed.proto.Retention;
 import io.callswitch.feed.recovery.Reconciliation;
 import io.callswitch.feed.sequencer.EntryProposer;
 import io.callswitch.feed.sequencer.PublicationIntake;
-import io.callswitch.feed.sequencer.PublicationRanges;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterView;
@@ -38,8 +37,7 @@ final class FeedLeader {
             FeedState state,
             EventStore store,
             FeedSpace space,
-            List<Worker> compressors,
-            PublicationRanges ranges) {
+            List<Worker> compressors) {
         nodeId = environment.nodeId();
         this.cluster = cluster;
         this.log = log;
@@ -53,8 +51,7 @@ final class FeedLeader {
                 state.getClockOffsetMicros(),
                 settings,
                 compressors,
-                store::canAcceptEvents,
-                ranges);
+                store::canAcceptEvents);
         reconciliation = new Reconciliation(
                 environment, replication, state.getSequencer(), store, proposer, cluster::getShardCount);
         if (state.getOffsets().needsBase(log.getTerm())) {
@@ -78,9 +75,9 @@ final class FeedLeader {
         boolean hasAcceptedEntry = false;
         var entry = new PublicationReader(message.getPublication());
         boolean refusingEvents = space.isRefusingEvents();
-        for (int number = 0; !refusingEvents && !proposer.isFull() && entry.readEntry(); number++) {
+        while (!refusingEvents && !proposer.isFull() && entry.readEntry()) {
             if (intake.acceptEntry(senderId, entry)) {
-                proposer.addShardEntry(entry, message.getId(), number);
+                proposer.addShardEntry(entry);
                 hasAcceptedEntry = true;
             }
         }

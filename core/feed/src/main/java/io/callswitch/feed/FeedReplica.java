@@ -73,10 +73,11 @@ public final class FeedReplica implements Feed {
         health.registerMetrics(environment.metrics());
 
         environment.network().registerReceiver(CHANNEL, this::handleMessage);
-        environment.network().registerReceiver(PublicationIntake.CHANNEL, (senderId, message) -> {
-            machine.getRangeCodec().handleMessage(senderId, message);
-            runIfLeader(leader -> leader.handlePublications(senderId, message));
-        });
+        environment
+                .network()
+                .registerReceiver(
+                        PublicationIntake.CHANNEL,
+                        (senderId, message) -> runIfLeader(leader -> leader.handlePublications(senderId, message)));
         replication.addLeaderListener(groupId -> {
             if (groupId == Groups.FEED) {
                 forwarder.sendBatch();

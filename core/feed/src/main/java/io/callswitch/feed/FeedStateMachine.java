@@ -9,11 +9,9 @@ import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.Retention;
-import io.callswitch.feed.sequencer.PublicationRanges;
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.OperationForwarder;
 import io.callswitch.protocol.ClusterView;
-import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.PublicationReader;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
@@ -61,7 +59,6 @@ final class FeedStateMachine implements StateMachine {
     private final FeedListener listener;
     private final List<Worker> compressors;
 
-    private final PublicationRanges ranges;
     private FeedState state;
     private @Nullable ReplicatedLog log;
     private @Nullable FeedLeader leader;
@@ -88,7 +85,6 @@ final class FeedStateMachine implements StateMachine {
         this.forwarder = forwarder;
         this.availability = availability;
         this.listener = listener;
-        ranges = new PublicationRanges(environment, () -> replication.getLeaderId(Groups.FEED));
         compressors = Stream.generate(() -> environment.scheduler().createWorker("feed-compressor"))
                 .limit(COMPRESSOR_COUNT)
                 .toList();
@@ -231,8 +227,7 @@ final class FeedStateMachine implements StateMachine {
                 state,
                 store,
                 space,
-                compressors,
-                ranges);
+                compressors);
     }
 
     @Override
@@ -265,10 +260,5 @@ final class FeedStateMachine implements StateMachine {
     @Override
     public boolean needsImmediateCommits() {
         return true;
-    }
-
-    @Override
-    public PublicationRanges getRangeCodec() {
-        return ranges;
     }
 }

@@ -2,7 +2,6 @@ package io.callswitch.replication;
 
 import com.google.protobuf.ByteString;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The state that one replica derives from its group's log. No method is called from inside {@link ReplicatedLog#propose}. */
 public interface StateMachine {
@@ -69,11 +68,6 @@ public interface StateMachine {
     /** Returns whether a learner must notice its isolation as quickly as a voter. The result must be constant. */
     default boolean hasTimeCriticalLearners() {
         return false;
-    }
-
-    /** Returns the codec of the payloads on the wire, if they have one. The result must be constant. */
-    default @Nullable RangeCodec getRangeCodec() {
-        return null;
     }
 
     /** Called when this node stops being a member. No other method is called afterwards. */

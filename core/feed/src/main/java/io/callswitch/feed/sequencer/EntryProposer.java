@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.codec.FeedEntryBuilder;
 import io.callswitch.feed.proto.OperationBatch;
-import io.callswitch.feed.proto.RangeEntry;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.Retention;
 import io.callswitch.protocol.PublicationReader;
@@ -53,9 +52,6 @@ public final class EntryProposer {
     private long windowBytes;
     private boolean rateHigh;
     private int compressingCount;
-    private final PublicationRanges publicationRanges;
-    private RangeEntry.Builder openRanges = RangeEntry.newBuilder();
-    private boolean hasUnnamedEntry;
     private int compressorIndex;
 
     public EntryProposer(
@@ -64,10 +60,7 @@ public final class EntryProposer {
             long clockOffsetMicros,
             FeedSettings settings,
             List<Worker> compressors,
-            BooleanSupplier canStoreEvents,
-            PublicationRanges publicationRanges) {
-        this.publicationRanges = publicationRanges;
-        publicationRanges.clearRanges();
+            BooleanSupplier canStoreEvents) {
         this.scheduler = scheduler;
         this.log = log;
         this.clockOffsetMicros = clockOffsetMicros;
@@ -87,21 +80,8 @@ public final class EntryProposer {
     }
 
     /** Copies the current entry of {@code entry}. {@link #finishPublication} must follow the last one of a message. */
-    public void addShardEntry(PublicationReader entry, long publicationId, int entryNumber) {
+    public void addShardEntry(PublicationReader entry) {
         closeEntryIfFull();
-        int last = openRanges.getPublicationIdsCount() - 1;
-        if (publicationId == 0) {
-            hasUnnamedEntry = true;
-        } else if (last >= 0
-                && openRanges.getPublicationIds(last) == publicationId
-                && openRanges.getEndNumbers(last) == entryNumber) {
-            openRanges.setEndNumbers(last, entryNumber + 1);
-        } else {
-            openRanges
-                    .addPublicationIds(publicationId)
-                    .addStartNumbers(entryNumber)
-                    .addEndNumbers(entryNumber + 1);
-        }
         openEntry.addShardEntry(entry);
     }
 
@@ -148,9 +128,6 @@ public final class EntryProposer {
             if (oldest != null && oldest.payload != null) {
                 queuedBytes -= closedEntries.remove().plainBytes;
                 long index = log.propose(oldest.payload);
-                if (oldest.ranges != null) {
-                    publicationRanges.addRanges(index, oldest.ranges, oldest.payload);
-                }
                 if (oldest.plainEvents != null) {
                     plainEventsByIndex.put(index, oldest.plainEvents);
                 }
@@ -173,10 +150,7 @@ public final class EntryProposer {
     private void closeEntry() {
         long nowMicros = scheduler.getMonotonicMicros();
         var entry = new ClosedEntry(openEntry.getByteCount());
-        entry.ranges = hasUnnamedEntry || openRanges.getPublicationIdsCount() == 0 ? null : openRanges;
-        openRanges = RangeEntry.newBuilder();
-        hasUnnamedEntry = false;
-        if (entry.ranges == null && sampleHighRate(nowMicros)) {
+        if (sampleHighRate(nowMicros)) {
             compressEntry(entry, openEntry.takeEvents(), openEntry.takePayload(nowMicros + clockOffsetMicros));
         } else {
             entry.payload = openEntry.takePayload(nowMicros + clockOffsetMicros);
@@ -213,7 +187,6 @@ public final class EntryProposer {
 
     private static final class ClosedEntry {
         final int plainBytes;
-        RangeEntry.@Nullable Builder ranges;
 
         /** Null during the compression. */
         @Nullable

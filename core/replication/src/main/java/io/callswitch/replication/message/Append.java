@@ -1,8 +1,6 @@
 package io.callswitch.replication.message;
 
 import io.callswitch.storage.EntryRecord;
-import java.nio.ByteBuffer;
-import java.util.List;
 
 /** The entries that follow the previous index in the leader's log, as the records of its write-ahead log. */
 public final class Append extends MessageView {
@@ -16,7 +14,6 @@ public final class Append extends MessageView {
     private static final int REWIND_COUNT_OFFSET = HEADER_BYTES + 32;
     private static final int COMMIT_ONLY_FLAG = 1;
     private static final int RELAYED_FLAG = 2;
-    private static final int RANGES_FLAG = 64;
     private static final int CONDITIONAL_COMMIT_FLAG = 4;
 
     private final EntryRecord entry = new EntryRecord();
@@ -118,25 +115,5 @@ public final class Append extends MessageView {
     /** Returns the record that starts {@code position} bytes into the entries. It is valid until the next call. */
     public EntryRecord getEntryAt(int position) {
         return entry.wrap(buffer, offset + FIXED_BYTES + position);
-    }
-
-    /** Returns a copy of this message with other entries, in a buffer of its own. */
-    public Append copyWithEntries(List<EntryRecord> entries) {
-        ByteBuffer target = ByteBuffer.allocate(FIXED_BYTES
-                + entries.stream().mapToInt(EntryRecord::getRecordBytes).sum());
-        target.put(buffer.slice(offset, FIXED_BYTES));
-        entries.forEach(next -> next.copyTo(target));
-        var copy = new Append();
-        copy.wrap(target, 0);
-        copy.updateLength();
-        return copy;
-    }
-
-    public boolean hasRanges() {
-        return hasFlag(RANGES_FLAG);
-    }
-
-    public void markRanges() {
-        addFlag(RANGES_FLAG);
     }
 }

@@ -1,13 +1,10 @@
 package io.callswitch.replication.raft;
 
-import com.google.protobuf.ByteString;
-import io.callswitch.replication.RangeCodec;
 import io.callswitch.replication.message.Append;
 import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.message.MessageWriter;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.storage.EntryRecord;
-import io.callswitch.storage.proto.LogEntry;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +25,6 @@ public final class AppendSender {
     private final FollowerProgress progress;
     private final LongFunction<@Nullable EntryRecord> cache;
     private final Runnable commitAnnouncement = this::announceCommits;
-
-    /** An entry that is sent again is sent whole. */
-    private long highestSentIndex;
 
     private int sessionNumber;
     private boolean probeRequested = true;
@@ -212,28 +206,12 @@ public final class AppendSender {
             return false;
         }
         MessageWriter writer = node.outbox.getWriter(peer);
-        Append append = addAppend(writer);
-        RangeCodec codec = group.getStateMachine().getRangeCodec();
+        addAppend(writer);
         int maxBytes = congested ? CONGESTED_APPEND_BYTES : node.settings.flow().maxAppendBytes();
         int entryCount = 0;
         int byteCount = 0;
         while (entry != null) {
-            ByteString ranges = codec == null || append.isRelayed() || entry.getIndex() <= highestSentIndex
-                    ? null
-                    : codec.findRanges(entry.getIndex());
-            highestSentIndex = Math.max(highestSentIndex, entry.getIndex());
-            if (ranges == null) {
-                writer.addEntry(entry);
-            } else {
-                append.markRanges();
-                writer.addEntry(EntryRecord.encode(
-                        group.getGroupId(),
-                        entry.getIndex(),
-                        LogEntry.newBuilder()
-                                .setTerm(entry.getTerm())
-                                .setPayload(ranges)
-                                .build()));
-            }
+            writer.addEntry(entry);
             entryCount++;
             byteCount += entry.getRecordBytes();
             entry = entryCount < availableCount && byteCount < maxBytes

@@ -1,6 +1,5 @@
 package io.callswitch.replication.raft;
 
-import io.callswitch.replication.RangeCodec;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.replication.message.Append;
 import io.callswitch.replication.message.AppendReply;
@@ -38,7 +37,6 @@ final class Follower implements Role {
     private final Relaying relaying;
     private final SnapshotReceiver snapshotReceiver;
     private final LeaderQueries queries;
-    private final @Nullable AppendExpander expander;
 
     /** The last index known to match the leader's log. */
     private long matchIndex;
@@ -71,8 +69,6 @@ final class Follower implements Role {
         this.relaying = relaying;
         this.snapshotReceiver = new SnapshotReceiver(group, installer);
         this.queries = new LeaderQueries(group);
-        RangeCodec codec = group.getStateMachine().getRangeCodec();
-        this.expander = codec == null ? null : new AppendExpander(group, codec, this::handleWholeAppend);
     }
 
     void start() {
@@ -154,9 +150,6 @@ final class Follower implements Role {
 
     @Override
     public void close() {
-        if (expander != null) {
-            expander.dropAppends();
-        }
         cancelSyncTimer();
         relaying.onLeaderLost();
     }
@@ -182,14 +175,6 @@ final class Follower implements Role {
     }
 
     void handleAppend(Peer source, Append append) {
-        if (expander == null || (!append.hasRanges() && expander.isEmpty())) {
-            handleWholeAppend(source, append);
-        } else {
-            expander.addAppend(source, append);
-        }
-    }
-
-    private void handleWholeAppend(Peer source, Append append) {
         if (!append.isRelayed()) {
             readSequence = Math.max(readSequence, append.getReadSequence());
             if (catchUpIndex == Long.MAX_VALUE) {

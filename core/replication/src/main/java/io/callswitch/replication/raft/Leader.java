@@ -1,7 +1,6 @@
 package io.callswitch.replication.raft;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.replication.RangeCodec;
 import io.callswitch.replication.message.AppendReply;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.proto.GroupMember;
@@ -97,9 +96,7 @@ final class Leader implements Role {
     long propose(ByteString payload) {
         unappliedBytes += log.appendProposal(payload);
         long index = log.getLastIndex();
-        RangeCodec codec = group.getStateMachine().getRangeCodec();
-        ByteString ranges = codec == null ? null : codec.findRanges(log.getLastIndex() - 1);
-        router.addProposedBytes((ranges == null ? payload : ranges).size());
+        router.addProposedBytes(payload.size());
         if (index == releasedIndex + 1) {
             pacing.scheduleRelease(this::releaseEntries);
         }

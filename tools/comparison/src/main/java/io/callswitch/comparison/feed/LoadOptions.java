@@ -36,11 +36,6 @@ final class LoadOptions {
     @Option(names = "--partition", paramLabel = "NUMBER", description = "Which of those processes this is, from 1.")
     private int partitionNumber = 1;
 
-    @Option(
-            names = "--ranges",
-            description = "Send events to every replica, so that the leader replicates only their order.")
-    boolean ranges;
-
     void checkValues() {
         if (Collections.min(List.of(eventsPerSecond, liveCallCount, roundMicros, sampleInterval, partitionNumber))
                 < 1) {

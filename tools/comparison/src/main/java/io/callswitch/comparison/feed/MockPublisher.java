@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** The publication protocol of one switch node. It keeps each entry in memory until the feed has committed it. */
 final class MockPublisher {
@@ -21,14 +20,12 @@ final class MockPublisher {
 
     private final Network network;
     private final int roundMicros;
-    private final List<String> replicaIds;
     private final Map<Integer, ShardLog> logsByShard = new LinkedHashMap<>();
     private final EventBlockBuilder block = new EventBlockBuilder();
     private final PublicationBuilder publication = new PublicationBuilder();
     private String leaderId = "";
 
-    MockPublisher(Network network, int roundMicros, List<String> replicaIds) {
-        this.replicaIds = replicaIds;
+    MockPublisher(Network network, int roundMicros) {
         this.roundMicros = roundMicros;
         this.network = network;
         network.registerReceiver(
@@ -71,12 +68,6 @@ final class MockPublisher {
             var message = PublicationMessage.newBuilder()
                     .setPublication(publication.takePublication())
                     .setRoundIntervalMicros(roundMicros);
-            if (!replicaIds.isEmpty()) {
-                message.setId(ThreadLocalRandom.current().nextLong());
-            }
-            replicaIds.stream()
-                    .filter(id -> !id.equals(leaderId) && network.isWritable(id))
-                    .forEach(id -> network.send(id, FeedChannel.CHANNEL, message.build()));
             network.send(leaderId, FeedChannel.CHANNEL, message.build());
         }
     }

@@ -32,22 +32,15 @@ final class PublisherThread implements AutoCloseable {
         roundMicros = options.getRoundMicros();
         scheduler = EventLoopScheduler.start("publishers-" + threadIndex, ProcessLifecycle::haltAfterFatalError);
         int firstNumber = options.getFirstPublisherNumber(threadIndex);
-        List<ClusterFile.Node> replicas = clusterFile.nodes().stream()
-                .filter(node -> node.roles().contains(NodeRole.SEQUENCER)
-                        || (options.ranges && node.roles().contains(NodeRole.GATEWAY)))
-                .toList();
         var secrets = new NodeSecrets(cluster.secret(), cluster.trunkSecret(), Map.of());
         scheduler.runAndWait(() -> {
             for (int number = firstNumber; number < options.getFirstPublisherNumber(threadIndex + 1); number++) {
                 var credentials = new PeerCredentials("publisher-" + number, cluster.id(), secrets, null);
                 var network = new PeerNetwork(scheduler, credentials, NetworkSettings.createDefault(), Map.of());
-                replicas.forEach(node -> network.addPeer(node.id(), node.peerAddress()));
-                publishers.add(new MockPublisher(
-                        network,
-                        options.getRoundMicros(),
-                        options.ranges
-                                ? replicas.stream().map(ClusterFile.Node::id).toList()
-                                : List.of()));
+                clusterFile
+                        .getNodesWithRole(NodeRole.SEQUENCER)
+                        .forEach(node -> network.addPeer(node.id(), node.peerAddress()));
+                publishers.add(new MockPublisher(network, options.getRoundMicros()));
             }
         });
         calls = new MockCalls(publishers, firstNumber * MockCalls.SHARDS_PER_PUBLISHER, options);
