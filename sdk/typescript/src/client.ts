@@ -88,7 +88,7 @@ export class CallswitchClient {
     this.#commandNodes = new Endpoints(options.commandUrls ?? options.urls);
     this.#requests = new Requests({ authorization: `Bearer ${token}` }, requestTimeoutMs, attemptTimeoutMs);
     if ((options.ownerRouting ?? true) && !this.#commandNodes.hasSingleUrl) {
-      this.#owners = new ShardOwners(this.#requests, this.#commandNodes.urls);
+      this.#owners = new ShardOwners(this.#requests, this.#commandNodes);
     }
   }
 
@@ -251,7 +251,7 @@ export class CallswitchClient {
     body: object,
     requestOptions?: RequestOptions,
   ): Promise<T> {
-    const options = { ...requestOptions, route: callId === undefined ? undefined : this.#owners?.routeRequest(callId) };
+    const options = { ...requestOptions, route: this.#owners?.routeRequest(callId) };
     return this.#usesWebSocket
       ? this.#requests.sendWebSocketMessage(this.#commandNodes, { call_id: callId, [kind]: body }, path, body, options)
       : this.#requests.sendHttp(this.#commandNodes, "POST", path, body, options);

@@ -6,12 +6,12 @@ import { sendJson, sendProblem, startMockNode } from "./support/mock-node.js";
 
 /** Starts two nodes, of which the client prefers the first. A command's `sequence` is the index of its node. */
 async function startNodes(context: TestContext, options: Partial<ClientOptions> = {}) {
-  const owner = { shards: [12], offline: false };
-  const first = await startMockNode(context, (response, { url }) =>
-    url.pathname === "/v1/shards"
-      ? sendProblem(response, 404, "not_found", "rejected")
-      : sendJson(response, { sequence: 0 }),
-  );
+  const owner = { shards: [12], offline: false, peerDegraded: false };
+  const first = await startMockNode(context, (response, { url }) => {
+    if (url.pathname !== "/v1/shards") sendJson(response, { sequence: 0 });
+    else if (owner.peerDegraded) sendJson(response, { owned_shards: [], degraded: true });
+    else sendProblem(response, 404, "not_found", "rejected");
+  });
   const second = await startMockNode(context, (response, { url }) => {
     if (url.pathname === "/v1/shards") sendJson(response, { owned_shards: owner.shards });
     else if (owner.offline) sendProblem(response, 503, "call_offline", "refused");
@@ -48,6 +48,13 @@ test("retries elsewhere after the owner fails, and then avoids it", async (conte
 
   assert.deepEqual([await findNodeIndex("c12-3f"), await findNodeIndex("c12-3f")], [0, 0]);
   assert.equal(ownerRequests.length, 1);
+});
+
+test("leaves a node that reports that it is degraded", async (context) => {
+  const { owner, findNodeIndex } = await startNodes(context);
+  assert.equal(await findNodeIndex("c1-2"), 0);
+  owner.peerDegraded = true;
+  await waitUntil("the other node forwards a command", async () => (await findNodeIndex("c1-2")) === 1);
 });
 
 test("asks for no shards without ownerRouting", async (context) => {

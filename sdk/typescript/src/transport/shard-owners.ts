@@ -18,18 +18,18 @@ export class ShardOwners {
 
   constructor(
     private readonly requests: Requests,
-    private readonly urls: readonly string[],
+    private readonly endpoints: Endpoints,
   ) {}
 
-  /** Returns the route for one request to `callId`, if its owner is known. */
-  routeRequest(callId: string): Route | undefined {
+  /** Returns the route for one request to `callId`, if its owner is known. A creation has no `callId`. */
+  routeRequest(callId = ""): Route | undefined {
     if (
-      ++this.#requestCount >= REQUESTS_PER_REFRESHED_URL * this.urls.length &&
+      ++this.#requestCount >= REQUESTS_PER_REFRESHED_URL * this.endpoints.urls.length &&
       performance.now() >= this.#nextRefreshMs
     ) {
       this.#requestCount = 0;
       this.#nextRefreshMs = performance.now() + REFRESH_INTERVAL_MS;
-      for (const url of this.urls) void this.#refreshShards(url);
+      for (const url of this.endpoints.urls) void this.#refreshShards(url);
     }
     return this.#routesByShard.get(Number.parseInt(callId.slice(1), 10));
   }
@@ -46,6 +46,7 @@ export class ShardOwners {
         options,
       );
       this.#forgetShards(url);
+      if (response.degraded) this.endpoints.reportFailure(url);
       for (const shard of response.owned_shards) this.#routesByShard.set(shard, route);
     } catch {
       this.#forgetShards(url);

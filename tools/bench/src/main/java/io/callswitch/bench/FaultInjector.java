@@ -20,6 +20,7 @@ import io.callswitch.launcher.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -144,12 +145,26 @@ final class FaultInjector {
     private List<String> resolveSelectors(List<String> names, JsonNode status) {
         String feedLeaderId = status.path("feed_leader").asString();
         List<String> nodeIds = names.stream()
-                .flatMap(name -> selectors.resolveSelector(name, feedLeaderId).stream())
+                .flatMap(name -> {
+                    Stream<String> matches = selectors.resolveSelector(name, feedLeaderId).stream();
+                    // An earlier fault may have left a gateway with no streams, whose fault would delay nothing.
+                    return name.equals(Fault.FEED_FOLLOWER)
+                            ? matches.max(Comparator.comparingLong(nodeId -> getConsumerCount(status, nodeId))).stream()
+                            : matches;
+                })
                 .toList();
         if (nodeIds.isEmpty()) {
             throw new LaunchException("No node matches " + names + ".");
         }
         return nodeIds;
+    }
+
+    private static long getConsumerCount(JsonNode status, String nodeId) {
+        return status.path("nodes")
+                .valueStream()
+                .filter(node -> node.path("id").asString().equals(nodeId))
+                .mapToLong(node -> node.path("consumer_count").asLong(0))
+                .sum();
     }
 
     /** A fault other than a cut has its targets as the only one of {@code sides}. */

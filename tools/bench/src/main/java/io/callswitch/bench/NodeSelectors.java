@@ -33,13 +33,13 @@ record NodeSelectors(Map<String, List<NodeRole>> rolesByNodeId) {
         }
     }
 
+    /** Returns every candidate for {@link Fault#FEED_FOLLOWER}. */
     List<String> resolveSelector(String selector, String feedLeaderId) {
         return switch (selector) {
             case Fault.FEED_LEADER -> List.of(feedLeaderId);
             case Fault.FEED_FOLLOWER ->
                 streamNodeIds(NodeRole.GATEWAY)
                         .filter(nodeId -> !nodeId.equals(feedLeaderId))
-                        .limit(1)
                         .toList();
             case Fault.SWITCH_NODES -> streamNodeIds(NodeRole.SWITCH).toList();
             case Fault.EACH_NODE, Fault.ALL_NODES -> List.copyOf(rolesByNodeId.keySet());

@@ -32,7 +32,7 @@ public record Fault(
         double factor) {
     /** The node that leads the feed when the fault starts. */
     public static final String FEED_LEADER = "feed_leader";
-    /** A gateway that does not lead the feed when the fault starts. */
+    /** The gateway with the most streams, of those that do not lead the feed when the fault starts. */
     public static final String FEED_FOLLOWER = "feed_follower";
     /** Every node, one after another. */
     public static final String EACH_NODE = "each_node";
