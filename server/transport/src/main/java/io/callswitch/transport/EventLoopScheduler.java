@@ -33,6 +33,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private static final String PACING_HANDLER_NAME = "pacing";
     private static final RoundIntervals UNPACED = RoundIntervals.createFixed(0);
     private static final double UPSTREAM_LEAD_FRACTION = 0.25;
+    private static final double MAX_REPEAT_DELAY_FRACTION = 0.125;
 
     private final String name;
     private final CycleLoop eventLoop;
@@ -40,6 +41,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private final RoundClock roundClock;
     private final RoundPacer pacer;
     private final RoundBarrier barrier;
+    private final RoundGaps gaps;
     private final InputBacklog inputBacklog = new InputBacklog();
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -66,6 +68,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
                 : new RoundClock(this::getMonotonicMicros, this::getWallMicros, intervals);
         this.pacer = new RoundPacer(roundClock, coreClock != null ? UPSTREAM_LEAD_FRACTION : 0);
         this.barrier = new RoundBarrier(roundClock, pacer);
+        this.gaps = new RoundGaps(roundClock);
         this.fatalErrorHandler = fatalErrorHandler;
         this.parallelRunner =
                 new ParallelRunner(name + "-helper", Runtime.getRuntime().availableProcessors());
@@ -190,12 +193,17 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         return () -> future.cancel(false);
     }
 
-    /** {@inheritDoc} Runs are aligned on the wall clock, so timers and peers' heartbeats share wake-ups. */
+    /** {@inheritDoc} Runs are aligned on the wall clock, so timers and peers' heartbeats share wake-ups. A busy thread moves them between its rounds. */
     @Override
     public void scheduleRepeating(long intervalMicros, Runnable task) {
         long minDelayMicros = intervalMicros / 2;
         schedule(minDelayMicros + Math.floorMod(-getWallMicros() - minDelayMicros, intervalMicros), () -> {
-            task.run();
+            long delayMicros = gaps.reserveGap((long) (MAX_REPEAT_DELAY_FRACTION * intervalMicros));
+            if (delayMicros == 0) {
+                task.run();
+            } else {
+                schedule(delayMicros, task);
+            }
             scheduleRepeating(intervalMicros, task);
         });
     }
@@ -305,6 +313,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         InlineWorker worker = inlineWorker;
         if (worker != null && worker.canStartTask()) {
             worker.startTask();
+            gaps.onSyncEnded();
             finishCycle();
         }
         cycleListener.run();
