@@ -22,11 +22,16 @@ final class BarrierScanner implements BacklogReader {
 
     private final DeliveryLoop loop;
     private final String application;
-    private final Barriers barriers;
+
     private final Set<PartitionGate> gates = new LinkedHashSet<>();
 
     private @Nullable EventMatcher matcher;
+    private Subscription subscription;
+    private Barriers barriers;
     private long position;
+
+    /** Whether {@link #barriers} follows {@link LiveJoins}, and so no longer knows each call's last event. */
+    private boolean usesLiveJoins;
 
     /** False only while the scanner has a matcher and {@link CatchUp} does not hold it. */
     private boolean reading = true;
@@ -35,9 +40,8 @@ final class BarrierScanner implements BacklogReader {
         this.loop = loop;
         application = subscription.key().application();
         position = subscription.ackedOffset();
-        barriers = new Barriers(
-                subscription.partitioning(),
-                ENTRY_LIMIT_FACTOR * loop.getContext().settings().pauseAckedOffsets());
+        this.subscription = subscription;
+        barriers = createBarriers(loop, subscription);
         loop.getContext()
                 .feedClient()
                 .createMatcher(
@@ -61,15 +65,22 @@ final class BarrierScanner implements BacklogReader {
     }
 
     void updateCursors(Subscription subscription) {
-        barriers.updateCursors(subscription);
+        this.subscription = subscription;
+        barriers.updateCursors(subscription, loop.getScheduler().getMonotonicMicros());
         updateGates();
         resumeReading();
     }
 
-    /** Scans the pages of a fan-out before it sends them, unless the scanner is behind. */
-    void scanLivePages(List<RenderedPage> pages) {
-        for (RenderedPage page : pages) {
-            while (!reading && !barriers.isFull() && page.containsOffset(position + 1)) {
+    /** Scans a page of a fan-out before it is sent, unless the scanner is behind. {@code sources} are the page's result in {@code joins}. */
+    void scanLivePage(EventPage page, LiveJoins joins, List<LiveJoins.Source> sources) {
+        while (!reading && !barriers.isFull() && page.containsOffset(position + 1)) {
+            usesLiveJoins |= Objects.requireNonNull(matcher).matchesAll()
+                    && subscription.ackedOffset() >= joins.getStartOffset()
+                    && position + 1 == page.getFirstOffset();
+            if (usesLiveJoins) {
+                sources.forEach(barriers::addJoinSource);
+                position = page.getLastOffset();
+            } else {
                 readPage(page, new ScanBudget(loop.getContext().settings(), 1));
             }
         }
@@ -79,6 +90,11 @@ final class BarrierScanner implements BacklogReader {
     /** Reads stored events if the scanner has missed a fan-out. */
     void resumeReading() {
         if (!reading && needsStoredPage()) {
+            if (usesLiveJoins) {
+                usesLiveJoins = false;
+                position = subscription.ackedOffset();
+                barriers = createBarriers(loop, subscription);
+            }
             reading = true;
             loop.getCatchUp().addReader(this);
         }
@@ -105,7 +121,7 @@ final class BarrierScanner implements BacklogReader {
         return reading;
     }
 
-    /** Reads through the next join or split, or else to the end of the page. */
+    /** Reads through the next event that closes a call, or else to the end of the page. */
     @Override
     public void readPage(EventPage page, ScanBudget budget) {
         PageCalls calls = page.getCalls();
@@ -161,6 +177,14 @@ final class BarrierScanner implements BacklogReader {
             }
         }
         return matches;
+    }
+
+    private static Barriers createBarriers(DeliveryLoop loop, Subscription subscription) {
+        var barriers = new Barriers(
+                subscription.partitioning(),
+                ENTRY_LIMIT_FACTOR * loop.getContext().settings().pauseAckedOffsets());
+        barriers.updateCursors(subscription, loop.getScheduler().getMonotonicMicros());
+        return barriers;
     }
 
     private boolean needsStoredPage() {

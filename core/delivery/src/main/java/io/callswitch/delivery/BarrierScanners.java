@@ -5,10 +5,12 @@ import io.callswitch.feed.SubscriptionKey;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One loop's {@link BarrierScanner}s. A seek closes all streams of its subscription, so no scanner sees a cursor move back. */
 final class BarrierScanners {
     private final Map<SubscriptionKey, BarrierScanner> scanners = new LinkedHashMap<>();
+    private @Nullable LiveJoins joins;
 
     /** Passes the current cursors of {@code subscription} to the scanner of {@code gate}, which the first call creates. */
     void updateCursors(DeliveryLoop loop, PartitionGate gate, Subscription subscription) {
@@ -23,7 +25,19 @@ final class BarrierScanners {
     }
 
     void scanLivePages(List<RenderedPage> pages) {
-        scanners.values().forEach(scanner -> scanner.scanLivePages(pages));
+        if (scanners.isEmpty()) {
+            joins = null;
+            return;
+        }
+        for (RenderedPage page : pages) {
+            if (joins == null || joins.getEndOffset() + 1 != page.getFirstOffset()) {
+                joins = new LiveJoins(page.getFirstOffset() - 1);
+            }
+            List<LiveJoins.Source> sources = joins.addPage(page);
+            for (BarrierScanner scanner : scanners.values()) {
+                scanner.scanLivePage(page, joins, sources);
+            }
+        }
     }
 
     void resumeReading() {

@@ -28,6 +28,9 @@ final class Barriers {
     /** The least number of entries that is worth a pass to remove the acknowledged ones. */
     private static final int MIN_PURGE_COUNT = 4096;
 
+    /** At the limit on entries, every acknowledgment would otherwise cause a pass. */
+    private static final long MIN_PURGE_INTERVAL_MICROS = 200_000;
+
     private final Partitioning partitioning;
     private final int maxEntryCount;
     private final List<PartitionState> partitions;
@@ -38,6 +41,7 @@ final class Barriers {
     private int dependencyCount;
 
     private int purgeCount;
+    private long nextPurgeMicros = Long.MIN_VALUE;
 
     private record Dependency(int partition, long offset) {}
 
@@ -78,7 +82,7 @@ final class Barriers {
         return partitions.get(partition).awaitedOffset;
     }
 
-    void updateCursors(Subscription subscription) {
+    void updateCursors(Subscription subscription, long nowMicros) {
         for (int index = 0; index < partitions.size(); index++) {
             partitions.get(index).acked =
                     AckedOffsets.of(subscription.partitions().get(index));
@@ -90,7 +94,8 @@ final class Barriers {
                 dependencyCount--;
             }
         }
-        if (countEntries() >= purgeCount) {
+        if (countEntries() >= purgeCount && nowMicros >= nextPurgeMicros) {
+            nextPurgeMicros = nowMicros + MIN_PURGE_INTERVAL_MICROS;
             purgeCalls();
         }
     }
@@ -117,14 +122,25 @@ final class Barriers {
         if (lastOffsetsByCall.put(callKey, offset) != 0) {
             return;
         }
-        int partition = selectPartition(callKey);
         for (Dependency dependency : removeInherited(callKey)) {
-            if (dependency.partition() != partition && !isAcknowledged(dependency)) {
-                partitions.get(partition).barriers.add(new Barrier(offset, dependency));
-                dependencyCount++;
-                PartitionState awaited = partitions.get(dependency.partition());
-                awaited.awaitedOffset = Math.max(awaited.awaitedOffset, dependency.offset());
-            }
+            addBarrier(selectPartition(callKey), offset, dependency);
+        }
+    }
+
+    /** Adds a join's dependency that was found elsewhere. {@link #addMatch} and {@link #addSuccession} must not follow. */
+    void addJoinSource(LiveJoins.Source source) {
+        addBarrier(
+                selectPartition(source.callKey()),
+                source.offset(),
+                new Dependency(selectPartition(source.sourceKey()), source.sourceOffset()));
+    }
+
+    private void addBarrier(int partition, long offset, Dependency dependency) {
+        if (dependency.partition() != partition && !isAcknowledged(dependency)) {
+            partitions.get(partition).barriers.add(new Barrier(offset, dependency));
+            dependencyCount++;
+            PartitionState awaited = partitions.get(dependency.partition());
+            awaited.awaitedOffset = Math.max(awaited.awaitedOffset, dependency.offset());
         }
     }
 

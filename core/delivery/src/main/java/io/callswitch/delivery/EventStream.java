@@ -3,7 +3,6 @@ package io.callswitch.delivery;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.Subscription;
-import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
@@ -17,18 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One consumer's position in the feed. It holds no events: a stream that is behind reads them again.
- *
- * <pre>
- * OPENING     -> STANDBY      another consumer holds its partition
- * OPENING, STANDBY -> CATCHING_UP  it holds its partition, and the offset is valid
- * CATCHING_UP -> AT_BARRIER   its next event may depend on another partition
- * AT_BARRIER  -> CATCHING_UP  its {@link PartitionGate} has a higher limit
- * CATCHING_UP -> LIVE         it has reached the fan-out's offset
- * CATCHING_UP -> BLOCKED      the sink is full, or too many offsets above the cursor are acknowledged
- * BLOCKED     -> CATCHING_UP  that has changed
- * LIVE        -> CATCHING_UP  it has missed a fan-out
- * any         -> CLOSED
- * </pre>
  */
 public final class EventStream {
 
@@ -39,8 +26,9 @@ public final class EventStream {
     private final StreamCost cost;
     private final BacklogReader backlogReader = new StreamReader();
     private final SubscriptionFollower follower;
+    private final HeartbeatTimer heartbeatTimer;
 
-    private volatile State state = State.OPENING;
+    private volatile StreamState state = StreamState.OPENING;
     private volatile boolean socketBlocked;
     private volatile @Nullable PartitionGate gate;
     private Partition partition = Partition.ALL;
@@ -52,44 +40,30 @@ public final class EventStream {
     private long position;
 
     private long consumerEpoch;
-    private long lastSendMicros;
+
     private boolean hasSentEvent;
-    private Scheduler.Timer heartbeatTimer = () -> {};
-
-    private enum State {
-        OPENING,
-        STANDBY,
-        CATCHING_UP,
-        AT_BARRIER,
-        BLOCKED,
-        LIVE,
-        CLOSED;
-
-        boolean isDelayed() {
-            return this == CATCHING_UP || this == AT_BARRIER;
-        }
-    }
 
     EventStream(DeliveryLoop loop, StreamRequest request, StreamSink sink) {
         this.loop = loop;
         this.metrics = loop.getContext().metrics();
         this.request = request;
         this.sink = sink;
+        heartbeatTimer = new HeartbeatTimer(loop.getScheduler(), request.heartbeatMicros(), this::sendHeartbeat);
         cost = new StreamCost(loop.getScheduler().getMonotonicMicros());
         follower = new SubscriptionFollower(loop, this, sink);
     }
 
     /** Resumes a stream whose sink has become writable. */
     public void onWritable() {
-        if (state == State.BLOCKED) {
+        if (state == StreamState.BLOCKED) {
             startCatchUp();
         }
     }
 
     /** Releases the stream after its consumer has disconnected. Idempotent. */
     public void close() {
-        if (state != State.CLOSED) {
-            setState(State.CLOSED);
+        if (state != StreamState.CLOSED) {
+            setState(StreamState.CLOSED);
             heartbeatTimer.cancel();
             if (gate != null) {
                 loop.getFanOut().getScanners().removeGate(gate);
@@ -118,7 +92,7 @@ public final class EventStream {
 
     /** Thread-safe. */
     boolean isClosed() {
-        return state == State.CLOSED;
+        return state == StreamState.CLOSED;
     }
 
     /** Returns false if the gateway ended the stream and expects the consumer to reconnect. */
@@ -135,30 +109,25 @@ public final class EventStream {
     }
 
     boolean isLive() {
-        return state == State.LIVE;
+        return state == StreamState.LIVE;
     }
 
     boolean isStandby() {
-        return state == State.STANDBY;
+        return state == StreamState.STANDBY;
     }
 
     /** Returns whether the stream is between its {@code ready} message and its end. */
     boolean isStarted() {
-        return state != State.OPENING && !isStandby() && !isClosed();
+        return state != StreamState.OPENING && !isStandby() && !isClosed();
     }
 
     /** Thread-safe. */
     ConnectionStatus getStatus() {
-        int awaitedPartition =
-                gate != null && state == State.AT_BARRIER ? gate.getAwaitedPartition() : SubscriptionKey.NO_PARTITION;
-        if (awaitedPartition != SubscriptionKey.NO_PARTITION) {
-            return ConnectionStatus.newBuilder()
-                    .setAwaitedPartition(awaitedPartition)
-                    .build();
+        var status = ConnectionStatus.newBuilder().setSocketBlocked(socketBlocked);
+        if (gate != null && state == StreamState.AT_BARRIER) {
+            gate.findAwaitedPartition().ifPresent(status::setAwaitedPartition);
         }
-        return socketBlocked
-                ? ConnectionStatus.newBuilder().setSocketBlocked(true).build()
-                : ConnectionStatus.getDefaultInstance();
+        return status.build();
     }
 
     /** Passes the view of all partitions of the stream's subscription to its loop. Thread-safe. */
@@ -167,10 +136,10 @@ public final class EventStream {
     }
 
     void startStandby() {
-        if (state == State.OPENING) {
-            setState(State.STANDBY);
+        if (state == StreamState.OPENING) {
+            setState(StreamState.STANDBY);
             sink.sendStandby();
-            startHeartbeats();
+            heartbeatTimer.restart();
         }
     }
 
@@ -181,7 +150,7 @@ public final class EventStream {
     }
 
     void onLimitChanged() {
-        if (state == State.AT_BARRIER && position < getBarrierLimit()) {
+        if (state == StreamState.AT_BARRIER && position < getBarrierLimit()) {
             startCatchUp();
         }
     }
@@ -194,7 +163,7 @@ public final class EventStream {
         this.consumerEpoch = consumerEpoch;
         position = afterOffset;
         sink.sendReady(consumerEpoch, afterOffset);
-        startHeartbeats();
+        heartbeatTimer.restart();
         startCatchUp();
     }
 
@@ -206,7 +175,7 @@ public final class EventStream {
             metrics.expiredCursors.increment();
         }
         closedByConsumer = problem.code().getOutcome() != ErrorCode.Outcome.REFUSED;
-        if (state == State.OPENING) {
+        if (state == StreamState.OPENING) {
             sink.refuseStream(problem);
         } else if (isStandby()) {
             sink.closeWithProblem(problem);
@@ -245,7 +214,7 @@ public final class EventStream {
     }
 
     private void restartAtPosition(EventMatcher newMatcher) {
-        if (state == State.OPENING) {
+        if (state == StreamState.OPENING) {
             start(newMatcher, 0, position);
         } else {
             matcher = newMatcher;
@@ -254,7 +223,7 @@ public final class EventStream {
     }
 
     void closeAsSuperseded(FeedListener.Cause cause) {
-        if (state == State.OPENING || isStandby()) {
+        if (state == StreamState.OPENING || isStandby()) {
             closeWithProblem(new Problem(
                     ErrorCode.CONSUMER_SUPERSEDED, "A higher consumer_epoch has replaced this connection."));
         } else if (!isClosed()) {
@@ -272,7 +241,7 @@ public final class EventStream {
             closeWithProblem(new Problem(
                     ErrorCode.CURSOR_EXPIRED,
                     "Retention has removed unacknowledged events after the cursor " + acked.cursor() + "."));
-        } else if ((state == State.BLOCKED && wasAtAckLimit) || (state == State.LIVE && isAtAckLimit())) {
+        } else if ((state == StreamState.BLOCKED && wasAtAckLimit) || (state == StreamState.LIVE && isAtAckLimit())) {
             startCatchUp();
         }
     }
@@ -300,11 +269,11 @@ public final class EventStream {
 
     /** Makes the stream read from its own position. It must not be CATCHING_UP already. */
     void startCatchUp() {
-        setState(State.CATCHING_UP);
+        setState(StreamState.CATCHING_UP);
         loop.getCatchUp().addReader(backlogReader);
     }
 
-    private void setState(State next) {
+    private void setState(StreamState next) {
         switch (state) {
             case OPENING, CATCHING_UP -> addStartingStreams(-1);
             case STANDBY, AT_BARRIER -> {}
@@ -323,11 +292,11 @@ public final class EventStream {
             gate.scheduleAckRequest();
         }
         state = next;
-        if (next == State.LIVE) {
+        if (next == StreamState.LIVE) {
             loop.getFanOut().addStream(this);
-        } else if (next == State.BLOCKED) {
+        } else if (next == StreamState.BLOCKED) {
             metrics.blockedStreams.increment();
-        } else if (next == State.CATCHING_UP) {
+        } else if (next == StreamState.CATCHING_UP) {
             addStartingStreams(1);
         }
     }
@@ -337,7 +306,7 @@ public final class EventStream {
     }
 
     long getScannedOffset() {
-        return state == State.LIVE ? Math.max(position, loop.getFanOut().getOffset()) : position;
+        return state == StreamState.LIVE ? Math.max(position, loop.getFanOut().getOffset()) : position;
     }
 
     private boolean sendsAllEvents() {
@@ -381,37 +350,18 @@ public final class EventStream {
         }
         hasSentEvent = true;
         cost.recordEvents(eventCount);
-        lastSendMicros = nowMicros;
+        heartbeatTimer.recordSend(nowMicros);
         metrics.deliveredEvents.add(eventCount);
         metrics.writes.increment();
     }
 
-    private void startHeartbeats() {
-        heartbeatTimer.cancel();
-        lastSendMicros = getScheduler().getMonotonicMicros();
-        scheduleHeartbeat();
-    }
-
-    /** Deadlines are rounded up to a tenth of the interval, so that idle streams share wake-ups. */
-    private void scheduleHeartbeat() {
-        long stepMicros = Math.ceilDiv(request.heartbeatMicros(), 10);
-        long deadlineMicros = Math.ceilDiv(lastSendMicros + request.heartbeatMicros(), stepMicros) * stepMicros;
-        long delayMicros = Math.max(0, deadlineMicros - getScheduler().getMonotonicMicros());
-        heartbeatTimer = getScheduler().schedule(delayMicros, this::sendHeartbeatIfIdle);
-    }
-
-    private void sendHeartbeatIfIdle() {
-        long nowMicros = getScheduler().getMonotonicMicros();
-        if (nowMicros - lastSendMicros >= request.heartbeatMicros()) {
-            lastSendMicros = nowMicros;
-            if (sink.isWritable() && isStandby()) {
-                sink.sendStandby();
-            } else if (sink.isWritable()) {
-                sink.sendHeartbeat(getScannedOffset());
-            }
-            advanceCursorIfPaused();
+    private void sendHeartbeat() {
+        if (sink.isWritable() && isStandby()) {
+            sink.sendStandby();
+        } else if (sink.isWritable()) {
+            sink.sendHeartbeat(getScannedOffset());
         }
-        scheduleHeartbeat();
+        advanceCursorIfPaused();
     }
 
     /** A gateway may have failed between saving an acknowledgment and moving the cursor, and the consumer has no more to send. */
@@ -446,18 +396,18 @@ public final class EventStream {
                 return false;
             }
             if (position >= loop.getFanOut().getOffset() && !isAtAckLimit()) {
-                setState(State.LIVE);
+                setState(StreamState.LIVE);
             } else if (position >= getLimitOffset()) {
                 metrics.ackPauses.increment();
-                setState(State.BLOCKED);
+                setState(StreamState.BLOCKED);
             } else if (!sink.isWritable()) {
                 metrics.blocks.increment();
-                setState(State.BLOCKED);
+                setState(StreamState.BLOCKED);
                 socketBlocked = true;
             } else if (position >= getBarrierLimit()) {
-                setState(State.AT_BARRIER);
+                setState(StreamState.AT_BARRIER);
             }
-            return state == State.CATCHING_UP;
+            return state == StreamState.CATCHING_UP;
         }
 
         @Override

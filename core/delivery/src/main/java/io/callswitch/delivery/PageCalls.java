@@ -1,7 +1,9 @@
 package io.callswitch.delivery;
 
+import io.callswitch.calls.WireEvent;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -16,7 +18,7 @@ final class PageCalls {
     private final long[] callKeys;
     private final Int2ObjectMap<Succession> successions = new Int2ObjectOpenHashMap<>();
 
-    /** The calls that a join or split closes, and those that it creates. */
+    /** The calls that a join, a split or a call's end closes, and those that it creates. */
     record Succession(List<Long> sourceKeys, List<Long> targetKeys) {}
 
     PageCalls(EventPage page) {
@@ -30,6 +32,8 @@ final class PageCalls {
                         new Succession(
                                 listKeys(event, Event.SOURCES_FIELD_NUMBER),
                                 listKeys(event, Event.TARGETS_FIELD_NUMBER)));
+            } else if (WireEvent.readType(event) == EventType.CALL_ENDED) {
+                successions.put(index, new Succession(List.of(callKeys[index]), List.of()));
             }
         }
     }

@@ -3,6 +3,7 @@ package io.callswitch.delivery;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.runtime.CycleEndTask;
+import java.util.OptionalInt;
 
 /** Holds one stream of a causal subscription at its next barrier, and requests the acknowledgments for which other partitions wait. */
 final class PartitionGate {
@@ -42,8 +43,9 @@ final class PartitionGate {
     }
 
     /** Returns the partition whose acknowledgment will raise the limit, if there is one. Thread-safe. */
-    int getAwaitedPartition() {
-        return awaitedPartition;
+    OptionalInt findAwaitedPartition() {
+        int partition = awaitedPartition;
+        return partition == SubscriptionKey.NO_PARTITION ? OptionalInt.empty() : OptionalInt.of(partition);
     }
 
     void setLimit(long offset, int partition) {

@@ -97,6 +97,20 @@ class PartitionedStreamTest {
     }
 
     @Test
+    void findsAnEarlierSourceAfterABurstHasOverflowedTheFanOut() {
+        node.createSubscription(ALL, CAUSAL);
+        List<RecordingSink> streams = connectAll();
+        node.publishEvents("c0-1", 1);
+        node.publishEvents("c2-1", 2000);
+        publishJoin("c1-1", "c0-1", "c1-2");
+        assertThat(node.getMetric("live_overflows")).isPositive();
+        assertThat(streams.get(1).offsets).isEmpty();
+
+        acknowledge(streams, 0, 1);
+        assertThat(streams.get(1).offsets).containsExactly(2002L);
+    }
+
+    @Test
     void neverWaitsInCallOrder() {
         node.createSubscription(ALL, CALL_ORDER);
         node.publishEvents("c0-1", 1);
@@ -107,7 +121,7 @@ class PartitionedStreamTest {
 
     @Test
     void pausesAtTheLimitOfUnacknowledgedCallsAndRequestsAcknowledgments() {
-        node.createSubscription(ALL, CAUSAL);
+        node.createSubscription(HOLDS, CAUSAL);
         List<RecordingSink> streams = connectAll();
         IntStream.rangeClosed(1, 300).forEach(number -> node.publishEvents("c0-" + number, 1));
         RecordingSink stream = streams.getFirst();
