@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.Partitioning;
+import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
@@ -108,6 +109,15 @@ class PartitionedStreamTest {
 
         acknowledge(streams, 0, 1);
         assertThat(streams.get(1).offsets).containsExactly(2002L);
+    }
+
+    @Test
+    void acceptsEitherOrderForAnExistingSubscriptionWithOnePartition() {
+        node.createSubscription(ALL);
+
+        assertThat(node.<Subscription>waitForResult(callback -> node.submitToCore(
+                        () -> node.feed.put(KEY, ALL, new Partitioning(1, /* causal= */ false), true, 1, callback))))
+                .isInstanceOf(Result.Success.class);
     }
 
     @Test

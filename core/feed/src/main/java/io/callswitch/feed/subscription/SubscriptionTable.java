@@ -286,7 +286,7 @@ public final class SubscriptionTable {
         }
         Partitioning partitioning = Partitions.getPartitioning(current);
         if (partitioning.count() != Math.max(1, put.getPartitionCount())
-                || current.getCallOrder() != put.getCallOrder()) {
+                || (partitioning.count() > 1 && current.getCallOrder() != put.getCallOrder())) {
             throw new ProblemException(
                     ErrorCode.SUBSCRIPTION_CONFLICT,
                     "Subscription '%s' exists with \"partitions\": %d and \"order\": \"%s\""
