@@ -128,6 +128,8 @@ export class EventConsumer {
       await stream.done;
     } catch (error) {
       if (assignment.isShared && stream.fatalErrorCode === "consumer_superseded") return;
+      // The last acknowledgment before a release has failed, so the next consumer repeats those events.
+      if (stream.fatalErrorCode && !this.#isStopping && (error as CallswitchError).retryable) return;
       if (assignment.partition !== undefined || stream.fatalErrorCode !== "invalid_request") throw error;
       await this.#sharePartitions(assignment, error);
     }
