@@ -1,7 +1,6 @@
 package io.callswitch.delivery;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,7 +25,7 @@ final class MovePlanner {
         return localCost - mean > Math.max(MIN_EXCESS_COST, TOLERANCE * mean) ? localCost - mean : 0;
     }
 
-    /** Prefers costly streams, so that few consumers reconnect. */
+    /** Takes {@code movableStreams} in order, as far as they fit. */
     static <S> List<Move<S>> planMoves(
             long localCost, Map<String, Long> costsByTargetId, List<S> movableStreams, ToLongFunction<S> cost) {
         double mean = computeMean(localCost, costsByTargetId);
@@ -42,15 +41,13 @@ final class MovePlanner {
             }
         });
         List<Move<S>> moves = new ArrayList<>();
-        movableStreams.stream()
-                .sorted(Comparator.comparingLong(cost).reversed())
-                .forEach(stream -> allowances.entrySet().stream()
-                        .max(Map.Entry.comparingByValue())
-                        .filter(target -> target.getValue() >= cost.applyAsLong(stream))
-                        .ifPresent(target -> {
-                            target.setValue(target.getValue() - cost.applyAsLong(stream));
-                            moves.add(new Move<>(stream, cost.applyAsLong(stream), target.getKey()));
-                        }));
+        movableStreams.forEach(stream -> allowances.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .filter(target -> target.getValue() >= cost.applyAsLong(stream))
+                .ifPresent(target -> {
+                    target.setValue(target.getValue() - cost.applyAsLong(stream));
+                    moves.add(new Move<>(stream, cost.applyAsLong(stream), target.getKey()));
+                }));
         return moves;
     }
 

@@ -11,11 +11,14 @@ import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Moves streams from this gateway to others, while it has more than its share of their cost or is degraded. A gateway can
@@ -143,7 +146,9 @@ final class StreamBalancer {
         List<StreamMover.Candidate> candidates = movers.stream()
                 .flatMap(mover -> mover.getCandidates().stream())
                 .filter(candidate -> candidate.stream().getSink().isMovable(localUrl))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        // A random sample also balances what the costs omit, such as memory and the size of the next reconnect storm.
+        Collections.shuffle(candidates, core.getRandom());
         pendingMoves.addAll(MovePlanner.planMoves(cost, targetCosts, candidates, StreamMover.Candidate::cost));
         imbalancedTicks = 0;
         waitTicks = cost > expectedCost ? Math.min(4 * waitTicks, MAX_WAIT_TICKS) : MIN_WAIT_TICKS;

@@ -77,7 +77,7 @@ class StreamBalancerTest implements ClusterView {
                 .mapToLong(node -> (long) node.getMetric("stream_cost"))
                 .summaryStatistics();
         assertThat((double) costs.getMax()).isLessThan(1.15 * costs.getAverage());
-        assertThat(reconnectCount).isLessThanOrEqualTo(clients.size() * 2 / 3);
+        assertThat(reconnectCount).isBetween(clients.size() / 2, clients.size() * 4 / 5);
         reconnectCount = 0;
         runSeconds(15);
         assertThat(reconnectCount).isZero();

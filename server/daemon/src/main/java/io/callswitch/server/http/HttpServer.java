@@ -23,6 +23,8 @@ import io.netty.handler.codec.http.cors.CorsHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ public final class HttpServer {
     private final List<EventLoopScheduler> schedulers;
     private final RequestDispatcher dispatcher;
     private final CorsConfig corsConfig;
+    private final Map<EventLoopScheduler, HandshakePacer> handshakePacers = new ConcurrentHashMap<>();
     private final ConnectionLimiter limiter;
     private Predicate<EventLoopScheduler> isBusy = _ -> false;
 
@@ -96,6 +99,7 @@ public final class HttpServer {
         ChannelPipeline pipeline = channel.pipeline();
         if (options.tls() != null) {
             pipeline.addLast(options.tls().get().serverContext().newHandler(channel.alloc()));
+            handshakePacers.computeIfAbsent(scheduler, HandshakePacer::new).addChannel(channel);
         }
         var timeouts = new RequestTimeouts(scheduler, options.requestTimeout());
         var decoderConfig = new HttpDecoderConfig()
