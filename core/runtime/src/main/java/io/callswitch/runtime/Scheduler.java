@@ -76,6 +76,11 @@ public interface Scheduler {
         IntStream.range(0, partCount).forEach(part);
     }
 
+    /** Runs {@code task}, which is not urgent, at once on an idle thread, and otherwise within a few rounds, between two of them. */
+    default void runBetweenRounds(Runnable task) {
+        task.run();
+    }
+
     /** Returns the interval between this thread's rounds while it is busy. */
     default long getRoundIntervalMicros() {
         return 0;

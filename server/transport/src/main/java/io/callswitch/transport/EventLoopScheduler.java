@@ -33,7 +33,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private static final String PACING_HANDLER_NAME = "pacing";
     private static final RoundIntervals UNPACED = RoundIntervals.createFixed(0);
     private static final double UPSTREAM_LEAD_FRACTION = 0.25;
-    private static final double MAX_REPEAT_DELAY_FRACTION = 0.125;
+    private static final long MAX_GAP_DELAY_MICROS = 15_000;
 
     private final String name;
     private final CycleLoop eventLoop;
@@ -198,14 +198,19 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     public void scheduleRepeating(long intervalMicros, Runnable task) {
         long minDelayMicros = intervalMicros / 2;
         schedule(minDelayMicros + Math.floorMod(-getWallMicros() - minDelayMicros, intervalMicros), () -> {
-            long delayMicros = gaps.reserveGap((long) (MAX_REPEAT_DELAY_FRACTION * intervalMicros));
-            if (delayMicros == 0) {
-                task.run();
-            } else {
-                schedule(delayMicros, task);
-            }
+            runBetweenRounds(task);
             scheduleRepeating(intervalMicros, task);
         });
+    }
+
+    @Override
+    public void runBetweenRounds(Runnable task) {
+        long delayMicros = gaps.reserveGap(MAX_GAP_DELAY_MICROS);
+        if (delayMicros == 0) {
+            task.run();
+        } else {
+            schedule(delayMicros, task);
+        }
     }
 
     @Override

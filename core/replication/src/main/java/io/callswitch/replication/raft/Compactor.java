@@ -89,7 +89,8 @@ final class Compactor {
             queueSaveIfAllowed(capture);
         } else if ((requested || appliedBytes >= getThresholdBytes()) && canCapture()) {
             queued = true;
-            node.snapshotJobs.submitJob(this::captureSnapshot);
+            node.snapshotJobs.submitJob(
+                    completion -> node.scheduler.runBetweenRounds(() -> captureSnapshot(completion)));
         }
         return queued || capture != null;
     }
