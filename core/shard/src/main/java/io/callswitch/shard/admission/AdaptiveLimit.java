@@ -81,7 +81,7 @@ final class AdaptiveLimit {
             // The calls that were just admitted have yet to cause most of their work.
             episode = new Episode(latestRate / 2);
         }
-        if (episode == null || episode.isUsualTraffic(congestion)) {
+        if (episode == null || episode.isUsualTraffic()) {
             usualRate = smoothRate(usualRate, latestRate, seconds / USUAL_SECONDS);
         }
         if (episode != null && !episode.advanceTime(seconds, congestion)) {
@@ -143,7 +143,7 @@ final class AdaptiveLimit {
             return true;
         }
 
-        boolean isUsualTraffic(Congestion congestion) {
+        boolean isUsualTraffic() {
             return refusedCount == 0 ? !isSurging() : kind == Kind.NEW_CALL && hasOtherCause();
         }
 
