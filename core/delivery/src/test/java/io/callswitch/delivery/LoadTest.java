@@ -95,6 +95,23 @@ class LoadTest {
     }
 
     @Test
+    void resumesABrieflyBlockedStreamFromMemoryAtAHighRate() {
+        RecordingSink sink = startStreams(1, ALL, Long.MAX_VALUE).getFirst();
+        node.runBriefly();
+        int commitCount = 1300;
+
+        for (int millis = 0; millis < commitCount; millis++) {
+            sink.drainBuffer(millis >= 1100 && millis < 1200 ? 0 : Long.MAX_VALUE);
+            node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 3)));
+            node.simulation.runFor(1000);
+        }
+
+        assertThat(sink.offsets).isEqualTo(listOffsets(1, 3 * commitCount));
+        assertThat(node.getMetric("blocks")).isPositive();
+        assertThat(node.getMetric("page_reads")).isZero();
+    }
+
+    @Test
     void wakesALoopWithNoStreamOnlyForAFullFanOut() {
         LiveFanOut fanOut = node.gateway.getLoops().getFirst().getFanOut();
         node.publishEvents("sales", 1);

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  * Thread-safe: only the thread that completes a batch takes the lock.
  */
 final class Pipeline {
-    private static final int MAX_BATCHES_IN_FLIGHT = 1024;
+    private static final int MAX_BATCHES_IN_FLIGHT = 512;
 
     /** What one stage makes of this many inputs is still in the processor's cache for the next. */
     private static final int SLICE_SIZE = 32;
