@@ -112,6 +112,8 @@ final class BenchRun implements AutoCloseable {
         listener.onStatus("Setting up " + plan.getLiveCallCount() + " calls");
         var _ = samplers.scheduleWithFixedDelay(timeline::sampleSecond, 0, 1, TimeUnit.MILLISECONDS);
         traffic.startFill();
+        // A first scrape loads classes in every process, which must not delay a measured action.
+        samplers.execute(new ServerMetrics(cluster)::scrapeNodes);
         clock.sleepFor(plan.workload().fillSeconds());
         waitUntil("the initial calls", () -> traffic.getUnfilledCount() == 0);
         listener.onStatus("Warming up");

@@ -3,6 +3,7 @@ package io.callswitch.bench.consumers;
 import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.measurement.LatencyTimeline;
+import io.callswitch.bench.measurement.MeasuredOnly;
 import io.callswitch.bench.measurement.RunClock;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,17 +18,17 @@ public final class DeliveryStatistics {
 
     /** One consumer group's part of the measurement. */
     public static final class Group {
-        private final Histogram latencies = Latency.createHistogram();
-        private final Histogram transferLatencies = Latency.createHistogram();
+        private final MeasuredOnly<Histogram> latencies = new MeasuredOnly<>(Latency::createHistogram);
+        private final MeasuredOnly<Histogram> transferLatencies = new MeasuredOnly<>(Latency::createHistogram);
         private int consumerCount;
         private long deliveryCount;
 
         public Histogram getLatencies() {
-            return latencies;
+            return latencies.getMeasured();
         }
 
         public Histogram getTransferLatencies() {
-            return transferLatencies;
+            return transferLatencies.getMeasured();
         }
 
         public int getConsumerCount() {
@@ -50,9 +51,7 @@ public final class DeliveryStatistics {
     }
 
     void recordDelivery(Group group, boolean live, long actionTag, long nowMicros, RunClock clock) {
-        if (clock.isMeasured(nowMicros)) {
-            group.deliveryCount++;
-        }
+        group.deliveryCount += clock.countIfMeasured(nowMicros);
         long scheduledMicros = ActionTagCodec.getScheduledMicros(actionTag);
         if (actionTag == ActionTagCodec.ABSENT || scheduledMicros > nowMicros) {
             return;
@@ -62,11 +61,9 @@ public final class DeliveryStatistics {
             recentLiveLatencies.recordValue(latencyMicros);
             liveTimeline.recordAction(scheduledMicros, nowMicros);
         }
-        if (clock.isMeasured(scheduledMicros)) {
-            group.latencies.recordValue(latencyMicros);
-            if (ActionTagCodec.isTransfer(actionTag)) {
-                group.transferLatencies.recordValue(latencyMicros);
-            }
+        group.latencies.selectByTime(clock, scheduledMicros).recordValue(latencyMicros);
+        if (ActionTagCodec.isTransfer(actionTag)) {
+            group.transferLatencies.selectByTime(clock, scheduledMicros).recordValue(latencyMicros);
         }
     }
 
@@ -84,8 +81,8 @@ public final class DeliveryStatistics {
         liveTimeline.addAll(other.liveTimeline);
         other.groups.forEach((name, source) -> {
             Group target = getGroup(name);
-            target.latencies.add(source.latencies);
-            target.transferLatencies.add(source.transferLatencies);
+            target.getLatencies().add(source.getLatencies());
+            target.getTransferLatencies().add(source.getTransferLatencies());
             target.consumerCount += source.consumerCount;
             target.deliveryCount += source.deliveryCount;
         });

@@ -38,10 +38,9 @@ final class FeedObserver {
         boolean transfer = actionTag != ActionTagCodec.ABSENT && ActionTagCodec.isTransfer(actionTag);
         if (actionTag != ActionTagCodec.ABSENT) {
             actionCount++;
-            if (clock.isMeasured(ActionTagCodec.getScheduledMicros(actionTag))) {
-                finishedMeasuredActionCount++;
-                finishedMeasuredTransferCount += transfer ? 1 : 0;
-            }
+            int measuredCount = clock.countIfMeasured(ActionTagCodec.getScheduledMicros(actionTag));
+            finishedMeasuredActionCount += measuredCount;
+            finishedMeasuredTransferCount += transfer ? measuredCount : 0;
         }
         // This one thread sees every event, so it parses only those that can start, move or end a call.
         if (hasLifecycleType(event.getBuffer())) {

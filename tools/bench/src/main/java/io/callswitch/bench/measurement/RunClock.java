@@ -11,10 +11,13 @@ import java.util.concurrent.locks.LockSupport;
 public final class RunClock {
     public static final long MICROS_PER_SECOND = 1_000_000;
 
+    /** Small enough that a difference from it cannot overflow. */
+    private static final long NEVER_MICROS = Long.MAX_VALUE / 2;
+
     private final long startNanos;
     private final ActionTagCodec tagCodec = new ActionTagCodec((char) new SecureRandom().nextInt());
-    private volatile long measurementStartMicros = Long.MAX_VALUE;
-    private volatile long measurementEndMicros = Long.MAX_VALUE;
+    private volatile long measurementStartMicros = NEVER_MICROS;
+    private volatile long measurementEndMicros = NEVER_MICROS;
 
     public RunClock() {
         this(Instant.now());
@@ -51,7 +54,12 @@ public final class RunClock {
     }
 
     public boolean isMeasured(long micros) {
-        return measurementStartMicros <= micros && micros < measurementEndMicros;
+        return countIfMeasured(micros) == 1;
+    }
+
+    /** Returns 1 or 0, with no branch; see {@link MeasuredOnly}. */
+    public int countIfMeasured(long micros) {
+        return (int) ((~(micros - measurementStartMicros) & (micros - measurementEndMicros)) >>> (Long.SIZE - 1));
     }
 
     /** Returns the length of the measurement, which must have ended. */

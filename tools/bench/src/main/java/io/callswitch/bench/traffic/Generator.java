@@ -1,6 +1,7 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.cluster.TargetCluster;
+import io.callswitch.bench.measurement.MeasuredOnly;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.workload.Workload;
 import io.callswitch.checker.Checker;
@@ -50,7 +51,7 @@ final class Generator {
                 entryNodes,
                 new CheckedCommands(scheduler, client, context.checker(), random, workload.retries()),
                 new CheckedPhones(runtime, trunkName, context.checker()),
-                new ActionStatistics(),
+                new MeasuredOnly<>(ActionStatistics::new),
                 context.plan().partition());
         sessions = new Sessions(
                 context.plan(),
@@ -83,7 +84,7 @@ final class Generator {
     }
 
     void addStatisticsTo(ActionStatistics total) {
-        total.addAll(runner.statistics());
+        total.addAll(runner.statistics().getMeasured());
         runner.phones()
                 .listLegsWithoutDirective()
                 .forEach(legId -> total.recordFailure(
@@ -105,7 +106,9 @@ final class Generator {
             if (failure.getCode().equals("call_superseded")) {
                 hangUpNextCall(failure.getSuccessors().iterator());
             } else if (!failure.getCode().equals("call_ended")) {
-                runner.statistics().recordFailure("final hangup of " + callId + ": " + failure.getMessage());
+                runner.statistics()
+                        .getMeasured()
+                        .recordFailure("final hangup of " + callId + ": " + failure.getMessage());
             }
             scheduler.execute(() -> hangUpNextCall(callIds));
         });

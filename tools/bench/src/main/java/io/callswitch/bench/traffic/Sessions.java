@@ -137,9 +137,7 @@ final class Sessions {
 
     private void startActivity(Activity activity, long micros) {
         if (idleSessions.isEmpty()) {
-            if (runner.clock().isMeasured(micros)) {
-                runner.statistics().recordSkippedActivity();
-            }
+            runner.statistics().selectByTime(runner.clock(), micros).recordSkippedActivity();
             return;
         }
         // Rejection sampling selects a session in proportion to its weight.

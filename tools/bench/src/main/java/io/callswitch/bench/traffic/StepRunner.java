@@ -1,6 +1,7 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.measurement.ActionTagCodec;
+import io.callswitch.bench.measurement.MeasuredOnly;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.workload.Step;
 import io.callswitch.client.model.CallswitchException;
@@ -22,7 +23,7 @@ record StepRunner(
         EntryNodeSelector entryNodes,
         CheckedCommands commands,
         CheckedPhones phones,
-        ActionStatistics statistics,
+        MeasuredOnly<ActionStatistics> statistics,
         Partition partition) {
     /** Receives the end of a list of steps. */
     interface Completion {
@@ -89,9 +90,7 @@ record StepRunner(
             if (failure.getCode().equals("call_ended")
                     && step.isHangup()
                     && steps.subList(0, index).stream().anyMatch(Step::isHangup)) {
-                if (clock.isMeasured(scheduledMicros)) {
-                    statistics.recordRedundantHangup();
-                }
+                statistics.selectByTime(clock, scheduledMicros).recordRedundantHangup();
                 finishStep();
             } else if (callId == null && commands.getCallAttempts() > 0 && failure.getStatus() == 429) {
                 handleRefusal(step, failure);
@@ -102,9 +101,7 @@ record StepRunner(
 
         /** A new caller gives up after some attempts, but a session in progress keeps trying. Each attempt is a new action. */
         private void handleRefusal(Step step, CallswitchException refusal) {
-            if (clock.isMeasured(scheduledMicros)) {
-                statistics.recordRefusal(scheduledMicros, clock.getMicros());
-            }
+            statistics.selectByTime(clock, scheduledMicros).recordRefusal(scheduledMicros, clock.getMicros());
             if (mayGiveUp && index == 0 && ++refusalCount >= commands.getCallAttempts()) {
                 completion.onFinished(false);
                 return;
@@ -123,9 +120,7 @@ record StepRunner(
         }
 
         private void handleResult(Step step, CommandResult result) {
-            if (clock.isMeasured(scheduledMicros)) {
-                statistics.recordConfirmation(scheduledMicros, clock.getMicros());
-            }
+            statistics.selectByTime(clock, scheduledMicros).recordConfirmation(scheduledMicros, clock.getMicros());
             for (Map.Entry<String, String> saved : step.save().entrySet()) {
                 JsonNode value = result.json().at("/" + saved.getValue());
                 if (!value.isString()) {
@@ -168,9 +163,7 @@ record StepRunner(
 
         /** Counts the action and returns its {@code user_data}. */
         private String startAction(boolean transfer, int entryNodeIndex) {
-            if (clock.isMeasured(scheduledMicros)) {
-                statistics.recordAction(clock.getMicros() - scheduledMicros, transfer);
-            }
+            statistics.selectByTime(clock, scheduledMicros).recordAction(clock.getMicros() - scheduledMicros, transfer);
             return variables.takeUnusedPayload()
                     + clock.getTagCodec().formatTag(scheduledMicros, transfer, entryNodeIndex);
         }
@@ -184,7 +177,7 @@ record StepRunner(
         }
 
         private void fail(String description) {
-            statistics.recordFailure(description);
+            statistics.getMeasured().recordFailure(description);
             completion.onFinished(false);
         }
     }
