@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A page whose events are all rendered once, by the first thread that needs them. Thread-safe. */
 final class RenderedPage extends EventPage {
-    private static final ThreadLocal<EventJson> RENDERERS = ThreadLocal.withInitial(EventJson::new);
 
     /** Not a monitor, because a contended one keeps its object alive in young collections; see journal/json-rendering.md. */
     private final Lock lock = new ReentrantLock();
@@ -95,7 +94,7 @@ final class RenderedPage extends EventPage {
         List<FeedEvent> rendered = events;
         if (rendered == null) {
             rendered = new ArrayList<>(getEventCount());
-            EventJson renderer = RENDERERS.get();
+            var renderer = new EventJson();
             for (int index = 0; index < getEventCount(); index++) {
                 rendered.add(new FeedEvent(getFirstOffset() + index, getEncodedEvent(index), renderer));
                 jsonByteCount += rendered.getLast().getJson().length;

@@ -35,10 +35,6 @@ final class JsonBuffer {
         bytes = new byte[capacity];
     }
 
-    void clear() {
-        length = 0;
-    }
-
     /** Returns an offset before which the bytes from {@code start} are ASCII and need no escape. It may stop up to 7 early. */
     static int skipPlainAscii(byte[] text, int start) {
         int index = start;

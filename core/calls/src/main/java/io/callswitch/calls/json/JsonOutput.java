@@ -41,7 +41,6 @@ final class JsonOutput {
 
     void startDocument() {
         usedIndexCount = 0;
-        buffer.clear();
         buffer.appendByte('{');
     }
 
