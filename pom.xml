@@ -35,6 +35,7 @@
     <module>tools/bench</module>
     <module>tools/cli</module>
     <module>tools/comparison</module>
+    <module>examples/kafka-bridge</module>
   </modules>
 
   <properties>

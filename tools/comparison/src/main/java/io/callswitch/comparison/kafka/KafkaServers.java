@@ -13,10 +13,10 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 
 /** Formats and starts Kafka servers, each of which is a broker and a KRaft controller. */
-final class KafkaServers {
+public final class KafkaServers {
     private KafkaServers() {}
 
-    static void startServers(Tuning tuning, Servers servers) {
+    public static void startServers(Tuning tuning, Servers servers) {
         List<String> configFiles = IntStream.range(0, Servers.COUNT)
                 .mapToObj(index -> servers.writeConfigFile(index, formatConfig(tuning, servers, index))
                         .toString())

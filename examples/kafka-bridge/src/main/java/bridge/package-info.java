@@ -1,0 +1,5 @@
+/** An example application. */
+@NullMarked
+package bridge;
+
+import org.jspecify.annotations.NullMarked;
