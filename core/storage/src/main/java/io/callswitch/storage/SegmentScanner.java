@@ -61,9 +61,13 @@ final class SegmentScanner {
     /** Returns the highest batch number that any intact header in the unread part records as synced, or 0. */
     long findHighestSyncedBatchNumber() {
         long highest = 0;
+        // This loop runs once, before it is compiled, so comparing one byte first saves half a second.
+        byte[] bytes = content.array();
+        byte firstByte = (byte) (storageId >>> (Long.SIZE - Byte.SIZE));
+        int lastOffset = content.limit() - BatchHeader.BYTES;
         long segmentStart = location - getScannedBytes();
-        for (int offset = getScannedBytes(); offset <= content.limit() - BatchHeader.BYTES; offset++) {
-            if (content.getLong(offset) == storageId) {
+        for (int offset = getScannedBytes(); offset <= lastOffset; offset++) {
+            if (bytes[offset] == firstByte && content.getLong(offset) == storageId) {
                 BatchHeader header = BatchHeader.decode(content, segmentStart + offset, storageId);
                 highest = header == null ? highest : Math.max(highest, header.syncedBatchNumber());
             }

@@ -27,7 +27,7 @@ public final class Admission {
     private static final long REPORT_LIFETIME_MICROS = 5 * TICK_MICROS;
     /** By then, refusing new calls would have ended the congestion if they were its cause. */
     private static final long COMMAND_LIMIT_DELAY_MICROS = 1_500_000;
-    /** A new process knows no usual rate, and would take the backlog of a restart for a surge. */
+    /** A new process knows no usual rate, and would take the backlog of a restart for a surge. It reports no delay, and heeds only a severe one. */
     private static final long STARTUP_MICROS = 20_000_000;
 
     private static final Problem CALL_REFUSAL = Problem.createOverload(
@@ -41,6 +41,7 @@ public final class Admission {
     private final Limits callLimits = new Limits(Kind.NEW_CALL, CALL_REFUSAL);
     private final Limits commandLimits = new Limits(Kind.COMMAND, COMMAND_REFUSAL);
     private final Map<String, ReceivedReport> reportsByNodeId = new TreeMap<>();
+    private final long startupEndMicros;
     private long tickMicros;
     private long commandLimitStartMicros;
     private long previousRefusalCount;
@@ -53,7 +54,8 @@ public final class Admission {
         this.cluster = cluster;
         this.monitor = monitor;
         tickMicros = environment.scheduler().getMonotonicMicros();
-        commandLimitStartMicros = tickMicros + STARTUP_MICROS;
+        startupEndMicros = tickMicros + STARTUP_MICROS;
+        commandLimitStartMicros = startupEndMicros;
         environment.network().registerReceiver(CHANNEL, this::handleReport);
         environment.scheduler().scheduleRepeating(TICK_MICROS, this::runTick);
         Metrics metrics = environment.metrics();
@@ -86,7 +88,9 @@ public final class Admission {
         tickMicros += intervalMicros;
         monitor.sampleLoad(intervalMicros);
         // The placement policy moves the work off a node that is slower than the others, so its delay is no overload.
-        double delayFactor = cluster.getHealth(environment.nodeId()) == Health.DEGRADED ? 0 : monitor.getDelayFactor();
+        double delayFactor = cluster.getHealth(environment.nodeId()) == Health.DEGRADED || tickMicros < startupEndMicros
+                ? 0
+                : monitor.getDelayFactor();
         boolean congested = delayFactor > 1;
         LoadReport report = LoadReport.newBuilder()
                 .setDelayFactor(delayFactor)
@@ -116,7 +120,9 @@ public final class Admission {
         reportsByNodeId.values().removeIf(received -> received.expiryMicros() <= nowMicros);
         LoadReport.Builder worst = LoadReport.newBuilder();
         reportsByNodeId.values().forEach(received -> mergeReport(worst, received.report()));
-        double excess = worst.getDelayFactor() - 1;
+        double excess = nowMicros < startupEndMicros && !worst.getSevere()
+                ? Congestion.NONE.excess()
+                : worst.getDelayFactor() - 1;
         if (!worst.getSevere()) {
             commandLimitStartMicros = Math.max(commandLimitStartMicros, nowMicros + COMMAND_LIMIT_DELAY_MICROS);
         }

@@ -112,6 +112,18 @@ class AdmissionTest {
     }
 
     @Test
+    void admitsBacklogAfterRestart() {
+        var restarted = new QueueingCluster();
+        Source retries = restarted.addCalls("trunk", 0, 300);
+        restarted.runSeconds(1);
+        retries.rate = 15_000;
+        restarted.runSeconds(4);
+
+        assertThat(restarted.maxDelayMillis).isGreaterThan(1000);
+        assertThat(retries.refusedCount).isZero();
+    }
+
+    @Test
     void ignoresDelayOfDegradedNode() {
         cluster.health = Health.DEGRADED;
         cluster.baseLatencyMillis = 2_000;
