@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.testkit.LinkConditions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The delay of relayed learners, in simulated time, in a group that needs immediate commits as the feed does. */
 class RelayLatencyTest extends RelayFixture {
@@ -39,6 +41,18 @@ class RelayLatencyTest extends RelayFixture {
     void replacesAVoterThatProgressesButIsLate() {
         scenario.network.setConditions("a", "b", LinkConditions.createDefault().withDelay(350_000, 350_000));
         proposeEntries(100);
+
+        for (int step = 0; step < 30; step++) {
+            assertLearnersApplied(proposeEntries(10));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "d"})
+    void replacesARelayThatReceivesQuicklyAndSendsSlowly(String relayId) {
+        LinkConditions slow = LinkConditions.createDefault().withDelay(150_000, 150_000);
+        LEARNERS.forEach(learnerId -> scenario.network.setConditions(relayId, learnerId, slow));
+        proposeEntries(300);
 
         for (int step = 0; step < 30; step++) {
             assertLearnersApplied(proposeEntries(10));

@@ -46,13 +46,10 @@ public final class Replay {
         return end;
     }
 
-    public long countEvents() {
-        return end.offset() - start.offset();
-    }
-
     /** Returns the number of blocks that hold about {@code eventCount} events. Blocks are six times larger at high rates. */
     public int estimateBlockCount(int eventCount) {
-        return Math.clamp((long) eventCount * countBlocks() / Math.max(1, countEvents()), 1, Integer.MAX_VALUE);
+        return Math.clamp(
+                (long) eventCount * countBlocks() / Math.max(1, end.offset() - start.offset()), 1, Integer.MAX_VALUE);
     }
 
     int countBlocks() {

@@ -38,9 +38,6 @@ final class LiveCallsReader {
     /** Bounds the memory of a parallel step, which holds a copy of its events. */
     private static final int EVENTS_PER_PARALLEL_CHUNK = 12_000;
 
-    /** One thread needs about a tick for this many events, so it could not follow the feed. */
-    private static final int MAX_SERIAL_FOLLOW_EVENTS = 100_000;
-
     // All replicas reach these excesses over the size cap together, so they take no more cores than necessary.
     private static final double UNPACED_EXCESS_RATIO = 0.25;
     private static final double PARALLEL_EXCESS_RATIO = 0.5;
@@ -245,7 +242,7 @@ final class LiveCallsReader {
             } else if (!step.unfinished()) {
                 position = job.replay().getEnd();
                 job.onSuccess().run();
-            } else if (needsParallelSteps(job.replay())) {
+            } else if (needsParallelSteps()) {
                 runParallelStep(job);
             } else {
                 long pauseMicros =
@@ -257,11 +254,8 @@ final class LiveCallsReader {
         });
     }
 
-    private boolean needsParallelSteps(Replay replay) {
-        return answeringQueries
-                || !waitingQueries.isEmpty()
-                || store.getExcessRatio() > PARALLEL_EXCESS_RATIO
-                || (queried && !checkpointRanLast && replay.countEvents() > MAX_SERIAL_FOLLOW_EVENTS);
+    private boolean needsParallelSteps() {
+        return answeringQueries || !waitingQueries.isEmpty() || store.getExcessRatio() > PARALLEL_EXCESS_RATIO;
     }
 
     private void finishReplay() {

@@ -29,6 +29,7 @@ final class LearnerRoute {
     private long previousRelayMatchIndex;
     private boolean relayStalled;
     private boolean catchingUp;
+    private boolean stalled;
     private int behindTicks;
     private int stalledTicks;
     private int relayStalledTicks;
@@ -43,6 +44,11 @@ final class LearnerRoute {
         return learner;
     }
 
+    @Nullable
+    Replicator getRelay() {
+        return relay;
+    }
+
     /** Returns the relay's node id, or an empty string for the direct route. */
     String getRelayId() {
         return relay == null ? "" : relay.getPeer().getNodeId();
@@ -51,6 +57,11 @@ final class LearnerRoute {
     /** A learner that returns from an outage reports that it has caught up before it has reached the end of the log. */
     boolean canRelay() {
         return learner.canRelay() && !catchingUp;
+    }
+
+    /** Returns whether the learner made no progress in the last tick. */
+    boolean isStalled() {
+        return stalled;
     }
 
     void onRelayStalled() {
@@ -100,7 +111,7 @@ final class LearnerRoute {
     }
 
     private void countTicks(boolean behind) {
-        boolean stalled = learner.getMatchIndex() == previousMatchIndex;
+        stalled = learner.getMatchIndex() == previousMatchIndex;
         previousMatchIndex = learner.getMatchIndex();
         behindTicks = behind ? behindTicks + 1 : 0;
         stalledTicks = behind && stalled ? stalledTicks + 1 : 0;

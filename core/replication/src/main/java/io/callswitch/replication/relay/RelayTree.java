@@ -8,6 +8,7 @@ import io.callswitch.replication.raft.Replicator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ final class RelayTree implements Relaying.Router {
     /** A voter that was behind relays again only after keeping up for this long. */
     private static final int VOTER_RECOVERY_TICKS = 20;
 
+    /** A relay counts as slow if two of its learners fall behind within this time. A slow voter then does not relay for as long. */
+    private static final int SLOW_RELAY_TICKS = 100;
+
     private static final long MICROS_PER_SECOND = 1_000_000;
 
     private final GroupContext group;
@@ -43,11 +47,15 @@ final class RelayTree implements Relaying.Router {
     /** The voters that are or recently were behind, and the ticks until each may relay again. */
     private final Map<Replicator, Integer> recoveryTicksByVoter = new HashMap<>();
 
+    private final Map<Replicator, SlowLearner> slowLearnersByRelay = new HashMap<>();
     private List<Replicator> voters = List.of();
+    private long tickCount;
     private long windowBytes;
     private int windowTicks;
     private boolean relaying;
     private boolean hasRelayed;
+
+    private record SlowLearner(LearnerRoute route, long tickCount) {}
 
     /** A member that can serve more learners. {@code relay} is null for the leader. */
     private static final class Source {
@@ -75,6 +83,7 @@ final class RelayTree implements Relaying.Router {
     public void setMembers(List<Replicator> members, List<Replicator> newVoters) {
         voters = newVoters;
         recoveryTicksByVoter.keySet().retainAll(voters);
+        slowLearnersByRelay.clear();
         List<Replicator> learners = new ArrayList<>(members);
         learners.removeAll(voters);
         routes.removeIf(route -> !learners.contains(route.getLearner()));
@@ -103,6 +112,7 @@ final class RelayTree implements Relaying.Router {
         if (++windowTicks == RATE_WINDOW_TICKS) {
             closeWindow();
         }
+        tickCount++;
         findLateVoters(dueIndex);
         List<LearnerRoute> slowRoutes = new ArrayList<>();
         for (LearnerRoute route : routes) {
@@ -110,7 +120,7 @@ final class RelayTree implements Relaying.Router {
                 slowRoutes.add(route);
             }
         }
-        slowRoutes.forEach(route -> demoteRoute(route, dueIndex));
+        slowRoutes.forEach(route -> demoteLearnerOrRelay(route, dueIndex));
         assignRelays();
         return relaying;
     }
@@ -118,10 +128,29 @@ final class RelayTree implements Relaying.Router {
     private void findLateVoters(long dueIndex) {
         for (Replicator voter : voters) {
             if (voter.getMatchIndex() < dueIndex) {
-                recoveryTicksByVoter.put(voter, VOTER_RECOVERY_TICKS);
+                recoveryTicksByVoter.merge(voter, VOTER_RECOVERY_TICKS, Math::max);
             } else {
                 recoveryTicksByVoter.computeIfPresent(voter, (_, ticks) -> ticks == 1 ? null : ticks - 1);
             }
+        }
+    }
+
+    /** A relay that receives quickly may still send slowly. One late learner does not show which end is at fault, but a second one does. */
+    private void demoteLearnerOrRelay(LearnerRoute route, long dueIndex) {
+        Replicator relay = route.getRelay();
+        SlowLearner previous = relay == null || !route.canRelay() || route.isStalled()
+                ? null
+                : slowLearnersByRelay.put(relay, new SlowLearner(route, tickCount));
+        if (relay == null
+                || previous == null
+                || previous.route().equals(route)
+                || tickCount - previous.tickCount() > SLOW_RELAY_TICKS) {
+            demoteRoute(route, dueIndex);
+        } else if (!voters.contains(relay)) {
+            routes.sort(Comparator.comparing(candidate -> candidate.getLearner().equals(relay)));
+        } else if (recoveryTicksByVoter.isEmpty()) {
+            // With no other voter to relay, the leader's own link would have to carry the copy.
+            recoveryTicksByVoter.put(relay, SLOW_RELAY_TICKS);
         }
     }
 
@@ -167,7 +196,8 @@ final class RelayTree implements Relaying.Router {
         for (LearnerRoute route : routes) {
             if (route.canRelay()) {
                 assignRelay(route, sources);
-                sources.add(new Source(route.getLearner(), fanOut));
+                // A learner leaves half of its link to consumers.
+                sources.add(new Source(route.getLearner(), Math.max(1, fanOut / 2)));
             }
         }
         for (LearnerRoute route : routes) {
