@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Starts the event loops of trunks and load generators, which have no rounds. */
 public final class ClientSchedulers {
-    public static final long DEFAULT_CYCLE_INTERVAL_MICROS = 500;
+    static final long DEFAULT_CYCLE_INTERVAL_MICROS = 500;
 
     private static final int BURST_CYCLE_COUNT = 16;
 
@@ -19,7 +19,7 @@ public final class ClientSchedulers {
         return startScheduler(name, DEFAULT_CYCLE_INTERVAL_MICROS);
     }
 
-    static EventLoopScheduler startScheduler(String name, long cycleIntervalMicros) {
+    public static EventLoopScheduler startScheduler(String name, long cycleIntervalMicros) {
         var cycleTokens = new TokenBucket(BURST_CYCLE_COUNT, TimeUnit.MICROSECONDS.toNanos(cycleIntervalMicros));
         // A parked thread is not in epoll_wait, so neither packets nor submitted tasks cost a wake-up.
         return EventLoopScheduler.startWithCycleListener(

@@ -3,6 +3,7 @@ package io.callswitch.bench.consumers;
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.bench.traffic.ClientPacing;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.ConsumerGroup;
 import io.callswitch.checker.Checker;
@@ -68,7 +69,8 @@ public final class ConsumerFleet implements AutoCloseable {
         int gatewayCount = cluster.getGatewayUrls(null).size();
         int usedThreadCount = threadCount < gatewayCount ? threadCount : threadCount / gatewayCount * gatewayCount;
         for (int index = 0; index <= usedThreadCount; index++) {
-            EventLoopScheduler scheduler = ClientSchedulers.startScheduler("consumers-" + index);
+            EventLoopScheduler scheduler = ClientSchedulers.startScheduler(
+                    "consumers-" + index, ClientPacing.selectForPlan(plan).consumerCycleMicros());
             threads.add(new ConsumerThread(
                     scheduler,
                     cluster.configureClient(scheduler, plan.workload().retries())

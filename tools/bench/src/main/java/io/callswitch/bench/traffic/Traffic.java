@@ -3,7 +3,6 @@ package io.callswitch.bench.traffic;
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.checker.Checker;
-import io.callswitch.launcher.ClientSchedulers;
 import io.callswitch.launcher.TrunkRuntime;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,13 +14,6 @@ import java.util.function.ToIntFunction;
 
 /** All generator threads of a run. */
 public final class Traffic implements AutoCloseable {
-    private static final int MAX_LIGHT_EVENTS_PER_SECOND_PER_CORE = 2000;
-
-    /** More threads and cycles make actions less late, which is worth their wake-ups and socket writes only where cores are idle. */
-    private record Pacing(int eventsPerSecondPerThread, long cycleIntervalMicros) {
-        static final Pacing LIGHT_LOAD = new Pacing(15_000, ClientSchedulers.DEFAULT_CYCLE_INTERVAL_MICROS);
-        static final Pacing HEAVY_LOAD = new Pacing(27_000, 1500);
-    }
 
     private final TrafficPlan plan;
     private final List<Generator> generators = new ArrayList<>();
@@ -29,23 +21,19 @@ public final class Traffic implements AutoCloseable {
     public Traffic(
             TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int maxThreadCount, long seed) {
         this.plan = plan;
-        Pacing pacing = plan.getPeakEventRate() / Runtime.getRuntime().availableProcessors()
-                        > MAX_LIGHT_EVENTS_PER_SECOND_PER_CORE
-                ? Pacing.HEAVY_LOAD
-                : Pacing.LIGHT_LOAD;
+        var pacing = ClientPacing.selectForPlan(plan);
         // Each thread writes to every node in every cycle, so an extra thread multiplies system calls on both sides.
         int threadCount = plan.hasSurge()
                 ? maxThreadCount
                 : Math.clamp(
-                        (long) Math.ceil(plan.getPeakEventRate() / pacing.eventsPerSecondPerThread()),
+                        (long) Math.ceil(plan.getPeakEventRate() / pacing.eventsPerSecondPerActionThread()),
                         1,
                         maxThreadCount);
         var context = new Generator.Context(cluster, plan, clock, checker, threadCount);
         var seeds = new SplittableRandom(seed + ((plan.partition().number() - 1L) << Integer.SIZE));
         for (int index = 0; index < threadCount; index++) {
             String trunkName = cluster.getRunId() + "-" + index;
-            TrunkRuntime runtime =
-                    TrunkRuntime.start(cluster.getClusterFile(), trunkName, pacing.cycleIntervalMicros());
+            TrunkRuntime runtime = TrunkRuntime.start(cluster.getClusterFile(), trunkName, pacing.actionCycleMicros());
             generators.add(runtime.getScheduler()
                     .callAndWait(() -> new Generator(context, runtime, trunkName, seeds.split())));
         }
