@@ -42,8 +42,16 @@ import picocli.CommandLine.Spec;
         footer = "A source checkout also has 'bench compare' and 'bench feed'.")
 public final class BenchCommand implements Callable<Integer> {
     private static final long FULL_SCALE_MEMORY_BYTES = 30L << 30;
-    private static final List<String> NEW_CLUSTER_OPTIONS =
-            List.of("--nodes", "--gateways", "--base-port", "--data-dir", "--tls", "--set", "--jvm-option", "--soak");
+    private static final List<String> NEW_CLUSTER_OPTIONS = List.of(
+            "--nodes",
+            "--gateways",
+            "--shards",
+            "--base-port",
+            "--data-dir",
+            "--tls",
+            "--set",
+            "--jvm-option",
+            "--soak");
 
     @Spec
     private CommandSpec spec;
@@ -118,6 +126,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--gateways", paramLabel = "N", description = "A new cluster's number of gateways.")
     private int gatewayCount = 3;
 
+    @Option(names = "--shards", paramLabel = "N", description = "A new cluster's number of shards.")
+    private int shardCount = ClusterPlan.DEFAULT_SHARD_COUNT;
+
     @Option(names = "--tls", description = "Encrypt a new cluster's connections.")
     private boolean tls;
 
@@ -178,6 +189,7 @@ public final class BenchCommand implements Callable<Integer> {
             // The first minute is measured, so the nodes start as they do in production.
             settings.put("warm_up_new_cluster", "true");
             ClusterPlan plan = ClusterPlan.createLocal(switchCount, gatewayCount, newCluster.getBasePort())
+                    .withShardCount(shardCount)
                     .withSettings(settings)
                     .withLoopbackHeapScale(computeHeapScale());
             return newCluster.createTarget(tls ? plan.withTls(new TlsPlan.Generated()) : plan, List.of());
