@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { randomUUID } from "node:crypto";
 import { readdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
@@ -325,6 +326,16 @@ test("only a call's owner lists its shard", async () => {
     const owners = responses.filter(({ owned_shards }) => owned_shards.includes(Number.parseInt(call_id.slice(1))));
     return owners.length === 1 && owners[0]?.node_id === owner;
   });
+});
+
+test("a new call's shard follows from the documented hash of its request id", async () => {
+  const { application, shard_count } = await http.sendRequest<api.OwnedShards>("listOwnedShards");
+  for (let count = 0; count < 8; count++) {
+    const { call_id, request_id } = await createManualCall();
+    const digest = createHash("sha256").update(application).update(Buffer.of(0xff)).update(request_id).digest();
+    const remainder = Number(digest.readBigInt64BE(8) % BigInt(shard_count));
+    assert.equal(Number.parseInt(call_id.slice(1)), (remainder + shard_count) % shard_count);
+  }
 });
 
 test("a healthy cluster has nothing to recover", async () => {

@@ -27,7 +27,7 @@ async function startNodes(context: TestContext, options: Partial<ClientOptions> 
   random.mock.restore();
   context.after(() => client.close());
   const findNodeIndex = async (callId: string) => (await client.sendCommand(callId, { type: "hangup" })).sequence;
-  return { owner, ownerRequests: second.requests, findNodeIndex };
+  return { client, owner, ownerRequests: second.requests, findNodeIndex };
 }
 
 test("sends to a call's owner, and follows a move of its shard", async (context) => {
@@ -55,6 +55,14 @@ test("leaves a node that reports that it is degraded", async (context) => {
   assert.equal(await findNodeIndex("c1-2"), 0);
   owner.peerDegraded = true;
   await waitUntil("the other node forwards a command", async () => (await findNodeIndex("c1-2")) === 1);
+});
+
+test("sends creations to a node that owns shards", async (context) => {
+  const { client, owner } = await startNodes(context);
+  owner.shards = [0];
+  const createCall = () => client.createCall({ type: "originate", to: "100" });
+  assert.equal((await createCall()).sequence, 0);
+  await waitUntil("the owner gets a creation", async () => (await createCall()).sequence === 1);
 });
 
 test("asks for no shards without ownerRouting", async (context) => {

@@ -31,7 +31,10 @@ export class ShardOwners {
       this.#nextRefreshMs = performance.now() + REFRESH_INTERVAL_MS;
       for (const url of this.endpoints.urls) void this.#refreshShards(url);
     }
-    return this.#routesByShard.get(Number.parseInt(callId.slice(1), 10));
+    // A creation's shard is a SHA-256 hash, for which browsers have no synchronous function. Any owner spares the gateways.
+    const shard =
+      callId === "" ? Math.floor(Math.random() * this.#routesByShard.size) : Number.parseInt(callId.slice(1), 10);
+    return this.#routesByShard.get(shard);
   }
 
   async #refreshShards(url: string): Promise<void> {

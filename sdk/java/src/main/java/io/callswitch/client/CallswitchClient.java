@@ -93,6 +93,11 @@ public final class CallswitchClient implements AutoCloseable {
         return owners.knowsOwner(callId);
     }
 
+    /** Returns the same for the call that a command with {@code requestId} would create. */
+    public boolean knowsOwnerOfNewCall(String requestId) {
+        return owners.knowsOwnerOfNewCall(requestId);
+    }
+
     public CompletableFuture<Call> getCall(String callId) {
         return requests.sendHttp(
                         settings.nodes(),
@@ -192,7 +197,9 @@ public final class CallswitchClient implements AutoCloseable {
     }
 
     private CompletableFuture<JsonNode> sendAction(@Nullable String callId, String kind, Map<String, Object> body) {
-        EndpointGroup nodes = owners.routeRequest(callId == null ? "" : callId);
+        EndpointGroup nodes = callId == null
+                ? owners.routeCreation(String.valueOf(body.get("request_id")))
+                : owners.routeRequest(callId);
         RetryPolicy policy = callId == null ? settings.newCallPolicy() : settings.policy();
         if (settings.commandTransport() == CommandTransport.WEBSOCKET) {
             byte[] envelope = Json.MAPPER.writeValueAsBytes(

@@ -37,6 +37,21 @@ class OwnerRoutingTest extends ScriptedCluster {
     }
 
     @Test
+    void sendsACreationToTheOwnerOfItsRequestId() throws Exception {
+        try (var client = configureClient().ownerRouting(true).build()) {
+            startRefresh(client).respond(200, "{'application':'dialer','shard_count':192,'owned_shards':[12]}");
+            waitUntilOwnerIsKnown(client, true);
+
+            var result = client.createCall(Command.originate("100").withRequestId("r397"));
+            second.takeRequest().respond(200, "{'sequence':1}");
+
+            assertThat(result.join().getSequence()).isEqualTo(1);
+            assertThat(client.knowsOwnerOfNewCall("r397")).isTrue();
+            assertThat(client.knowsOwnerOfNewCall("other")).isFalse();
+        }
+    }
+
+    @Test
     void forgetsAShardThatHasMoved() throws Exception {
         try (var client = configureClient().ownerRouting(true).build()) {
             startRefresh(client).respond(200, "{'owned_shards':[7,12]}");

@@ -27,6 +27,7 @@ public final class ShardOwners {
     private final EndpointGroup nodes;
     private final List<Owner> candidates;
     private final Map<String, Owner> ownersByShard = new ConcurrentHashMap<>();
+    private volatile @Nullable CreationShards creationShards;
     private long requestCount;
     private long lastRefreshNanos = System.nanoTime() - REFRESH_INTERVAL.toNanos();
 
@@ -43,23 +44,45 @@ public final class ShardOwners {
                 .toList();
     }
 
-    /** Returns the nodes for one request to {@code callId}, which is empty for a creation. They prefer its owner if that is known and healthy. */
+    /** Returns the nodes for one request to {@code callId}. They prefer its owner if that is known and healthy. */
     public EndpointGroup routeRequest(String callId) {
+        return routeToShard(parseShard(callId));
+    }
+
+    /** Does the same for the command with {@code requestId} that creates a call. */
+    public EndpointGroup routeCreation(String requestId) {
+        return routeToShard(predictShard(requestId));
+    }
+
+    public boolean knowsOwner(String callId) {
+        return findHealthyOwner(parseShard(callId)) != null;
+    }
+
+    public boolean knowsOwnerOfNewCall(String requestId) {
+        return findHealthyOwner(predictShard(requestId)) != null;
+    }
+
+    private EndpointGroup routeToShard(String shard) {
         if (countRequest()) {
             candidates.forEach(owner -> requests.fetchOnce(
                     owner.endpoint(), "/v1/shards", REFRESH_INTERVAL, response -> replaceShards(owner, response)));
         }
-        Owner owner = findHealthyOwner(callId);
+        Owner owner = findHealthyOwner(shard);
         return owner == null ? nodes : owner.group();
     }
 
-    public boolean knowsOwner(String callId) {
-        return findHealthyOwner(callId) != null;
+    private static String parseShard(String callId) {
+        int shardEnd = callId.indexOf('-');
+        return shardEnd < 1 ? "" : callId.substring(1, shardEnd);
     }
 
-    private @Nullable Owner findHealthyOwner(String callId) {
-        int shardEnd = callId.indexOf('-');
-        Owner owner = shardEnd < 1 ? null : ownersByShard.get(callId.substring(1, shardEnd));
+    private String predictShard(String requestId) {
+        CreationShards shards = creationShards;
+        return shards == null ? "" : Integer.toString(shards.selectShard(requestId));
+    }
+
+    private @Nullable Owner findHealthyOwner(String shard) {
+        Owner owner = ownersByShard.get(shard);
         return owner != null && owner.endpoint().isHealthy() ? owner : null;
     }
 
@@ -88,6 +111,10 @@ public final class ShardOwners {
         owner.endpoint()
                 .setDegraded(
                         response.path("degraded").asBoolean(owner.endpoint().isDegraded()));
+        int shardCount = response.path("shard_count").asInt(0);
+        if (shardCount > 0) {
+            creationShards = new CreationShards(response.path("application").asString(""), shardCount);
+        }
         Set<String> shards = new HashSet<>();
         response.path("owned_shards").forEach(shard -> shards.add(shard.asString("")));
         shards.forEach(shard -> ownersByShard.put(shard, owner));

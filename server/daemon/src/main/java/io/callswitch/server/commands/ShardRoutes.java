@@ -16,11 +16,12 @@ public record ShardRoutes(Scheduler core, String nodeId, ClusterView cluster, Re
     public void register(Router router) {
         router.addAuthenticatedRoute(HttpMethod.GET, "/v1/shards", exchange -> {
             exchange.getPrincipal().requireAnyScope(List.of(Scope.COMMANDS, Scope.TRUNK));
-            core.execute(() -> exchange.respondJson(200, renderOwnedShards()));
+            core.execute(() -> exchange.respondJson(
+                    200, renderOwnedShards(exchange.getPrincipal().application())));
         });
     }
 
-    private byte[] renderOwnedShards() {
+    private byte[] renderOwnedShards(String application) {
         Health health = cluster.getHealth(nodeId);
         // A degraded node may be the last to learn that its shards have moved.
         int[] shards = IntStream.range(0, cluster.isOnline() && health != Health.DEGRADED ? cluster.getShardCount() : 0)
@@ -28,6 +29,8 @@ public record ShardRoutes(Scheduler core, String nodeId, ClusterView cluster, Re
                 .toArray();
         return Json.writeObject(generator -> {
             generator.writeStringProperty("node_id", nodeId);
+            generator.writeStringProperty("application", application);
+            generator.writeNumberProperty("shard_count", cluster.getShardCount());
             generator.writeName("owned_shards").writeArray(shards, 0, shards.length);
             generator.writeBooleanProperty("degraded", health != Health.HEALTHY && shards.length == 0);
         });

@@ -6,7 +6,6 @@ import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
-import io.callswitch.client.model.RequestIds;
 import io.callswitch.transport.EventLoopScheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,10 +40,11 @@ final class CheckedCommands {
     /** Sends {@code command} to {@code callId}, or creates a call if that is null. */
     void sendCommand(
             @Nullable String callId,
+            String requestId,
             Command command,
             Consumer<CommandResult> onSuccess,
             Consumer<CallswitchException> onFailure) {
-        String requestId = RequestIds.generateId();
+
         Command identified = command.withRequestId(requestId);
         pendingCount++;
         sendRequest(callId, requestId, identified, onSuccess, onFailure);
@@ -61,8 +61,8 @@ final class CheckedCommands {
         return retries.callAttempts();
     }
 
-    boolean knowsOwner(String callId) {
-        return client.knowsOwner(callId);
+    boolean knowsOwner(@Nullable String callId, String requestId) {
+        return callId == null ? client.knowsOwnerOfNewCall(requestId) : client.knowsOwner(callId);
     }
 
     int getPendingCount() {

@@ -7,6 +7,7 @@ import io.callswitch.bench.workload.Workload;
 import io.callswitch.checker.Checker;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.Command;
+import io.callswitch.client.model.RequestIds;
 import io.callswitch.launcher.TrunkRuntime;
 import io.callswitch.transport.EventLoopScheduler;
 import java.util.Iterator;
@@ -101,16 +102,18 @@ final class Generator {
             return;
         }
         String callId = callIds.next();
-        runner.commands().sendCommand(callId, Command.hangup(), _ -> hangUpNextCall(callIds), failure -> {
-            // The directive about a call's end or successor may still have been in flight.
-            if (failure.getCode().equals("call_superseded")) {
-                hangUpNextCall(failure.getSuccessors().iterator());
-            } else if (!failure.getCode().equals("call_ended")) {
-                runner.statistics()
-                        .getMeasured()
-                        .recordFailure("final hangup of " + callId + ": " + failure.getMessage());
-            }
-            scheduler.execute(() -> hangUpNextCall(callIds));
-        });
+        runner.commands()
+                .sendCommand(
+                        callId, RequestIds.generateId(), Command.hangup(), _ -> hangUpNextCall(callIds), failure -> {
+                            // The directive about a call's end or successor may still have been in flight.
+                            if (failure.getCode().equals("call_superseded")) {
+                                hangUpNextCall(failure.getSuccessors().iterator());
+                            } else if (!failure.getCode().equals("call_ended")) {
+                                runner.statistics()
+                                        .getMeasured()
+                                        .recordFailure("final hangup of " + callId + ": " + failure.getMessage());
+                            }
+                            scheduler.execute(() -> hangUpNextCall(callIds));
+                        });
     }
 }

@@ -7,6 +7,7 @@ import io.callswitch.bench.workload.Step;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
+import io.callswitch.client.model.RequestIds;
 import io.callswitch.protocol.proto.Signal;
 import java.time.Duration;
 import java.util.List;
@@ -74,12 +75,13 @@ record StepRunner(
             String callId = step.createsCall()
                     ? null
                     : variables.resolveTemplate(step.call()).toString();
-            int entryNodeIndex = callId != null && commands.knowsOwner(callId)
-                    ? ActionTagCodec.NO_ENTRY_NODE
-                    : entryNodes.reserveIndex();
+            String requestId = RequestIds.generateId();
+            int entryNodeIndex =
+                    commands.knowsOwner(callId, requestId) ? ActionTagCodec.NO_ENTRY_NODE : entryNodes.reserveIndex();
             command = command.withUserData(startAction(step.getType().equals("attended_transfer"), entryNodeIndex));
             commands.sendCommand(
                     callId,
+                    requestId,
                     callId == null ? addCallFields(command) : command,
                     result -> handleResult(step, result),
                     failure -> handleFailure(step, callId, failure));
