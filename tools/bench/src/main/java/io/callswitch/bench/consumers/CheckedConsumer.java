@@ -46,7 +46,8 @@ final class CheckedConsumer {
         consumer = builder.handleInPlace().listener(listener).start(event -> {
             measurement.accept(event);
             ByteBuffer json = event.getBuffer();
-            recorder.recordEvent(json.array(), json.position(), json.limit());
+            int end = json.arrayOffset() + json.limit();
+            recorder.recordEvent(json.array(), end - json.remaining(), end);
         });
     }
 

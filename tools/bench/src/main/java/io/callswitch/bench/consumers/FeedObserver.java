@@ -64,9 +64,10 @@ final class FeedObserver {
     }
 
     private static boolean hasLifecycleType(ByteBuffer event) {
+        int end = event.arrayOffset() + event.limit();
         byte[] json = event.array();
-        for (int index = event.position();
-                index + TYPE_FIELD.length + ATTRIBUTES_TYPE_PREFIX.length <= event.limit();
+        for (int index = end - event.remaining();
+                index + TYPE_FIELD.length + ATTRIBUTES_TYPE_PREFIX.length <= end;
                 index++) {
             if (json[index + 1] == TYPE_FIELD[1] && matchesAt(json, index, TYPE_FIELD)) {
                 int typeIndex = index + TYPE_FIELD.length;

@@ -35,9 +35,9 @@ public record ActionTagCodec(char clockId) {
     }
 
     public long findTag(ByteBuffer event) {
+        int start = event.arrayOffset() + event.limit() - EVENT_SUFFIX_LENGTH - LENGTH;
         byte[] json = event.array();
-        int start = event.limit() - EVENT_SUFFIX_LENGTH - LENGTH;
-        if (start < event.position()
+        if (start < event.arrayOffset() + event.position()
                 || json[start] != MARKER
                 || parseDigits(json, start + 1, CLOCK_DIGIT_COUNT) != clockId) {
             return ABSENT;
