@@ -68,7 +68,7 @@ interface EventPayload {
         return output -> output.writeMessage(Event.QUEUE_STAY_FIELD_NUMBER, stay);
     }
 
-    static EventPayload ofStartedPlayback(Playback playback) {
+    static EventPayload ofStartedPlayback(WirePlayback playback) {
         return output -> output.writeMessage(Event.PLAYBACK_FIELD_NUMBER, playback);
     }
 

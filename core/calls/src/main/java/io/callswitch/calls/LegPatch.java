@@ -37,7 +37,7 @@ record LegPatch(WireLeg leg, WireEditor editor) {
 
     void addFinishedHold(long durationMicros) {
         editor.setVarint(Leg.HOLD_MICROS_FIELD_NUMBER, leg.getHoldMicros() + durationMicros);
-        editor.setMessage(Leg.RECENT_HOLDS_FIELD_NUMBER, Holds.appendHold(leg, durationMicros));
+        editor.setContent(Leg.RECENT_HOLDS_FIELD_NUMBER, Holds.appendHold(leg, durationMicros));
     }
 
     void setUnmaskedAtMicros(long timeMicros) {

@@ -5,7 +5,6 @@ import static io.callswitch.calls.EventDraft.createLegEvent;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.Playback;
 import java.util.List;
 
 /** Starts and finishes playbacks. */
@@ -16,18 +15,14 @@ final class Playbacks {
         if (!command.getLegId().isEmpty()) {
             Calls.requireLeg(editor.getCall(), command.getLegId());
         }
-        Playback playback = Playback.newBuilder()
-                .setPlaybackId(editor.formatNextEventId('p'))
-                .setLegId(command.getLegId())
-                .setMedia(command.getMedia())
-                .setText(command.getText())
-                .build();
-        requireCapacity(editor.getCall(), 1, playback.getSerializedSize());
+        String playbackId = editor.formatNextEventId('p');
+        WirePlayback playback = WirePlayback.encodePlayback(playbackId, command);
+        requireCapacity(editor.getCall(), 1, playback.getSizeBytes());
         editor.emitResult(
                         command,
                         createLegEvent(EventType.PLAYBACK_STARTED, command.getLegId())
                                 .setPayload(EventPayload.ofStartedPlayback(playback)))
-                .setPlaybackId(playback.getPlaybackId());
+                .setPlaybackId(playbackId);
         CallSize.requireWithinLimits(editor.getCall());
     }
 

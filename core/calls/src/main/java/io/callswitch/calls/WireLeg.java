@@ -3,8 +3,8 @@ package io.callswitch.calls;
 import io.callswitch.protocol.proto.ConferenceRole;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
-import io.callswitch.protocol.proto.RecentHolds;
 import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.protocol.wire.WireReader;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
@@ -28,6 +28,10 @@ public final class WireLeg extends WireMessage {
 
     public String getTrunk() {
         return getString(Leg.TRUNK_FIELD_NUMBER);
+    }
+
+    public boolean hasTrunk(String trunk) {
+        return matchesAscii(Leg.TRUNK_FIELD_NUMBER, trunk) || getTrunk().equals(trunk);
     }
 
     public long getLastSignalSequence() {
@@ -113,10 +117,8 @@ public final class WireLeg extends WireMessage {
         return getLong(Leg.HOLD_MICROS_FIELD_NUMBER);
     }
 
-    RecentHolds getRecentHolds() {
-        return hasField(Leg.RECENT_HOLDS_FIELD_NUMBER)
-                ? parseField(Leg.RECENT_HOLDS_FIELD_NUMBER, RecentHolds.parser())
-                : RecentHolds.getDefaultInstance();
+    WireReader readRecentHolds() {
+        return createReader(Leg.RECENT_HOLDS_FIELD_NUMBER);
     }
 
     long getUnmaskedAtMicros() {
@@ -168,6 +170,6 @@ public final class WireLeg extends WireMessage {
 
     /** Returns whether the leg's digits and speech must not be saved. */
     boolean isMasked() {
-        return getCountingGather().getSensitive();
+        return (hasGather() || hasMasking()) && getCountingGather().getSensitive();
     }
 }

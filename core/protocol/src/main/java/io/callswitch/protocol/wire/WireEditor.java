@@ -65,6 +65,12 @@ public final class WireEditor {
         endEdit(field, insertion);
     }
 
+    public void setContent(int field, ResizableBytes value) {
+        int insertion = beginFieldEdit(field);
+        patch.writeContent(field, value);
+        endEdit(field, insertion);
+    }
+
     public void setField(int field, WireMessage source, int sourceField) {
         int insertion = beginFieldEdit(field);
         patch.copyField(field, source, sourceField);

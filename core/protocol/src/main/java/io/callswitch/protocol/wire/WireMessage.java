@@ -184,6 +184,11 @@ public class WireMessage {
         return new WireReader(bytes, offsets[1], offsets[offsets.length - 1]);
     }
 
+    /** Returns a reader of the content of a length-delimited field. */
+    public final WireReader createReader(int field) {
+        return new WireReader(bytes, getContentOffset(field), offsets[field + 1]);
+    }
+
     public final byte[] getArray() {
         return bytes;
     }

@@ -16,6 +16,9 @@ import java.util.List;
 public final class WireWriter extends ResizableBytes {
     public static final int MAX_VARINT_BYTES = 10;
 
+    /** An id or a name is copied by a loop, which allocates nothing. The JDK encodes a longer text faster. */
+    private static final int MAX_SCANNED_LENGTH = 40;
+
     public WireWriter(int capacityBytes) {
         super(new byte[capacityBytes], 0);
     }
@@ -88,9 +91,28 @@ public final class WireWriter extends ResizableBytes {
 
     /** Appends the length of {@code value} and {@code value}, with no tag. */
     public void appendString(String value) {
-        byte[] text = value.getBytes(UTF_8);
-        appendVarint(text.length);
-        appendRange(text, 0, text.length);
+        if (value.length() > MAX_SCANNED_LENGTH || !tryAppendAscii(value)) {
+            byte[] text = value.getBytes(UTF_8);
+            appendVarint(text.length);
+            appendRange(text, 0, text.length);
+        }
+    }
+
+    private boolean tryAppendAscii(String value) {
+        int length = value.length();
+        reserveBytes(1 + length);
+        byte[] target = bytes;
+        int start = size + 1;
+        for (int index = 0; index < length; index++) {
+            char character = value.charAt(index);
+            if (character > Byte.MAX_VALUE) {
+                return false;
+            }
+            target[start + index] = (byte) character;
+        }
+        target[size] = (byte) length;
+        size = start + length;
+        return true;
     }
 
     public void appendFixed64(long value) {

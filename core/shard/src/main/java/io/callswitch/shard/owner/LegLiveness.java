@@ -36,7 +36,9 @@ final class LegLiveness {
     }
 
     void recordProgress(TrunkProgress reported) {
-        TrunkProgress progress = reported.toBuilder().setGeneration(generation).build();
+        TrunkProgress progress = reported.getGeneration() == generation
+                ? reported
+                : reported.toBuilder().setGeneration(generation).build();
         TrunkProgress previous = table.findPrevious(progress);
         if (previous == null) {
             saveAtMicros = Long.MIN_VALUE;
@@ -66,12 +68,14 @@ final class LegLiveness {
 
     /** The manual trunk has no phone that could hold a signal back. */
     long getLastLiveMicros(WireLeg leg) {
-        if (leg.getTrunk().equals(Trunks.MANUAL)) {
+        String trunk = leg.getTrunk();
+        if (trunk.equals(Trunks.MANUAL)) {
             return Long.MAX_VALUE;
         }
-        LegReport report = legReports.isEmpty() ? null : legReports.get(new LegKey(leg.getTrunk(), leg.getLegId()));
+        LegReport report = legReports.isEmpty() ? null : legReports.get(new LegKey(trunk, leg.getLegId()));
         return Math.max(
-                table.getConfirmedThroughMicros(leg, generation), report == null ? 0 : report.confirmedThroughMicros());
+                table.getConfirmedThroughMicros(trunk, leg.getLastActivityMicros(), generation),
+                report == null ? 0 : report.confirmedThroughMicros());
     }
 
     /**
@@ -87,7 +91,7 @@ final class LegLiveness {
 
     /** Ignores the reports since the last recovery, which may have lost a hangup that the trunk counts as confirmed. */
     long getLastLiveBeforeRecoveryMicros(WireLeg leg) {
-        return table.getConfirmedThroughMicros(leg, generation - 1);
+        return table.getConfirmedThroughMicros(leg.getTrunk(), leg.getLastActivityMicros(), generation - 1);
     }
 
     /** Returns whether a directive of {@code leg} may have reached its trunk. */

@@ -202,7 +202,7 @@ final class SignalHandler {
         WireLeg leg = request.getTrunk().isEmpty()
                 ? null
                 : call.findLeg(request.getSignal().getLegId());
-        return leg != null && !leg.getTrunk().equals(request.getTrunk());
+        return leg != null && !leg.hasTrunk(request.getTrunk());
     }
 
     private static boolean isHangup(RequestTask task) {

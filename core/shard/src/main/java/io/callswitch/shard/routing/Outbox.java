@@ -27,7 +27,9 @@ public final class Outbox<B> {
 
     /** Returns the message to {@code peerId} to which the caller adds an item of about {@code itemBytes}. */
     public B obtainBuilder(String peerId, int itemBytes) {
-        Batch<B> batch = newestBatches.get(peerId);
+        Batch<B> batch = !batches.isEmpty() && batches.getLast().peerId.equals(peerId)
+                ? batches.getLast()
+                : newestBatches.get(peerId);
         if (batch == null || batch.sizeBytes >= FULL_MESSAGE_BYTES) {
             batch = new Batch<>(peerId, builderFactory.get());
             newestBatches.put(peerId, batch);

@@ -1,6 +1,5 @@
 package io.callswitch.shard.state;
 
-import io.callswitch.calls.WireLeg;
 import io.callswitch.shard.proto.TrunkProgress;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,13 +39,12 @@ public final class TrunkProgressTable {
     }
 
     /**
-     * Returns the time through which a generation up to {@code maxGeneration} had the signals of {@code leg}, or 0. A
+     * Returns the time through which a generation up to {@code maxGeneration} had the signals of a leg, or 0. A
      * process that started after the leg's last activity may never have had its phone, and does not count.
      */
-    public long getConfirmedThroughMicros(WireLeg leg, long maxGeneration) {
+    public long getConfirmedThroughMicros(String trunk, long lastActivityMicros, long maxGeneration) {
         long confirmedThroughMicros = 0;
-        long lastActivityMicros = leg.getLastActivityMicros();
-        for (TrunkProgress stored : recordsByTrunk.getOrDefault(leg.getTrunk(), List.of())) {
+        for (TrunkProgress stored : recordsByTrunk.getOrDefault(trunk, List.of())) {
             if (stored.getGeneration() <= maxGeneration && stored.getStartedAtMicros() <= lastActivityMicros) {
                 confirmedThroughMicros = Math.max(confirmedThroughMicros, stored.getConfirmedThroughMicros());
             }

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
  * node with no router. It is routed only if its shard or its leg has moved.
  */
 final class TrunkSignals {
+    private static final int ACK_OVERHEAD_BYTES = 16;
 
     private final Scheduler scheduler;
     private final Consumer<Attempt> localOwners;
@@ -104,7 +105,12 @@ final class TrunkSignals {
 
         private void sendAck(SignalAck.Builder builder) {
             SignalAck ack = builder.setLegId(request.getSignal().getLegId()).build();
-            outbox.obtainBuilder(peerId, ack.getSerializedSize()).addSignalAcks(ack);
+            outbox.obtainBuilder(
+                            peerId,
+                            ACK_OVERHEAD_BYTES
+                                    + ack.getLegId().length()
+                                    + ack.getCallId().length())
+                    .addSignalAcks(ack);
         }
     }
 }
