@@ -27,6 +27,7 @@ final class SimulatedScheduler implements Scheduler {
     private long busyUntilMicros;
     private long roundMicros;
     private boolean endingRound;
+    private boolean runningParts;
 
     SimulatedScheduler(Simulation simulation, SimulatedProcess process) {
         this.simulation = simulation;
@@ -46,22 +47,26 @@ final class SimulatedScheduler implements Scheduler {
 
     @Override
     public RandomGenerator getRandom() {
+        requireOwnThread();
         return random;
     }
 
     @Override
     public void execute(Runnable task) {
+        requireOwnThread();
         readyTasks.add(task);
         requestCycle();
     }
 
     @Override
     public Timer schedule(long delayMicros, Runnable task) {
+        requireOwnThread();
         return new ScheduledTask(delayMicros, task);
     }
 
     @Override
     public void runAtCycleEnd(Runnable task) {
+        requireOwnThread();
         cycleEndTasks.add(task);
         requestCycle();
     }
@@ -105,9 +110,17 @@ final class SimulatedScheduler implements Scheduler {
 
     @Override
     public void runInParallel(int partCount, IntConsumer part) {
+        runningParts = true;
         int firstIndex = partRandom.nextInt(partCount);
         for (int offset = 0; offset < partCount; offset++) {
             part.accept((firstIndex + offset) % partCount);
+        }
+        runningParts = false;
+    }
+
+    private void requireOwnThread() {
+        if (runningParts) {
+            throw new IllegalStateException("A part of runInParallel used its scheduler, which is not thread-safe");
         }
     }
 
