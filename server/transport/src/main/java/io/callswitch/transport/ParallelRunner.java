@@ -63,11 +63,21 @@ final class ParallelRunner implements AutoCloseable {
             }
             finishedParts.release(claimedCount);
         };
-        for (int count = Math.min(partCount / MIN_PARTS_PER_THREAD, threadCount); count > 1; count--) {
-            helpers.execute(claimParts);
-        }
-        claimParts.run();
+        runOnThreads(Math.min(partCount / MIN_PARTS_PER_THREAD, threadCount), claimParts);
         finishedParts.acquireUninterruptibly(partCount);
+    }
+
+    /** The first helper wakes the others, so that the calling thread makes only one system call. */
+    private void runOnThreads(int count, Runnable task) {
+        if (count > 1) {
+            helpers.execute(() -> {
+                for (int helperCount = 1; helperCount < count - 1; helperCount++) {
+                    helpers.execute(task);
+                }
+                task.run();
+            });
+        }
+        task.run();
     }
 
     @Override

@@ -21,6 +21,7 @@ class RequestObjectTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "{'a':['x','é', 'a string of more than eight bytes'],'b':['\\n',''],'c':['y',1]}",
                 "{'id':17,'a':'x','b':{'a':'é😀','\\u0062':null,'c':{}},'c':''}",
                 " { 'a' : [ 1 , {'b':'],}'} ] , 'b' : -0.5e3 , 'c' : true , 'id' : 'a\\'\\\\' } ",
                 "\uFEFF{'id':999999999999999999,'a':9999999999999999999,'b':0,'c':10}",

@@ -235,6 +235,11 @@ final class JoinCoordinator {
         }
 
         @Override
+        public int estimateMicros() {
+            return 60;
+        }
+
+        @Override
         public void onNotServed() {
             abortJoin(RequestTask::onNotServed);
         }

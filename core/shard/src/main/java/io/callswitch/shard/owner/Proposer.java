@@ -30,8 +30,10 @@ import io.callswitch.shard.state.WireEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,10 @@ final class Proposer implements CallContext {
     private final LongArrayList releasedLegKeys = new LongArrayList();
     private final List<TransactionId> finishedTransactions = new ArrayList<>();
     private final OwnerClock clock;
+
+    /** A lane must not use the scheduler's generator. */
+    private final RandomGenerator random;
+
     private boolean recovering;
     private long lastCallNumber;
     private int deferredBytes;
@@ -65,6 +71,7 @@ final class Proposer implements CallContext {
                 node, state.getTrunkProgress(), Generation.ofTerm(epoch).number());
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.recovering = state.getGenerations().isRecovering(epoch);
+        this.random = new SplittableRandom(node.scheduler().getRandom().nextLong());
         this.clock = new OwnerClock(node, state);
     }
 
@@ -105,11 +112,8 @@ final class Proposer implements CallContext {
     @Override
     public String allocateCallId() {
         if (lastCallNumber == 0) {
-            lastCallNumber = CounterRange.CALL_NUMBERS.chooseBase(
-                    /* highestValue= */ 0,
-                    /* lead= */ 0,
-                    getNowMicros(),
-                    node.scheduler().getRandom());
+            lastCallNumber =
+                    CounterRange.CALL_NUMBERS.chooseBase(/* highestValue= */ 0, /* lead= */ 0, getNowMicros(), random);
         }
         return CallIds.formatCallId(state.getShard(), ++lastCallNumber);
     }

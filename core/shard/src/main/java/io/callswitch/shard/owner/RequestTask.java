@@ -29,7 +29,7 @@ final class RequestTask implements Task, Attempt {
 
     @Override
     public void sendReply(Reply reply) {
-        lanes.runEffect(() -> attempt.sendReply(reply));
+        lanes.runEffect(attempt.prepareReply(reply));
     }
 
     @Override

@@ -37,7 +37,7 @@ import java.util.function.Consumer;
 /** Everything that a shard's leader does during one epoch. None of its state outlives that epoch. */
 public final class ShardOwner {
     private static final int LEG_PROBES_PER_RETENTION = 4;
-    private static final int ESTIMATED_APPLY_MICROS = 3;
+    private static final int ESTIMATED_APPLY_MICROS = 5;
 
     private final NodeContext node;
     private final ShardState state;

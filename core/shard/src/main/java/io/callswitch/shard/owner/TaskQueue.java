@@ -12,7 +12,6 @@ import java.util.List;
 
 /** Runs an owner's tasks in order. They wait while its log takes no proposal, as during a handoff. */
 final class TaskQueue {
-    private static final int ESTIMATED_TASK_MICROS = 8;
 
     /** The log's limits do not count the entries that a lane still holds, so this bounds how far they are exceeded. */
     private static final int MAX_DEFERRED_BYTES = 256 << 10;
@@ -47,7 +46,7 @@ final class TaskQueue {
     /** Queues a task that has finished waiting elsewhere. It never runs inside this call. */
     void resumeTask(Task task) {
         tasks.add(task);
-        job.requestRun(ESTIMATED_TASK_MICROS);
+        job.requestRun(task.estimateMicros());
     }
 
     /** Queues tasks that arrived before all that are queued now. */
@@ -64,7 +63,7 @@ final class TaskQueue {
 
     void requestRun() {
         if (!tasks.isEmpty()) {
-            job.requestRun(ESTIMATED_TASK_MICROS);
+            job.requestRun(tasks.getFirst().estimateMicros());
         }
     }
 
@@ -88,7 +87,7 @@ final class TaskQueue {
     private void runTasks() {
         while (!tasks.isEmpty()) {
             if (proposer.getDeferredBytes() >= MAX_DEFERRED_BYTES) {
-                job.requestRun(tasks.size() * ESTIMATED_TASK_MICROS);
+                job.requestRun(tasks.size() * tasks.getFirst().estimateMicros());
                 return;
             } else if (prepareTask()) {
                 tasks.remove().run();

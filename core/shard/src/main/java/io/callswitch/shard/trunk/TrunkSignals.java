@@ -17,7 +17,6 @@ import java.util.function.Consumer;
  * node with no router. It is routed only if its shard or its leg has moved.
  */
 final class TrunkSignals {
-    private static final int ACK_OVERHEAD_BYTES = 16;
 
     private final Scheduler scheduler;
     private final Consumer<Attempt> localOwners;
@@ -50,6 +49,16 @@ final class TrunkSignals {
         }
     }
 
+    /** The result sends the acknowledgment and subtracts {@code releasedBytes} from {@link #pendingBytes}. */
+    private Runnable prepareAck(String peerId, SignalAck.Builder builder, int releasedBytes) {
+        SignalAck ack = builder.build();
+        int ackBytes = ack.getSerializedSize();
+        return () -> {
+            pendingBytes -= releasedBytes;
+            outbox.obtainBuilder(peerId, ackBytes).addSignalAcks(ack);
+        };
+    }
+
     private final class LocalAttempt implements Attempt {
         private final Request request;
         private final String peerId;
@@ -64,6 +73,13 @@ final class TrunkSignals {
         @Override
         public Request getRequest() {
             return request;
+        }
+
+        @Override
+        public Runnable prepareReply(Reply reply) {
+            return reply instanceof Reply.SignalSaved
+                    ? prepareAck(peerId, createConfirmation(), sizeBytes)
+                    : () -> sendReply(reply);
         }
 
         @Override
@@ -87,30 +103,26 @@ final class TrunkSignals {
             if (reply instanceof Reply.Failed(Problem problem)) {
                 handleFailure(problem);
             } else {
-                sendAck(SignalAck.newBuilder()
-                        .setSignalSequence(request.getSignal().getSignalSequence()));
+                prepareAck(peerId, createConfirmation(), 0).run();
             }
         }
 
         private void handleFailure(Problem failure) {
             switch (failure.code().getOutcome()) {
                 case REJECTED, EXPIRED ->
-                    sendAck(SignalAck.newBuilder()
-                            .setLegUnknown(true)
-                            .setCallId(request.getSignal().getCallId()));
+                    prepareAck(peerId, createAck().setLegUnknown(true).setCallId(request.getTargetId()), 0)
+                            .run();
                 // The trunk resends what is unconfirmed.
                 case REFUSED, UNKNOWN -> {}
             }
         }
 
-        private void sendAck(SignalAck.Builder builder) {
-            SignalAck ack = builder.setLegId(request.getSignal().getLegId()).build();
-            outbox.obtainBuilder(
-                            peerId,
-                            ACK_OVERHEAD_BYTES
-                                    + ack.getLegId().length()
-                                    + ack.getCallId().length())
-                    .addSignalAcks(ack);
+        private SignalAck.Builder createConfirmation() {
+            return createAck().setSignalSequence(request.getSignal().getSignalSequence());
+        }
+
+        private SignalAck.Builder createAck() {
+            return SignalAck.newBuilder().setLegId(request.getSignal().getLegId());
         }
     }
 }

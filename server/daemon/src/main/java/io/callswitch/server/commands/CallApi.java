@@ -20,12 +20,13 @@ import io.callswitch.shard.routing.Request;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The call operations in JSON, for both transports. Each method parses and authorizes on the calling thread, where it
  * may throw a {@link io.callswitch.protocol.ProblemException}, and replies on the core thread. A {@code prepare} method returns the
- * task that submits its request.
+ * task that submits its request, and its reply can be rendered on any thread.
  */
 record CallApi(
         Scheduler core,
@@ -34,7 +35,10 @@ record CallApi(
         LatencyHistogram commandLatency,
         CallReadLimiter readLimiter) {
     Runnable prepareCreation(
-            Principal principal, RequestObject body, @Nullable String idempotencyKey, Consumer<Result<byte[]>> reply) {
+            Principal principal,
+            RequestObject body,
+            @Nullable String idempotencyKey,
+            Consumer<Result<Supplier<byte[]>>> reply) {
         boolean incoming = "incoming".equals(body.getValue("type").stringValue(""));
         principal.requireScope(incoming ? Scope.TRUNK : Scope.COMMANDS);
         long startMicros = getMonotonicMicros();
@@ -52,7 +56,7 @@ record CallApi(
             String callId,
             RequestObject body,
             @Nullable String idempotencyKey,
-            Consumer<Result<byte[]>> reply) {
+            Consumer<Result<Supplier<byte[]>>> reply) {
         principal.requireScope(Scope.COMMANDS);
         Command command = CommandJson.parseCommand(body, idempotencyKey);
         long startMicros = getMonotonicMicros();
@@ -65,11 +69,12 @@ record CallApi(
         return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
 
-    Runnable prepareSignal(Principal principal, String callId, RequestObject body, Consumer<Result<byte[]>> reply) {
+    Runnable prepareSignal(
+            Principal principal, String callId, RequestObject body, Consumer<Result<Supplier<byte[]>>> reply) {
         principal.requireScope(Scope.TRUNK);
         Signal signal = SignalJson.parseSignal(callId, body);
         return () -> core.executeInline(() -> requests.sendSignal(
-                signal, result -> reply.accept(result.map(_ -> SignalJson.renderConfirmation(signal)))));
+                signal, result -> reply.accept(result.map(_ -> () -> SignalJson.renderConfirmation(signal)))));
     }
 
     void readCall(Principal principal, String callId, Consumer<Result<byte[]>> reply) {
@@ -81,11 +86,11 @@ record CallApi(
     }
 
     private Consumer<Result<CommandResult>> createTimedRenderer(
-            Command command, long startMicros, Consumer<Result<byte[]>> reply) {
+            Command command, long startMicros, Consumer<Result<Supplier<byte[]>>> reply) {
 
         return result -> {
             commandLatency.recordDuration(getMonotonicMicros() - startMicros, 1);
-            reply.accept(result.map(value -> CommandJson.renderResult(command.getRequestId(), value)));
+            reply.accept(result.map(value -> () -> CommandJson.renderResult(command.getRequestId(), value)));
         };
     }
 

@@ -3,6 +3,7 @@ package io.callswitch.server.commands;
 import io.callswitch.calls.json.RequestObject;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
@@ -15,6 +16,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The routes that control calls. Every node serves them. */
 public final class CommandRoutes {
@@ -22,7 +25,7 @@ public final class CommandRoutes {
 
     private final CallApi api;
     private final ApplicationQuotas quotas;
-    private final Map<Scheduler, MessageParser> parsers = new ConcurrentHashMap<>();
+    private final Map<Scheduler, CommandSocket.Batches> batches = new ConcurrentHashMap<>();
 
     public CommandRoutes(
             Scheduler core,
@@ -47,7 +50,7 @@ public final class CommandRoutes {
                         exchange.getPrincipal(),
                         readAction(exchange),
                         IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
-                        exchange::respond)
+                        createResponder(exchange))
                 .run();
     }
 
@@ -57,7 +60,7 @@ public final class CommandRoutes {
                         exchange.getPathParameter(CALL_ID),
                         readAction(exchange),
                         IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
-                        exchange::respond)
+                        createResponder(exchange))
                 .run();
     }
 
@@ -66,7 +69,7 @@ public final class CommandRoutes {
                         exchange.getPrincipal(),
                         exchange.getPathParameter(CALL_ID),
                         readAction(exchange),
-                        exchange::respond)
+                        createResponder(exchange))
                 .run();
     }
 
@@ -79,12 +82,17 @@ public final class CommandRoutes {
         if (!exchange.isWebSocketUpgrade()) {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "/v1/commands accepts only WebSocket connections.");
         }
-        new CommandSocket(api, quotas, parsers.computeIfAbsent(exchange.getScheduler(), MessageParser::new), exchange);
+        new CommandSocket(
+                api, quotas, batches.computeIfAbsent(exchange.getScheduler(), CommandSocket.Batches::new), exchange);
     }
 
     private static RequestObject readAction(Exchange exchange) {
         // An action waits for the next round anyway, so reading the next one earlier would only add a wake-up.
         exchange.paceReads();
         return RequestObject.parseBody(exchange.getJsonBody());
+    }
+
+    private static Consumer<Result<Supplier<byte[]>>> createResponder(Exchange exchange) {
+        return result -> exchange.respond(result.map(Supplier::get));
     }
 }

@@ -17,7 +17,9 @@ import io.callswitch.server.http.StreamListener;
 import io.callswitch.server.http.WebSocketFrames;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +44,7 @@ final class CommandSocket implements StreamListener {
     private final ApplicationQuotas quotas;
     private final Principal principal;
     private final Scheduler scheduler;
-    private final MessageParser parser;
+    private final Batches batches;
     private final CycleEndTask sendTask;
     private final StreamConnection connection;
     private @Nullable ByteBuf replies;
@@ -52,10 +54,10 @@ final class CommandSocket implements StreamListener {
     private long pendingBytes;
 
     /** Accepts the WebSocket, which then keeps this object alive. */
-    CommandSocket(CallApi api, ApplicationQuotas quotas, MessageParser parser, Exchange exchange) {
+    CommandSocket(CallApi api, ApplicationQuotas quotas, Batches batches, Exchange exchange) {
         this.api = api;
         this.quotas = quotas;
-        this.parser = parser;
+        this.batches = batches;
         this.principal = exchange.getPrincipal();
         this.scheduler = exchange.getScheduler();
         this.sendTask = new CycleEndTask(scheduler, this::sendReplies);
@@ -70,7 +72,7 @@ final class CommandSocket implements StreamListener {
         var message = new PendingMessage(json);
         try {
             quotas.acquireRequest(principal);
-            parser.addMessage(message);
+            batches.requests.addMessage(message::parseRequest);
         } catch (ProblemException exception) {
             message.refuseMessage(exception.getProblem());
         }
@@ -93,14 +95,15 @@ final class CommandSocket implements StreamListener {
         return lastProblemJson;
     }
 
-    private void writeReply(String idJson, int status, byte[] body) {
+    private void writeReply(byte[] reply, int messageBytes) {
+        pendingMessageCount--;
+        pendingBytes -= messageBytes;
         if (replies == null) {
             replies = connection.getAllocator().directBuffer(INITIAL_BUFFER_BYTES);
             sendTask.requestRun();
         }
-        byte[] prefix = ("{\"id\":" + idJson + ",\"status\":" + status + ",\"body\":").getBytes(StandardCharsets.UTF_8);
-        WebSocketFrames.writeTextHeader(replies, prefix.length + body.length + 1);
-        replies.writeBytes(prefix).writeBytes(body).writeByte('}');
+        WebSocketFrames.writeTextHeader(replies, reply.length);
+        replies.writeBytes(reply);
     }
 
     private void sendReplies() {
@@ -146,35 +149,38 @@ final class CommandSocket implements StreamListener {
         }
     }
 
+    /** What the sockets of one thread share. */
+    record Batches(MessageBatch requests, MessageBatch replies) {
+        private static final int PARSE_MICROS = 7;
+        private static final int RENDER_MICROS = 3;
+
+        Batches(Scheduler scheduler) {
+            this(new MessageBatch(scheduler, PARSE_MICROS), new MessageBatch(scheduler, RENDER_MICROS));
+        }
+    }
+
     /** One message until its reply. */
-    private final class PendingMessage implements MessageParser.Input, Consumer<Result<byte[]>> {
+    private final class PendingMessage implements Consumer<Result<Supplier<byte[]>>> {
         private final byte[] json;
         private String idJson = NO_ID;
-        private Runnable submission = () -> {};
 
         PendingMessage(byte[] json) {
             this.json = json;
         }
 
-        @Override
-        public void parseRequest() {
+        Runnable parseRequest() {
             try {
-                submission = prepareRequest(RequestObject.parseBody(json));
+                return prepareRequest(RequestObject.parseBody(json));
             } catch (ProblemException exception) {
-                submission = () -> refuseMessage(exception.getProblem());
+                return () -> refuseMessage(exception.getProblem());
             } catch (RuntimeException exception) {
                 LOGGER.error("Closing a command socket of application {}", principal.application(), exception);
-                submission = connection::close;
+                return connection::close;
             }
         }
 
         @Override
-        public void submitRequest() {
-            submission.run();
-        }
-
-        @Override
-        public void accept(Result<byte[]> result) {
+        public void accept(Result<Supplier<byte[]>> result) {
             scheduler.executeInline(() -> addReply(result));
         }
 
@@ -203,14 +209,25 @@ final class CommandSocket implements StreamListener {
             return api.prepareCreation(principal, message.requireBody("command"), null, this);
         }
 
-        private void addReply(Result<byte[]> result) {
-            pendingMessageCount--;
-            pendingBytes -= json.length;
+        private void addReply(Result<Supplier<byte[]>> result) {
             switch (result) {
-                case Result.Success<byte[]>(byte[] body) -> writeReply(idJson, 200, body);
-                case Result.Failure<byte[]>(Problem problem) ->
-                    writeReply(idJson, problem.code().getStatus(), renderProblem(problem));
+                case Result.Success<Supplier<byte[]>>(Supplier<byte[]> body) ->
+                    batches.replies.addMessage(() -> renderReply(200, body.get()));
+                case Result.Failure<Supplier<byte[]>>(Problem problem) -> {
+                    byte[] body = renderProblem(problem);
+                    batches.replies.addMessage(() -> renderReply(problem.code().getStatus(), body));
+                }
             }
+        }
+
+        private Runnable renderReply(int status, byte[] body) {
+            byte[] prefix =
+                    ("{\"id\":" + idJson + ",\"status\":" + status + ",\"body\":").getBytes(StandardCharsets.UTF_8);
+            byte[] reply = Arrays.copyOf(prefix, prefix.length + body.length + 1);
+            System.arraycopy(body, 0, reply, prefix.length, body.length);
+            reply[reply.length - 1] = '}';
+            int messageBytes = json.length;
+            return () -> writeReply(reply, messageBytes);
         }
     }
 }

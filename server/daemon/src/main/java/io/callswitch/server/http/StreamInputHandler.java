@@ -36,6 +36,7 @@ final class StreamInputHandler extends SimpleChannelInboundHandler<Object> {
             return;
         }
         switch (message) {
+            case byte[] text -> handleText(text);
             case TextWebSocketFrame text -> handleText(ByteBufUtil.getBytes(text.content()));
             case PingWebSocketFrame ping -> answerPing(context, ByteBufUtil.getBytes(ping.content()));
             case CloseWebSocketFrame _ -> connection.close();

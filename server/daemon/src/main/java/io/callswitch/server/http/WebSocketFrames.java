@@ -8,8 +8,8 @@ public final class WebSocketFrames {
 
     private static final int FINAL_TEXT_FRAME = 0x81;
     private static final int FINAL_BINARY_FRAME = 0x82;
-    private static final int LENGTH_IN_16_BITS = 126;
-    private static final int LENGTH_IN_64_BITS = 127;
+    static final int LENGTH_IN_16_BITS = 126;
+    static final int LENGTH_IN_64_BITS = 127;
 
     private WebSocketFrames() {}
 

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.concurrent.TimeUnit;
 
@@ -56,6 +57,9 @@ final class WebSocketUpgrade {
         if (codec != null) {
             codec.removeOutboundHandler();
         }
+        channel.pipeline()
+                .addBefore(
+                        channel.pipeline().context(WebSocketFrameDecoder.class).name(), null, new TextFrameDecoder());
         channel.pipeline().addLast(new WebSocketFrameAggregator(MAX_MESSAGE_BYTES));
         var pings = channel.eventLoop()
                 .scheduleWithFixedDelay(
