@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
+import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import java.util.ArrayList;
@@ -75,7 +76,10 @@ class TextFrameDecoderTest {
         var channel = new EmbeddedChannel(firstHandlers);
         channel.pipeline()
                 .addLast(
-                        new WebSocket13FrameDecoder(true, false, 1 << 18),
+                        new WebSocket13FrameDecoder(WebSocketDecoderConfig.newBuilder()
+                                .maxFramePayloadLength(1 << 18)
+                                .closeOnProtocolViolation(false)
+                                .build()),
                         new WebSocketFrameAggregator(1 << 18),
                         new SimpleChannelInboundHandler<Object>() {
                             @Override
@@ -93,7 +97,7 @@ class TextFrameDecoderTest {
                             }
                         });
         int offset = 0;
-        while (offset < input.length && channel.isOpen()) {
+        while (offset < input.length && !messages.contains("error")) {
             int length = Math.min(input.length - offset, random.nextInt(1, random.nextBoolean() ? 4 : 2000));
             channel.pipeline().fireChannelRead(Unpooled.copiedBuffer(input, offset, length));
             offset += length;
