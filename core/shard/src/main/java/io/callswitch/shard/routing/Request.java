@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A command, signal or read for a shard's owner, or a probe of whether a node serves the shard. Any thread may create one. */
 public final class Request {
-    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Request::createSha256);
     private static final int OVERHEAD_BYTES = 512;
 
     private final int shard;
@@ -144,7 +143,7 @@ public final class Request {
     }
 
     private static ByteBuffer hashRequestId(String application, Command command) {
-        MessageDigest sha256 = SHA_256.get();
+        MessageDigest sha256 = createSha256();
         sha256.update(application.getBytes(StandardCharsets.UTF_8));
         // No UTF-8 text contains this byte, so it separates the two strings.
         sha256.update((byte) 0xff);
