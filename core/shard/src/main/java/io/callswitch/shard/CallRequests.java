@@ -43,7 +43,7 @@ public final class CallRequests {
                     Result.ofError(ErrorCode.INVALID_REQUEST, "A call is created by the type originate or incoming."));
             return;
         }
-        submitCommand(Request.ofCreation(application, command, cluster.getShardCount()), callback);
+        submitCommand(Request.ofCreation(application, command), callback);
     }
 
     /** Runs a command on the call or conference {@code targetId}. */
@@ -59,7 +59,8 @@ public final class CallRequests {
 
     /** Runs a command whose request another thread has prepared. */
     public void submitCommand(Request request, Consumer<Result<CommandResult>> callback) {
-        submitRequest(request, reply -> ((Reply.Succeeded) reply).result(), callback);
+        submitRequest(
+                request.selectShard(cluster.getShardCount()), reply -> ((Reply.Succeeded) reply).result(), callback);
     }
 
     /** Applies a signal in its leg's current call. It succeeds once the signal is saved, also for a repeat. */

@@ -248,7 +248,12 @@ public final class ShardHost implements StateMachine.Factory {
 
         @Override
         public void handleProgress(TrunkProgress progress, ProgressReport report) {
-            owners.values().forEach(owner -> owner.handleTrunkProgress(progress, report));
+            if (report.getRequest().getCallId().isEmpty()) {
+                owners.values().forEach(owner -> owner.handleTrunkProgress(progress, report));
+            } else {
+                // An overloaded node asks about thousands of calls a second, and each report concerns one shard.
+                runOnOwner(report.getRequest().getShard(), owner -> owner.handleTrunkProgress(progress, report));
+            }
         }
 
         @Override

@@ -123,7 +123,7 @@ public final class ShardOwner {
 
     public void handleTrunkProgress(TrunkProgress progress, ProgressReport report) {
         proposer.getLiveness().recordProgress(progress);
-        if (report.getSignalAgeMicrosByLegCount() > 0 && report.getRequest().getShard() == state.getShard()) {
+        if (report.getSignalAgeMicrosByLegCount() > 0) {
             proposer.getLiveness().recordLegReports(progress.getTrunk(), report);
             releaseWaits.resumeCall(report.getRequest().getCallId());
         }

@@ -32,16 +32,13 @@ public final class Request {
         this.trunk = trunk;
     }
 
-    /** The request id selects one of {@code shardCount} shards, so that a retry finds its outcome. */
-    public static Request ofCreation(String application, Command command, int shardCount) {
-        ByteBuffer digest = hashRequestId(application, command);
-        int shard = Math.floorMod(digest.getLong(Long.BYTES), Math.max(1, shardCount));
-        return new Request(shard, "", addKeys(application, command, digest), null, "");
+    /** The result has no shard until {@link #selectShard}. */
+    public static Request ofCreation(String application, Command command) {
+        return new Request(CallIds.INVALID, "", addKeys(application, command), null, "");
     }
 
     public static Request ofCommand(String application, String targetId, Command command) {
-        KeyedCommand keyed = addKeys(application, command, hashRequestId(application, command));
-        return new Request(CallIds.parseShard(targetId), targetId, keyed, null, "");
+        return new Request(CallIds.parseShard(targetId), targetId, addKeys(application, command), null, "");
     }
 
     /** {@code trunk} is empty for a signal of the HTTP API. */
@@ -55,6 +52,13 @@ public final class Request {
 
     static Request ofProbe(int shard) {
         return new Request(shard, "", null, null, "");
+    }
+
+    /** A creation's request id selects one of {@code shardCount} shards, so that a retry finds its outcome. */
+    public Request selectShard(int shardCount) {
+        return command != null && Commands.isCreation(command.command)
+                ? new Request(Math.floorMod(command.shardHash, Math.max(1, shardCount)), "", command, null, "")
+                : this;
     }
 
     Request withTarget(String callId) {
@@ -132,14 +136,16 @@ public final class Request {
         return OVERHEAD_BYTES + targetId.length() + (command == null ? 0 : command.sizeBytes);
     }
 
-    private static KeyedCommand addKeys(String application, Command command, ByteBuffer digest) {
+    private static KeyedCommand addKeys(String application, Command command) {
+        ByteBuffer digest = hashRequestId(application, command);
         WireWriter arguments = CommandCodec.encodeArguments(command);
         return new KeyedCommand(
                 command,
                 digest.getLong(0),
                 Commands.computeFingerprint(command, arguments),
                 RequestIds.computeApplicationKey(application),
-                arguments.getSizeBytes());
+                arguments.getSizeBytes(),
+                digest.getLong(Long.BYTES));
     }
 
     private static ByteBuffer hashRequestId(String application, Command command) {
@@ -158,5 +164,6 @@ public final class Request {
         }
     }
 
-    record KeyedCommand(Command command, long key, int fingerprint, int applicationKey, int sizeBytes) {}
+    record KeyedCommand(
+            Command command, long key, int fingerprint, int applicationKey, int sizeBytes, long shardHash) {}
 }

@@ -50,7 +50,8 @@ final class RequestCodec {
                         input.readRawFixed64(),
                         (int) input.readRawVarint(),
                         (int) input.readRawVarint(),
-                        content.size());
+                        content.size(),
+                        /* shardHash= */ 0);
                 yield new Request(shard, targetId, command, null, "");
             }
             case SIGNAL ->

@@ -48,7 +48,8 @@ record CallApi(
         }
         Command command = CommandJson.parseCreation(body, idempotencyKey);
         Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
-        return () -> core.executeInline(() -> requests.createCall(principal.application(), command, renderer));
+        Request request = Request.ofCreation(principal.application(), command);
+        return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
 
     Runnable prepareCommand(
