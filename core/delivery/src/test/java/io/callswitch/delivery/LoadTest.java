@@ -106,7 +106,7 @@ class LoadTest {
             node.simulation.runFor(1000);
         }
 
-        assertThat(sink.offsets).isEqualTo(listOffsets(1, 3 * commitCount));
+        assertThat(sink.offsets).isEqualTo(listOffsets(1, 3L * commitCount));
         assertThat(node.getMetric("blocks")).isPositive();
         assertThat(node.getMetric("page_reads")).isZero();
     }
