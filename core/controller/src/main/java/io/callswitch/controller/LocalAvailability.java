@@ -76,7 +76,7 @@ final class LocalAvailability {
         this.mover = new LeadershipMover(environment.nodeId(), replication, peers, health, settings);
         replication.addLeaderListener(groupId -> {
             ReplicatedLog feedLog = groupId == Groups.FEED ? replication.getLog(groupId) : null;
-            if (feedLog != null && feedLog.isLeader()) {
+            if (feedLog != null && feedLog.isLeader() && feedLog.getMembers().size() > 1) {
                 LOGGER.info("{} now leads the feed", environment.nodeId());
             }
         });

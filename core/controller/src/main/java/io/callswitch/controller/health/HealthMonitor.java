@@ -162,12 +162,20 @@ public final class HealthMonitor {
         // A neighbor's report is a tick old, so only a decaying peak shows that it has shared a brief stall.
         peakDelayMicros = Math.max(delays.getMaxMicros(), peakDelayMicros * 9 / 10);
         hadStreams = getHealth() == Health.DEGRADED ? hadStreams : activity.getConsumerCount() > 0;
-        judgeLocalNode(ready || getHealth() != Health.HEALTHY ? delays.getMaxMicros() : 0, tickCount, nowMicros);
+        judgeLocalNode(
+                ready || getHealth() != Health.HEALTHY ? delays.getMaxMicros() : 0,
+                Math.max(tickCount, getSampleWeight(delays.peerMicros())),
+                nowMicros);
         for (Neighbor neighbor : neighbors.values()) {
             long queueingMicros = neighbor.isMeasured() ? neighbor.getQueueingMicros(nowMicros, tickMicros) : 0;
-            neighbor.tracker.addSample(queueingMicros, peakDelayMicros, 1, nowMicros);
+            neighbor.tracker.addSample(queueingMicros, peakDelayMicros, getSampleWeight(queueingMicros), nowMicros);
         }
         sendProbes(nowMicros);
+    }
+
+    /** A queue to a peer shows two ticks late, which a long one makes up for by counting twice. */
+    private static int getSampleWeight(long queueingMicros) {
+        return queueingMicros >= UNRESPONSIVE_MICROS ? 2 : 1;
     }
 
     private void updateUtilization(long nowMicros) {
