@@ -52,6 +52,9 @@ Health:
   required: [status]
   properties:
     status: {type: string, enum: [alive, ready]}
+    degraded:
+      description: Present in `/healthz` while the gateway is much slower than the others, so that consumers should leave it.
+      type: boolean
 TokenDefinition:
   type: object
   required: [application, scopes]

@@ -61,6 +61,13 @@ class GrayFailureTest {
         assertThat(cluster.getNode(nodeId).getReplication().getLogs()).noneMatch(log -> log.isLeader());
     }
 
+    @Test
+    void gatewayIsDegradedIfOnlyItsCopyOfTheFeedIsLate() {
+        LinkConditions slow = LinkConditions.createDefault().withDelay(450_000, 450_000);
+        meter.measureStallMicros(() -> network.setConditions("gateway-1", "gateway-2", slow), 3 * SECOND);
+        assertThat(cluster.readStatus().warnings()).singleElement().asString().startsWith("gateway-2 ");
+    }
+
     private void assertBriefStall(Runnable fault, long maxStallMicros) {
         assertThat(meter.measureStallMicros(fault, 3 * SECOND)).isLessThan(maxStallMicros);
         assertThat(meter.measureStallMicros(() -> {}, 2 * SECOND)).isLessThan(50_000);

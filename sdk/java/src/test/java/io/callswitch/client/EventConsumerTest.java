@@ -22,6 +22,7 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventConsumerTest extends ScriptedCluster {
     private final List<Long> handledOffsets = new CopyOnWriteArrayList<>();
@@ -162,6 +163,27 @@ class EventConsumerTest extends ScriptedCluster {
 
             assertThat(second.takeRequest().getParameter("after_offset")).containsExactly("41");
             assertThat(disconnectReasons.get(0)).contains("liveness probe");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leavesSlowGatewayThatStillSends(boolean reportsDegradation) throws Exception {
+        try (var client =
+                configureClient().failoverTimeout(Duration.ofMillis(800)).build()) {
+            var consumer = configureStream(client).start(this::recordEvent);
+            var stream = first.takeRequest().startStream(0, 41);
+            assertThat(consumer.getReadiness().join()).isEqualTo(41);
+            if (reportsDegradation) {
+                first.reportDegradation();
+            } else {
+                first.pause();
+            }
+            waitUntil(() -> {
+                stream.sendMessages("{'type':'heartbeat','scanned_offset':41}");
+                return !second.listWaitingRequests().isEmpty();
+            });
+            assertThat(second.takeRequest().getParameter("after_offset")).containsExactly("41");
         }
     }
 

@@ -43,6 +43,7 @@ final class ScriptedNode implements AutoCloseable {
     private final BlockingQueue<Exchange> exchanges = new LinkedBlockingQueue<>();
     private final Channel listener;
     private volatile boolean paused;
+    private volatile String probeResponse = "{}";
 
     ScriptedNode() {
         listener = new ServerBootstrap()
@@ -66,6 +67,10 @@ final class ScriptedNode implements AutoCloseable {
 
     void pause() {
         paused = true;
+    }
+
+    void reportDegradation() {
+        probeResponse = "{'degraded':true}";
     }
 
     Exchange takeRequest() throws InterruptedException {
@@ -189,7 +194,7 @@ final class ScriptedNode implements AutoCloseable {
                 } else if (request.uri().contains("/v1/")) {
                     exchanges.add(exchange);
                 } else if (!paused) {
-                    exchange.respond(200, "{}");
+                    exchange.respond(200, probeResponse);
                 }
             }
         }

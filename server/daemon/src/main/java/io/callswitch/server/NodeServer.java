@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.callswitch.assembly.Node;
 import io.callswitch.controller.Controller;
 import io.callswitch.delivery.Gateway;
+import io.callswitch.protocol.Health;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
@@ -222,7 +223,12 @@ final class NodeServer implements AutoCloseable {
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
         new TicketRoutes(access.tickets()).register(router);
-        new HealthRoutes(core, () -> isWarm() && node.isReady(), controller::isRefusingStreams).register(router);
+        new HealthRoutes(
+                        core,
+                        () -> isWarm() && node.isReady(),
+                        controller::isRefusingStreams,
+                        () -> controller.getHealth(config.nodeId()) == Health.DEGRADED)
+                .register(router);
         new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);
         ApiDocumentRoutes.register(router);
         return router;

@@ -31,6 +31,9 @@ public final class HealthMonitor {
     /** The time in which a degraded gateway's streams move, which may end its slowness. */
     private static final int STREAM_MOVE_TICKS = 4;
 
+    /** A replica can lag its neighbors by this much while the feed's leader or its relay is replaced. */
+    private static final long FEED_LAG_ALLOWANCE_MICROS = 200_000;
+
     private static final double UTILIZATION_WEIGHT = 0.1;
 
     private final String nodeId;
@@ -41,8 +44,9 @@ public final class HealthMonitor {
     private final BiConsumer<String, HealthProbe> probeSender;
     private final Map<String, Neighbor> neighbors = new LinkedHashMap<>();
     private final HealthTracker tracker = new HealthTracker();
-    private final DeliveryLag deliveryLag = new DeliveryLag();
-    private Delays delays = new Delays(0, 0, 0, 0);
+    private final OffsetLag deliveryLag = new OffsetLag();
+    private final OffsetLag feedLag = new OffsetLag();
+    private Delays delays = new Delays(0, 0, 0, 0, 0);
     private String degradationCause = "";
     private boolean hadStreams;
     private long peakDelayMicros;
@@ -51,8 +55,13 @@ public final class HealthMonitor {
     private double utilization;
 
     /** What each kind of peer or client waits for at this node. */
-    private record Delays(long peerMicros, long diskMicros, long trunkMicros, long deliveryMicros) {
+    private record Delays(long peerMicros, long diskMicros, long trunkMicros, long deliveryMicros, long feedMicros) {
         long getMaxMicros() {
+            return Math.max(getOwnMicros(), feedMicros - FEED_LAG_ALLOWANCE_MICROS);
+        }
+
+        /** Leaves out the feed's lag, which another node may cause, and which must not make that one look normal. */
+        long getOwnMicros() {
             return Math.max(Math.max(peerMicros, diskMicros), Math.max(trunkMicros, deliveryMicros));
         }
     }
@@ -82,6 +91,7 @@ public final class HealthMonitor {
                     samples.add(delays.diskMicros() / 1e6, "disk");
                     samples.add(delays.trunkMicros() / 1e6, "trunks");
                     samples.add(delays.deliveryMicros() / 1e6, "delivery");
+                    samples.add(delays.feedMicros() / 1e6, "feed");
                 });
         metrics.registerGauge(
                 "node_slow",
@@ -158,9 +168,13 @@ public final class HealthMonitor {
                 getMinQueueingMicros(nowMicros),
                 storage.getRecentSyncMicros(),
                 activity.getTrunkDelayMicros(),
-                deliveryLag.measureLagMicros(activity.getFeedOffset(), activity.getDeliveredOffset(), nowMicros));
+                deliveryLag.measureLagMicros(activity.getFeedOffset(), activity.getDeliveredOffset(), nowMicros),
+                feedLag.measureLagMicros(
+                        activity.getFeedOffset() == 0 ? 0 : getMinNeighborOffset(),
+                        activity.getFeedOffset(),
+                        nowMicros));
         // A neighbor's report is a tick old, so only a decaying peak shows that it has shared a brief stall.
-        peakDelayMicros = Math.max(delays.getMaxMicros(), peakDelayMicros * 9 / 10);
+        peakDelayMicros = Math.max(delays.getOwnMicros(), peakDelayMicros * 9 / 10);
         hadStreams = getHealth() == Health.DEGRADED ? hadStreams : activity.getConsumerCount() > 0;
         judgeLocalNode(
                 ready || getHealth() != Health.HEALTHY ? delays.getMaxMicros() : 0,
@@ -170,7 +184,7 @@ public final class HealthMonitor {
             long queueingMicros = neighbor.isMeasured() ? neighbor.getQueueingMicros(nowMicros, tickMicros) : 0;
             neighbor.tracker.addSample(queueingMicros, peakDelayMicros, getSampleWeight(queueingMicros), nowMicros);
         }
-        sendProbes(nowMicros);
+        sendProbes(activity.getFeedOffset(), nowMicros);
     }
 
     /** A queue to a peer shows two ticks late, which a long one makes up for by counting twice. */
@@ -197,18 +211,27 @@ public final class HealthMonitor {
         return minMicros == Long.MAX_VALUE ? 0 : minMicros;
     }
 
+    private long getMinNeighborOffset() {
+        return neighbors.values().stream()
+                .mapToLong(neighbor -> neighbor.getLatestProbe().getFeedOffset())
+                .filter(offset -> offset != 0)
+                .min()
+                .orElse(0);
+    }
+
     private void judgeLocalNode(long delayMicros, int tickCount, long nowMicros) {
         Health previous = getHealth();
         long baselineMicros = getBaselineMicros();
         tracker.addSample(delayMicros, baselineMicros, tickCount, nowMicros);
         if (previous == Health.HEALTHY && getHealth() == Health.DEGRADED) {
             degradationCause =
-                    "the delay was %d ms for peers, %d ms for its disk, %d ms for trunks and %d ms for delivery, against %d ms elsewhere"
+                    "the delay was %d ms for peers, %d ms for its disk, %d ms for trunks, %d ms for delivery and %d ms for the feed, against %d ms elsewhere"
                             .formatted(
                                     delays.peerMicros() / 1000,
                                     delays.diskMicros() / 1000,
                                     delays.trunkMicros() / 1000,
                                     delays.deliveryMicros() / 1000,
+                                    delays.feedMicros() / 1000,
                                     baselineMicros / 1000);
             LOGGER.warn("{} is degraded: {}", nodeId, degradationCause);
         } else if (previous != Health.HEALTHY && getHealth() == Health.HEALTHY) {
@@ -228,11 +251,12 @@ public final class HealthMonitor {
         return index == 0 ? Long.MAX_VALUE : delaysMicros[index / 2];
     }
 
-    private void sendProbes(long nowMicros) {
+    private void sendProbes(long feedOffset, long nowMicros) {
         HealthProbe probe = HealthProbe.newBuilder()
                 .setSentMicros(nowMicros)
                 .setPeakDelayMicros(peakDelayMicros)
                 .setUtilization((float) utilization)
+                .setFeedOffset(feedOffset)
                 .addAllUnresponsiveIds(listUnresponsiveNeighbors())
                 .build();
         neighbors.forEach((id, neighbor) -> {

@@ -9,12 +9,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,7 @@ public final class Consumers {
         if (!monitoring && gateways.endpoints().size() > 1) {
             monitoring = true;
             gateways.endpoints().forEach(gateway -> scheduleLivenessCheck(gateway, System.nanoTime()));
+            gateways.endpoints().forEach(this::scheduleDelayCheck);
         }
         return consumer;
     }
@@ -77,6 +80,48 @@ public final class Consumers {
                     "preferredGateway " + preferredUrl + " is not one of " + gateways.endpoints());
         }
         return new EndpointGroup(gateways.endpoints(), () -> index);
+    }
+
+    private boolean isInUse(Endpoint gateway) {
+        return running.stream().anyMatch(consumer -> consumer.usesGateway(gateway));
+    }
+
+    private void scheduleDelayCheck(Endpoint gateway) {
+        if (!closed) {
+            requests.getEventLoop()
+                    .schedule(() -> checkDelay(gateway), policy.hedgeDelay().toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** A congested link delays or loses the message with which a degraded gateway closes a stream, while old events still arrive. */
+    private void checkDelay(Endpoint gateway) {
+        if (!isInUse(gateway)) {
+            scheduleDelayCheck(gateway);
+            return;
+        }
+        requests.fetchOnce(
+                gateway, "/healthz", policy.hedgeDelay().multipliedBy(3).dividedBy(2), body -> {
+                    if (body.path("degraded").asBoolean(false)) {
+                        leaveIfOthersAreFast(gateway, policy.hedgeDelay());
+                    } else if (body.isMissingNode()) {
+                        leaveIfOthersAreFast(gateway, policy.hedgeDelay().dividedBy(4));
+                    }
+                    scheduleDelayCheck(gateway);
+                });
+    }
+
+    /** Unless most other gateways answer within {@code timeout}, the cluster or this client is overloaded. */
+    private void leaveIfOthersAreFast(Endpoint gateway, Duration timeout) {
+        List<Endpoint> others = gateways.endpoints().stream()
+                .filter(other -> !other.equals(gateway))
+                .toList();
+        var missingAnswerCount = new AtomicInteger(others.size() / 2 + 1);
+        others.forEach(other -> requests.probeLiveness(other, timeout).thenAccept(alive -> {
+            if (alive && missingAnswerCount.decrementAndGet() == 0) {
+                gateway.setDegraded(true);
+                running.forEach(consumer -> consumer.failOverFrom(gateway));
+            }
+        }));
     }
 
     private void scheduleLivenessCheck(Endpoint gateway, long startNanos) {
@@ -94,7 +139,7 @@ public final class Consumers {
             scheduleLivenessCheck(gateway, gateway.getLastProgressNanos());
             return;
         }
-        if (running.stream().noneMatch(consumer -> consumer.usesGateway(gateway))) {
+        if (!isInUse(gateway)) {
             scheduleLivenessCheck(gateway, System.nanoTime());
             return;
         }

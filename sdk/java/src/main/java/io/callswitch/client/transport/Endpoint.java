@@ -2,6 +2,7 @@ package io.callswitch.client.transport;
 
 import java.net.InetAddress;
 import java.net.URI;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -9,13 +10,15 @@ import org.slf4j.LoggerFactory;
 public final class Endpoint {
     private static final Logger LOGGER = LoggerFactory.getLogger(Endpoint.class);
 
+    private static final long DEGRADED_NANOS = TimeUnit.SECONDS.toNanos(15);
+
     private final URI url;
     private final String pathPrefix;
     private final HostAddresses addresses;
     private volatile boolean supportsWebSocket = true;
     private volatile long lastSlowResponseNanos = System.nanoTime();
     private volatile boolean healthy = true;
-    private volatile boolean degraded;
+    private volatile long degradedUntilNanos = System.nanoTime();
     private volatile long lastProgressNanos = System.nanoTime();
 
     public Endpoint(URI url) {
@@ -91,15 +94,16 @@ public final class Endpoint {
 
     /** Returns whether the node is healthy, and has not asked clients to use other nodes. */
     boolean isPreferred() {
-        return healthy && !degraded;
+        return healthy && !isDegraded();
     }
 
     boolean isDegraded() {
-        return degraded;
+        return System.nanoTime() - degradedUntilNanos < 0;
     }
 
-    void setDegraded(boolean degraded) {
-        this.degraded = degraded;
+    /** The mark expires, since a client may learn nothing more of a node that it avoids. */
+    public void setDegraded(boolean degraded) {
+        degradedUntilNanos = System.nanoTime() + (degraded ? DEGRADED_NANOS : 0);
     }
 
     void setHealthy(boolean healthy) {

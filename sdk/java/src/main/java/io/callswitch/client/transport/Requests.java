@@ -88,7 +88,7 @@ public final class Requests {
     }
 
     /** Sends {@code GET path} to {@code endpoint} with no retry. After a failure, {@code callback} gets a missing node. */
-    void fetchOnce(Endpoint endpoint, String path, Duration timeout, Consumer<JsonNode> callback) {
+    public void fetchOnce(Endpoint endpoint, String path, Duration timeout, Consumer<JsonNode> callback) {
         runOnLoop(() -> {
             var unused = healthChecks
                     .fetchBody(endpoint, path, timeout)

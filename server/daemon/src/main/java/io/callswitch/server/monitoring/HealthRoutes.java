@@ -14,19 +14,26 @@ public final class HealthRoutes {
     private final Scheduler core;
     private final BooleanSupplier isReady;
     private final BooleanSupplier isRefusingStreams;
+    private final BooleanSupplier isDegraded;
 
-    /** Both suppliers run on {@code core}. */
-    public HealthRoutes(Scheduler core, BooleanSupplier isReady, BooleanSupplier isRefusingStreams) {
+    /** The suppliers run on {@code core}. */
+    public HealthRoutes(
+            Scheduler core, BooleanSupplier isReady, BooleanSupplier isRefusingStreams, BooleanSupplier isDegraded) {
         this.core = core;
         this.isReady = isReady;
         this.isRefusingStreams = isRefusingStreams;
+        this.isDegraded = isDegraded;
     }
 
     public void register(Router router) {
-        router.addPublicRoute(
-                HttpMethod.GET, "/healthz", exchange -> core.execute(() -> respondStatus(exchange, "alive")));
+        router.addPublicRoute(HttpMethod.GET, "/healthz", exchange -> core.execute(() -> respondLiveness(exchange)));
         router.addPublicRoute(HttpMethod.GET, "/readyz", exchange -> core.execute(() -> respondReadiness(exchange)));
         router.addPublicRoute(HttpMethod.GET, "/servingz", exchange -> core.execute(() -> respondServing(exchange)));
+    }
+
+    private void respondLiveness(Exchange exchange) {
+        boolean degraded = isDegraded.getAsBoolean() && isRefusingStreams.getAsBoolean();
+        respondJson(exchange, degraded ? "{\"status\":\"alive\",\"degraded\":true}" : "{\"status\":\"alive\"}");
     }
 
     /** {@code /readyz} must succeed on a drained node, because a rolling restart waits for it before the undrain. */
@@ -41,14 +48,14 @@ public final class HealthRoutes {
 
     private void respondReadiness(Exchange exchange) {
         if (isReady.getAsBoolean()) {
-            respondStatus(exchange, "ready");
+            respondJson(exchange, "{\"status\":\"ready\"}");
         } else {
             exchange.respondProblem(
                     new Problem(ErrorCode.UNAVAILABLE, "This node is catching up, offline or stopping."));
         }
     }
 
-    private static void respondStatus(Exchange exchange, String status) {
-        exchange.respondJson(200, ("{\"status\":\"" + status + "\"}").getBytes(StandardCharsets.UTF_8));
+    private static void respondJson(Exchange exchange, String json) {
+        exchange.respondJson(200, json.getBytes(StandardCharsets.UTF_8));
     }
 }
