@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.Groups;
 import io.callswitch.testkit.DelayRange;
+import io.callswitch.testkit.LinkConditions;
 import io.callswitch.testkit.SimulatedNetwork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
