@@ -3,6 +3,7 @@ package io.callswitch.controller.health;
 import io.callswitch.controller.NodeActivity;
 import io.callswitch.controller.proto.HealthProbe;
 import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Health;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
@@ -211,9 +212,12 @@ public final class HealthMonitor {
         return minMicros == Long.MAX_VALUE ? 0 : minMicros;
     }
 
+    /** Leaves out the feed's leader, whose probes wait in the same queue as its events. */
     private long getMinNeighborOffset() {
-        return neighbors.values().stream()
-                .mapToLong(neighbor -> neighbor.getLatestProbe().getFeedOffset())
+        String leaderId = replication.getLeaderId(Groups.FEED);
+        return neighbors.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(leaderId))
+                .mapToLong(entry -> entry.getValue().getLatestProbe().getFeedOffset())
                 .filter(offset -> offset != 0)
                 .min()
                 .orElse(0);
