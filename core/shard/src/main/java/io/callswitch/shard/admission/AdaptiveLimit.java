@@ -1,5 +1,6 @@
 package io.callswitch.shard.admission;
 
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,12 @@ final class AdaptiveLimit {
 
     private static final double USUAL_FRACTION_STEP = 0.8;
     private static final double MIN_USUAL_FRACTION = 0.25;
+
+    /** The part of the rate that goes to the oldest retries. With all of it, every caller would wait until its timeout. */
+    private static final double RETRY_SHARE = 0.5;
+
+    private static final double CREDIT_SECONDS_PER_SECOND = 0.03;
+    private static final double MAX_AGE_SECONDS = 30;
 
     private final Kind kind;
     private int offeredCount;
@@ -63,9 +70,10 @@ final class AdaptiveLimit {
         this.kind = kind;
     }
 
-    synchronized boolean tryAdmit(double excess, long nowMicros) {
+    /** {@code ageSeconds} returns the time since the request's first attempt, or 0 if that is unknown. */
+    synchronized boolean tryAdmit(double excess, DoubleSupplier ageSeconds, long nowMicros) {
         offeredCount++;
-        if (episode == null || episode.tryTakeToken(excess, nowMicros)) {
+        if (episode == null || episode.tryTakeToken(excess, ageSeconds, nowMicros)) {
             return true;
         }
         refusedCount++;
@@ -115,6 +123,7 @@ final class AdaptiveLimit {
     private final class Episode {
         private final double maxTokens = Math.max(10 * kind.minRate, usualRate);
         private double tokens = maxTokens;
+        private double borrowedSeconds;
         private long refillMicros;
         private double limitRate;
         private double floorRate;
@@ -130,14 +139,21 @@ final class AdaptiveLimit {
             this.limitRate = limitRate;
         }
 
-        boolean tryTakeToken(double excess, long nowMicros) {
+        boolean tryTakeToken(double excess, DoubleSupplier ageSeconds, long nowMicros) {
             double rate = Math.max(floorRate, limitRate * (1 - Math.max(0, excess)));
             if (tokens < maxTokens) {
-                tokens = Math.min(maxTokens, tokens + rate * (double) (nowMicros - refillMicros) / 1e6);
+                double seconds = (double) (nowMicros - refillMicros) / 1e6;
+                tokens = Math.min(maxTokens, tokens + rate * seconds);
+                borrowedSeconds = Math.max(0, borrowedSeconds - RETRY_SHARE * seconds);
             }
             refillMicros = nowMicros;
             if (tokens < 1) {
-                return false;
+                // An older retry may borrow more, so the oldest go first, and no caller loses every draw.
+                if (borrowedSeconds
+                        >= CREDIT_SECONDS_PER_SECOND * (Math.min(ageSeconds.getAsDouble(), MAX_AGE_SECONDS) - 1)) {
+                    return false;
+                }
+                borrowedSeconds += 1 / rate;
             }
             tokens--;
             return true;

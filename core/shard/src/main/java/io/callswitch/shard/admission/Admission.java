@@ -10,10 +10,13 @@ import io.callswitch.runtime.Metrics;
 import io.callswitch.shard.admission.AdaptiveLimit.Congestion;
 import io.callswitch.shard.admission.AdaptiveLimit.Kind;
 import io.callswitch.shard.proto.LoadReport;
+import io.callswitch.shard.routing.RequestIds;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,7 @@ public final class Admission {
     private final Limits commandLimits = new Limits(Kind.COMMAND, COMMAND_REFUSAL);
     private final Map<String, ReceivedReport> reportsByNodeId = new TreeMap<>();
     private final long startupEndMicros;
+    private volatile long tickWallMicros;
     private long tickMicros;
     private long commandLimitStartMicros;
     private long previousRefusalCount;
@@ -69,14 +73,23 @@ public final class Admission {
                 () -> (double) monitor.getDelayMicros() / 1e6);
     }
 
-    /** Counts a new call at the monotonic time {@code nowMicros}, and returns its refusal or null. Thread-safe. */
-    public @Nullable Problem admitCall(String application, long nowMicros) {
-        return callLimits.admitRequest(application, nowMicros);
+    /**
+     * Counts a new call at the monotonic time {@code nowMicros}, and returns its refusal or null. Thread-safe.
+     *
+     * @param requestId is read only if the call would be refused, for the time in a UUIDv7
+     */
+    public @Nullable Problem admitCall(String application, Supplier<String> requestId, long nowMicros) {
+        return callLimits.admitRequest(application, () -> computeAgeSeconds(requestId.get()), nowMicros);
     }
 
     /** The same as {@link #admitCall} for a command to a live call. A hangup lowers the load, so it is never refused. */
     public @Nullable Problem admitCommand(String application, Command.Type type, long nowMicros) {
-        return type == Command.Type.HANGUP ? null : commandLimits.admitRequest(application, nowMicros);
+        return type == Command.Type.HANGUP ? null : commandLimits.admitRequest(application, () -> 0, nowMicros);
+    }
+
+    private double computeAgeSeconds(String requestId) {
+        long timeMicros = RequestIds.parseTimeMicros(requestId);
+        return timeMicros == RequestIds.NO_TIME ? 0 : (double) (tickWallMicros - timeMicros) / 1e6;
     }
 
     private long countRefusals() {
@@ -86,6 +99,7 @@ public final class Admission {
     private void runTick() {
         long intervalMicros = Math.max(1, environment.scheduler().getMonotonicMicros() - tickMicros);
         tickMicros += intervalMicros;
+        tickWallMicros = environment.scheduler().getWallMicros();
         monitor.sampleLoad(intervalMicros);
         // The placement policy moves the work off a node that is slower than the others, so its delay is no overload.
         double delayFactor = cluster.getHealth(environment.nodeId()) == Health.DEGRADED || tickMicros < startupEndMicros
@@ -156,12 +170,12 @@ public final class Admission {
         }
 
         @Nullable
-        Problem admitRequest(String application, long nowMicros) {
+        Problem admitRequest(String application, DoubleSupplier ageSeconds, long nowMicros) {
             AdaptiveLimit limit = byApplication.get(application);
             if (limit == null) {
                 limit = byApplication.computeIfAbsent(application, _ -> new AdaptiveLimit(kind));
             }
-            if (limit.tryAdmit(congestion.excess(), nowMicros)) {
+            if (limit.tryAdmit(congestion.excess(), ageSeconds, nowMicros)) {
                 return null;
             }
             refusalCount.increment();

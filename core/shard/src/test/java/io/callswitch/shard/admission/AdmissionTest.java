@@ -104,6 +104,17 @@ class AdmissionTest {
     }
 
     @Test
+    void starvesNoRetriedCall() {
+        calls.retries = true;
+        calls.rate = 4_500;
+        cluster.runSeconds(5);
+        cluster.runSeconds(25);
+
+        assertThat(calls.maxWaitMillis).isBetween(5_000, 14_000);
+        assertThat(cluster.maxDelayMillis).isLessThan(150);
+    }
+
+    @Test
     void limitsGradualRise() {
         for (; calls.rate < 8_000; calls.rate += 50) {
             cluster.runSeconds(1);

@@ -6,9 +6,14 @@ import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.shard.ShardSettings;
+import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 
 /** Three nodes that admit requests into one queue, which serves a fixed number of actions each millisecond. */
@@ -37,14 +42,20 @@ final class QueueingCluster implements ClusterView {
     private final List<Source> sources = new ArrayList<>();
     private final int[] arrivalsByMillisecond = new int[4096];
     private int nowMillis;
+    private int firstAttemptMillis;
     private long queuedCount;
     private long busyMicros;
+
+    private record Retry(int dueMillis, int firstAttemptMillis) {}
 
     /** One application's new calls or commands at one node. */
     final class Source {
         int rate;
         long admittedCount;
         long refusedCount;
+        boolean retries;
+        int maxWaitMillis;
+        private final Queue<Retry> pendingRetries = new PriorityQueue<>(Comparator.comparingInt(Retry::dueMillis));
         private final BooleanSupplier admitter;
         private final int actionCount;
 
@@ -57,14 +68,27 @@ final class QueueingCluster implements ClusterView {
 
         private void sendRequests() {
             for (double millis = drawIntervalMillis(); millis < 1; millis += drawIntervalMillis()) {
-                if (!admitter.getAsBoolean()) {
-                    refusedCount++;
-                    continue;
+                sendAttempt(nowMillis);
+            }
+            while (!pendingRetries.isEmpty() && pendingRetries.element().dueMillis() <= nowMillis) {
+                sendAttempt(pendingRetries.remove().firstAttemptMillis());
+            }
+        }
+
+        private void sendAttempt(int startMillis) {
+            firstAttemptMillis = startMillis;
+            maxWaitMillis = Math.max(maxWaitMillis, nowMillis - startMillis);
+            if (!admitter.getAsBoolean()) {
+                refusedCount++;
+                if (retries) {
+                    pendingRetries.add(
+                            new Retry(nowMillis + simulation.getRandom().nextInt(1000, 1200), startMillis));
                 }
-                admittedCount++;
-                for (int index = 0; index < actionCount; index++) {
-                    arrivalsByMillisecond[(nowMillis + ACTION_DELAYS_MILLIS[index]) % arrivalsByMillisecond.length]++;
-                }
+                return;
+            }
+            admittedCount++;
+            for (int index = 0; index < actionCount; index++) {
+                arrivalsByMillisecond[(nowMillis + ACTION_DELAYS_MILLIS[index]) % arrivalsByMillisecond.length]++;
             }
         }
 
@@ -95,7 +119,8 @@ final class QueueingCluster implements ClusterView {
         return new Source(
                 rate,
                 ACTION_DELAYS_MILLIS.length,
-                () -> nodes.get(nodeIndex).admitCall(application, simulation.getNowMicros()) == null);
+                () -> nodes.get(nodeIndex).admitCall(application, this::formatRequestId, simulation.getNowMicros())
+                        == null);
     }
 
     Source addCommands(String application, int nodeIndex, Command.Type type, int rate) {
@@ -115,6 +140,11 @@ final class QueueingCluster implements ClusterView {
             serveQueue();
             simulation.runFor(1000);
         }
+    }
+
+    private String formatRequestId() {
+        long timeMillis = SimulatedMachine.WALL_ORIGIN_MICROS / 1000 + firstAttemptMillis;
+        return new UUID((timeMillis << 16) | 0x7000, Long.MIN_VALUE).toString();
     }
 
     private void serveQueue() {

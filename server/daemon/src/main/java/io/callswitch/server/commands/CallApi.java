@@ -18,6 +18,7 @@ import io.callswitch.shard.CallView;
 import io.callswitch.shard.admission.Admission;
 import io.callswitch.shard.routing.Request;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,7 +43,10 @@ record CallApi(
         boolean incoming = "incoming".equals(body.getValue("type").stringValue(""));
         principal.requireScope(incoming ? Scope.TRUNK : Scope.COMMANDS);
         long startMicros = getMonotonicMicros();
-        Problem refusal = admission.admitCall(principal.application(), startMicros);
+        Problem refusal = admission.admitCall(
+                principal.application(),
+                () -> body.getValue("request_id").stringValue(Objects.requireNonNullElse(idempotencyKey, "")),
+                startMicros);
         if (refusal != null) {
             return () -> reply.accept(new Result.Failure<>(refusal));
         }
