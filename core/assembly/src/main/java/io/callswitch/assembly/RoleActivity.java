@@ -43,6 +43,15 @@ record RoleActivity(
     }
 
     @Override
+    public long getDeliveryBusyMicros() {
+        return gateway == null
+                ? 0
+                : gateway.getLoops().stream()
+                        .mapToLong(loop -> loop.getScheduler().getBusyMicros())
+                        .sum();
+    }
+
+    @Override
     public long getTrunkDelayMicros() {
         return shards == null ? 0 : shards.getTrunkDelayMicros();
     }

@@ -33,6 +33,9 @@ final class LocalAvailability {
     /** A leader that the feed itself overloads is degraded sooner than this. */
     private static final long FEED_TRIAL_MICROS = 4_000_000;
 
+    /** A fifth of the gateways may be without streams for their health, or this many, so that a small cluster survives consecutive faults. */
+    private static final int MIN_EVACUATION_LIMIT = 3;
+
     private final Environment environment;
     private final Replication replication;
     private final PeerAvailability peers;
@@ -190,7 +193,7 @@ final class LocalAvailability {
         return linkedCount;
     }
 
-    /** Returns whether at least half of the gateways are serving, and healthier than this one. */
+    /** Returns whether at least half of the gateways are serving and healthier than this one, and few have shed their streams. */
     private boolean hasBetterGateways() {
         long betterCount = gatewayIds.stream()
                 .filter(id -> !id.equals(environment.nodeId())
@@ -199,7 +202,12 @@ final class LocalAvailability {
                         && peers.getAvailability(id).getReady()
                         && peers.getHealth(id).compareTo(health.getHealth()) < 0)
                 .count();
-        return betterCount > 0 && 2 * betterCount >= gatewayIds.size();
+        long unhealthyCount = gatewayIds.stream()
+                .filter(id -> !id.equals(environment.nodeId()) && peers.getHealth(id) != Health.HEALTHY)
+                .count();
+        return unhealthyCount < Math.max(MIN_EVACUATION_LIMIT, gatewayIds.size() / 5)
+                && betterCount > 0
+                && 2 * betterCount >= gatewayIds.size();
     }
 
     private boolean transferLeaderships(long nowMicros) {

@@ -23,6 +23,11 @@ public interface NodeActivity {
         return getFeedOffset();
     }
 
+    /** Returns the total time in which the node's delivery threads were busy. It is read without synchronization, so it can be off by a cycle. */
+    default long getDeliveryBusyMicros() {
+        return 0;
+    }
+
     /** Returns how long a trunk's message and its answer take, or 0 if the node has no trunk. */
     default long getTrunkDelayMicros() {
         return 0;

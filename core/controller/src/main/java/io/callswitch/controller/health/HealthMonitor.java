@@ -10,7 +10,6 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.storage.Storage;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +34,8 @@ public final class HealthMonitor {
     /** A replica can lag its neighbors by this much while the feed's leader or its relay is replaced. */
     private static final long FEED_LAG_ALLOWANCE_MICROS = 200_000;
 
-    private static final double UTILIZATION_WEIGHT = 0.1;
+    /** An event waits for its delivery only once, unlike for the other delays. */
+    private static final long DELIVERY_LAG_ALLOWANCE_MICROS = 100_000;
 
     private final String nodeId;
     private final Scheduler scheduler;
@@ -47,23 +47,29 @@ public final class HealthMonitor {
     private final HealthTracker tracker = new HealthTracker();
     private final OffsetLag deliveryLag = new OffsetLag();
     private final OffsetLag feedLag = new OffsetLag();
+    private final Utilization coreUtilization = new Utilization();
+    private final Utilization deliveryUtilization = new Utilization();
     private Delays delays = new Delays(0, 0, 0, 0, 0);
     private String degradationCause = "";
     private boolean hadStreams;
     private long peakDelayMicros;
     private long previousTickMicros;
-    private long previousBusyMicros;
-    private double utilization;
 
     /** What each kind of peer or client waits for at this node. */
     private record Delays(long peerMicros, long diskMicros, long trunkMicros, long deliveryMicros, long feedMicros) {
         long getMaxMicros() {
-            return Math.max(getOwnMicros(), feedMicros - FEED_LAG_ALLOWANCE_MICROS);
+            return Math.max(
+                    getRequestMicros(),
+                    Math.max(deliveryMicros - DELIVERY_LAG_ALLOWANCE_MICROS, feedMicros - FEED_LAG_ALLOWANCE_MICROS));
         }
 
         /** Leaves out the feed's lag, which another node may cause, and which must not make that one look normal. */
         long getOwnMicros() {
-            return Math.max(Math.max(peerMicros, diskMicros), Math.max(trunkMicros, deliveryMicros));
+            return Math.max(getRequestMicros(), deliveryMicros);
+        }
+
+        private long getRequestMicros() {
+            return Math.max(Math.max(peerMicros, diskMicros), trunkMicros);
         }
     }
 
@@ -80,7 +86,7 @@ public final class HealthMonitor {
         this.replication = replication;
         this.probeSender = probeSender;
         this.previousTickMicros = scheduler.getMonotonicMicros();
-        this.previousBusyMicros = scheduler.getBusyMicros();
+
         Metrics metrics = environment.metrics();
         metrics.register(
                 Metrics.Type.GAUGE,
@@ -122,7 +128,7 @@ public final class HealthMonitor {
         if (neighbor != null) {
             return neighbor.getLatestProbe().getUtilization();
         }
-        return otherId.equals(nodeId) ? utilization : 0;
+        return otherId.equals(nodeId) ? coreUtilization.getFraction() : 0;
     }
 
     /** Returns the degraded neighbors that answer this node too late to hand off their leaderships themselves. */
@@ -158,7 +164,9 @@ public final class HealthMonitor {
     /** A node that is not {@code ready} is catching up, which is no reason to keep work from it afterwards. */
     public void onTick(NodeActivity activity, boolean ready, long nowMicros) {
         int tickCount = Math.clamp((nowMicros - previousTickMicros + tickMicros / 2) / tickMicros, 1, Short.MAX_VALUE);
-        updateUtilization(nowMicros);
+        coreUtilization.addSample(scheduler.getBusyMicros(), nowMicros - previousTickMicros);
+        deliveryUtilization.addSample(activity.getDeliveryBusyMicros(), nowMicros - previousTickMicros);
+        previousTickMicros = nowMicros;
         neighbors.forEach((id, neighbor) -> {
             if (!replication.isReachable(id)) {
                 neighbor.restartSession(nowMicros);
@@ -193,12 +201,8 @@ public final class HealthMonitor {
         return queueingMicros >= UNRESPONSIVE_MICROS ? 2 : 1;
     }
 
-    private void updateUtilization(long nowMicros) {
-        long busyMicros = scheduler.getBusyMicros();
-        double sample = (double) (busyMicros - previousBusyMicros) / Math.max(1, nowMicros - previousTickMicros);
-        utilization += UTILIZATION_WEIGHT * (Math.min(1, sample) - utilization);
-        previousBusyMicros = busyMicros;
-        previousTickMicros = nowMicros;
+    private double getMaxUtilization() {
+        return Math.max(coreUtilization.getFraction(), deliveryUtilization.getFraction());
     }
 
     /** The queueing that the round trips to all neighbors share is this node's own. */
@@ -225,7 +229,11 @@ public final class HealthMonitor {
 
     private void judgeLocalNode(long delayMicros, int tickCount, long nowMicros) {
         Health previous = getHealth();
-        long baselineMicros = getBaselineMicros();
+        long baselineMicros = Baselines.estimateDelayMicros(
+                getMaxUtilization(),
+                neighbors.values().stream()
+                        .map(neighbor -> neighbor.isMeasured() ? neighbor.getLatestProbe() : Baselines.UNREACHABLE)
+                        .toList());
         tracker.addSample(delayMicros, baselineMicros, tickCount, nowMicros);
         if (previous == Health.HEALTHY && getHealth() == Health.DEGRADED) {
             degradationCause =
@@ -237,29 +245,21 @@ public final class HealthMonitor {
                                     delays.deliveryMicros() / 1000,
                                     delays.feedMicros() / 1000,
                                     baselineMicros / 1000);
-            LOGGER.warn("{} is degraded: {}", nodeId, degradationCause);
+            LOGGER.warn(
+                    "{} is degraded at {}% utilization: {}",
+                    nodeId, Math.round(100 * getMaxUtilization()), degradationCause);
         } else if (previous != Health.HEALTHY && getHealth() == Health.HEALTHY) {
             LOGGER.info("{} is healthy again", nodeId);
         }
-    }
-
-    /** Returns the upper median of the neighbors' delays, so that only a minority can be slow. An unreachable one is no alternative. */
-    private long getBaselineMicros() {
-        long[] delaysMicros = new long[neighbors.size()];
-        int index = 0;
-        for (Neighbor neighbor : neighbors.values()) {
-            delaysMicros[index++] =
-                    neighbor.isMeasured() ? neighbor.getLatestProbe().getPeakDelayMicros() : Long.MAX_VALUE;
-        }
-        Arrays.sort(delaysMicros);
-        return index == 0 ? Long.MAX_VALUE : delaysMicros[index / 2];
     }
 
     private void sendProbes(long feedOffset, long nowMicros) {
         HealthProbe probe = HealthProbe.newBuilder()
                 .setSentMicros(nowMicros)
                 .setPeakDelayMicros(peakDelayMicros)
-                .setUtilization((float) utilization)
+                .setUtilization((float) coreUtilization.getFraction())
+                .setMaxUtilization((float) getMaxUtilization())
+                .setAvoidsWork(getHealth() != Health.HEALTHY)
                 .setFeedOffset(feedOffset)
                 .addAllUnresponsiveIds(listUnresponsiveNeighbors())
                 .build();
