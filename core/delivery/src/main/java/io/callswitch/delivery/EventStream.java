@@ -23,7 +23,7 @@ public final class EventStream {
     private final DeliveryMetrics metrics;
     private final StreamRequest request;
     private final StreamSink sink;
-    private final StreamCost cost;
+    private final StreamCost cost = new StreamCost();
     private final BacklogReader backlogReader = new StreamReader();
     private final SubscriptionFollower follower;
     private final HeartbeatTimer heartbeatTimer;
@@ -49,7 +49,7 @@ public final class EventStream {
         this.request = request;
         this.sink = sink;
         heartbeatTimer = new HeartbeatTimer(loop.getScheduler(), request.heartbeatMicros(), this::sendHeartbeat);
-        cost = new StreamCost(loop.getScheduler().getMonotonicMicros());
+
         follower = new SubscriptionFollower(loop, this, sink);
     }
 

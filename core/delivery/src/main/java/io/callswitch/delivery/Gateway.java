@@ -51,7 +51,7 @@ public final class Gateway {
      * @param hasBetterGateways whether other gateways can take all streams while this one is degraded
      */
     public void startBalancer(Environment environment, ClusterView cluster, BooleanSupplier hasBetterGateways) {
-        new StreamBalancer(environment, cluster, registry, loops, () -> warmingUp, hasBetterGateways).start();
+        new StreamBalancer(environment, cluster, feed, registry, loops, () -> warmingUp, hasBetterGateways).start();
     }
 
     /** While {@code warmingUp}, the other gateways move no stream to this one. May be called from any thread. */

@@ -1,6 +1,8 @@
 package io.callswitch.delivery;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,7 +50,21 @@ final class MovePlanner {
                     target.setValue(target.getValue() - cost.applyAsLong(stream));
                     moves.add(new Move<>(stream, cost.applyAsLong(stream), target.getKey()));
                 }));
-        return moves;
+        return moves.isEmpty()
+                ? planLargeMove(localCost - TOLERANCE * mean, costsByTargetId, movableStreams, cost)
+                : moves;
+    }
+
+    /** A stream that exceeds every target's allowance moves if that lowers the highest cost. The target then passes smaller ones on. */
+    private static <S> List<Move<S>> planLargeMove(
+            double maxTargetCost, Map<String, Long> costsByTargetId, List<S> movableStreams, ToLongFunction<S> cost) {
+        Map.Entry<String, Long> target = Collections.min(costsByTargetId.entrySet(), Map.Entry.comparingByValue());
+        return movableStreams.stream()
+                .map(stream -> new Move<>(stream, cost.applyAsLong(stream), target.getKey()))
+                .filter(move -> target.getValue() + move.cost() < maxTargetCost)
+                .max(Comparator.comparingLong(Move::cost))
+                .stream()
+                .toList();
     }
 
     private static double computeMean(long localCost, Map<String, Long> costsByTargetId) {

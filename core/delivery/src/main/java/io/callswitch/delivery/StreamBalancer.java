@@ -1,6 +1,7 @@
 package io.callswitch.delivery;
 
 import io.callswitch.delivery.proto.GatewayLoad;
+import io.callswitch.feed.Feed;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Health;
@@ -41,12 +42,15 @@ final class StreamBalancer {
     private final Environment environment;
     private final Scheduler core;
     private final ClusterView cluster;
+    private final Feed feed;
     private final StreamRegistry registry;
     private final List<StreamMover> movers;
     private final Map<String, ReceivedLoad> loadsByNodeId = new TreeMap<>();
     private final Queue<MovePlanner.Move<StreamMover.Candidate>> pendingMoves = new ArrayDeque<>();
     private final BooleanSupplier isWarmingUp;
     private final BooleanSupplier hasBetterGateways;
+    private long tickMicros;
+    private long tickOffset;
     private boolean evacuating;
     private int waitTicks = MIN_WAIT_TICKS;
     private int imbalancedTicks;
@@ -60,6 +64,7 @@ final class StreamBalancer {
     StreamBalancer(
             Environment environment,
             ClusterView cluster,
+            Feed feed,
             StreamRegistry registry,
             List<DeliveryLoop> loops,
             BooleanSupplier isWarmingUp,
@@ -67,6 +72,7 @@ final class StreamBalancer {
         this.environment = environment;
         this.core = environment.scheduler();
         this.cluster = cluster;
+        this.feed = feed;
         this.registry = registry;
         this.isWarmingUp = isWarmingUp;
         this.hasBetterGateways = hasBetterGateways;
@@ -74,6 +80,7 @@ final class StreamBalancer {
     }
 
     void start() {
+        tickMicros = core.getMonotonicMicros();
         environment
                 .network()
                 .registerReceiver(
@@ -100,7 +107,7 @@ final class StreamBalancer {
 
     private void runTick() {
         long cost = sumCosts();
-        movers.forEach(StreamMover::requestSample);
+        requestSamples();
         loadsByNodeId.values().removeIf(received -> received.expiryMicros() <= core.getMonotonicMicros());
         // Gateways with little load exchange nothing.
         if (cost > MovePlanner.MIN_EXCESS_COST
@@ -116,6 +123,15 @@ final class StreamBalancer {
         } else if (pendingMoves.isEmpty() && ++imbalancedTicks >= waitTicks) {
             startRound(cost, targetCosts);
         }
+    }
+
+    private void requestSamples() {
+        double feedEventsPerSecond = (double) (feed.getEndOffset() - tickOffset)
+                * 1e6
+                / (double) Math.max(1, core.getMonotonicMicros() - tickMicros);
+        tickOffset = feed.getEndOffset();
+        tickMicros = core.getMonotonicMicros();
+        movers.forEach(mover -> mover.requestSample(feedEventsPerSecond));
     }
 
     private void reportLoad(long cost) {

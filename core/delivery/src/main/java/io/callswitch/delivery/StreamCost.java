@@ -10,22 +10,25 @@ final class StreamCost {
     private static final long MAX_WRITES_PER_SECOND = 200;
 
     private long eventCount;
-    private long intervalStartMicros;
-
-    StreamCost(long nowMicros) {
-        intervalStartMicros = nowMicros;
-    }
+    private long scannedOffset;
+    private double matchFraction;
 
     void recordEvents(int count) {
         eventCount += count;
     }
 
-    /** Returns the cost since the previous call. */
-    long sampleCost(long nowMicros) {
-        long eventRate =
-                eventCount * 1_000_000 / Math.max(StreamBalancer.TICK_MICROS / 2, nowMicros - intervalStartMicros);
-        eventCount = 0;
-        intervalStartMicros = nowMicros;
+    /**
+     * Returns the cost while the stream is live. Its actual rate would make a gateway that falls behind look less loaded.
+     *
+     * @param newScannedOffset the offset through which the stream has sent its events, or 0 before its start
+     */
+    long sampleCost(long newScannedOffset, double feedEventsPerSecond) {
+        if (newScannedOffset > scannedOffset) {
+            matchFraction = (double) eventCount / (double) (newScannedOffset - scannedOffset);
+            scannedOffset = newScannedOffset;
+            eventCount = 0;
+        }
+        long eventRate = Math.round(matchFraction * feedEventsPerSecond);
         return IDLE_COST + eventRate + WRITE_COST * Math.min(eventRate, MAX_WRITES_PER_SECOND);
     }
 }

@@ -9,6 +9,7 @@ final class StreamMover {
     private static final long RESET_DELAY_MICROS = 150_000;
 
     private final DeliveryLoop loop;
+
     private volatile long totalCost;
     private volatile List<Candidate> candidates = List.of();
 
@@ -34,9 +35,9 @@ final class StreamMover {
         return candidates;
     }
 
-    void requestSample() {
+    void requestSample(double feedEventsPerSecond) {
         if (totalCost > 0 || loop.getContext().metrics().openStreams.sum() > 0) {
-            loop.getScheduler().execute(this::sampleCosts);
+            loop.getScheduler().execute(() -> sampleCosts(feedEventsPerSecond));
         }
     }
 
@@ -51,10 +52,10 @@ final class StreamMover {
         });
     }
 
-    private void sampleCosts() {
-        long nowMicros = loop.getScheduler().getMonotonicMicros();
+    private void sampleCosts(double feedEventsPerSecond) {
         List<Candidate> samples = loop.listStreams().stream()
-                .map(stream -> new Candidate(stream, stream.getCost().sampleCost(nowMicros)))
+                .map(stream -> new Candidate(
+                        stream, stream.getCost().sampleCost(stream.getScannedOffset(), feedEventsPerSecond)))
                 .toList();
         totalCost = samples.stream().mapToLong(Candidate::cost).sum();
         candidates = samples.stream().filter(sample -> sample.stream().isLive()).toList();

@@ -250,7 +250,10 @@ class EventConsumerTest extends ScriptedCluster {
             var consumer = configureStream(client).start(this::recordEvent);
             String move = "{'type':'closing','code':'unavailable','retry_ms':600000,'gateway_url':'%s'}";
             first.takeRequest().startStream(0, 0).sendMessages(move.formatted(first.getUrl() + "/other"));
-            second.takeRequest().startStream(0, 0).sendMessages(formatEvent(1), move.formatted(first.getUrl()));
+            Exchange temporary = second.takeRequest().startStream(0, 0);
+            temporary.sendMessages(formatEvent(1));
+            waitUntil(() -> consumer.getProcessedOffset() == 1);
+            temporary.sendMessages(move.formatted(first.getUrl()));
 
             Exchange resumed = first.takeRequest();
             assertThat(resumed.getParameter("movable")).containsExactly("true");
