@@ -25,14 +25,9 @@ public record Channel<M extends MessageLite>(Id id, Parser<M> parser) {
             this.number = number;
         }
 
-        /** Returns whether the {@code bytes} fields of a received message share its memory instead of being copied. */
-        public boolean isAliased() {
-            return this == PUBLICATION;
-        }
-
         /** Returns whether the {@code bytes} fields of a message are valid only during its send call and its receiver's call. */
         public boolean isTransient() {
-            return this == REPLICATION;
+            return this == REPLICATION || this == PUBLICATION;
         }
 
         public int getNumber() {

@@ -18,6 +18,7 @@ import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -41,7 +42,9 @@ public final class EventStore {
 
     private final FeedSettings settings;
     private final DiskBudget diskBudget;
+    private final Scheduler scheduler;
     private final Worker worker;
+    private final Runnable writeTask = this::writeIfDue;
     private final Runnable statusListener;
     private final EventCache cache = new EventCache();
     private final LiveCallsReader liveCalls;
@@ -78,7 +81,8 @@ public final class EventStore {
         this.settings = settings;
         this.diskBudget = diskBudget;
         this.statusListener = statusListener;
-        worker = environment.scheduler().createWorker("event-store");
+        scheduler = environment.scheduler();
+        worker = scheduler.createWorker("event-store");
         segments = new SegmentLog(environment.disk(), settings, servesSnapshots);
         copySource = new CopySource(settings.blockBytes());
         liveCalls = new LiveCallsReader(environment, this, servesSnapshots);
@@ -154,7 +158,7 @@ public final class EventStore {
             contiguousOffset = Math.max(contiguousOffset, endOffset);
         }
         unsubmittedBytes += batch.countBytes();
-        writeIfDue();
+        scheduler.runAfterFlush(writeTask);
     }
 
     /** Sets the applied end to that of a restored snapshot. The events up to it that are not stored must be copied. */

@@ -24,14 +24,14 @@ final class Frames {
 
     private Frames() {}
 
-    /** Parses {@code payload}, through {@code reusedArray} unless that is too small or the result may keep its memory. */
+    /** Parses {@code payload}, through {@code reusedArray} unless that is too small. */
     static <M extends MessageLite> M parsePayload(ByteBuf payload, Channel<M> channel, byte[] reusedArray)
             throws InvalidProtocolBufferException {
         int length = payload.readableBytes();
-        boolean aliased = channel.id().isAliased();
-        byte[] bytes = length <= reusedArray.length && !aliased ? reusedArray : new byte[length];
+
+        byte[] bytes = length <= reusedArray.length ? reusedArray : new byte[length];
         payload.readBytes(bytes, 0, length);
-        return aliased || channel.id().isTransient()
+        return channel.id().isTransient()
                 ? channel.parser()
                         .parseFrom(Messages.createAliasingInput(UnsafeByteOperations.unsafeWrap(bytes, 0, length)))
                 : channel.parser().parseFrom(bytes, 0, length);
