@@ -78,7 +78,7 @@ public final class ShardReplica implements StateMachine {
 
     @Override
     public boolean retainsPayloads() {
-        return owner != null;
+        return false;
     }
 
     @Override

@@ -128,7 +128,8 @@ public final class WireEntry {
         }
     }
 
-    /** Takes the events of a new entry from its committed {@code payload}, since later actions have reused their buffer. */
+    /** Takes the events of a new entry from its committed {@code payload}, since later actions have reused their buffer.
+     * {@link #getEventBlock} is then valid for as long as {@code payload} is. */
     public void attachPayload(ByteString payload) {
         sizeBytes = payload.size();
         eventBlock = payload.substring((int) (sizeBytes - eventBytes));
