@@ -66,9 +66,10 @@ public class ResizableBytes {
     }
 
     /** Replaces the whole content with a copy of the remaining bytes of {@code source}. */
-    public final void copyContent(WireReader source) {
-        bytes = source.toByteArray();
-        size = bytes.length;
+    public final void copyContent(WireReader source, int spareBytes) {
+        size = source.getRemainingBytes();
+        bytes = new byte[size + spareBytes];
+        System.arraycopy(source.bytes, source.position, bytes, 0, size);
     }
 
     /** Applies the remaining bytes of {@code patch}, which a {@link WireEditor} recorded for equal content. */

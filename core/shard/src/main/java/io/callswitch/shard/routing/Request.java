@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A command, signal or read for a shard's owner, or a probe of whether a node serves the shard. Any thread may create one. */
 public final class Request {
+    private static final MessageDigest UNUSED_SHA_256 = createSha256();
     private static final int OVERHEAD_BYTES = 512;
 
     private final int shard;
@@ -149,7 +150,7 @@ public final class Request {
     }
 
     private static ByteBuffer hashRequestId(String application, Command command) {
-        MessageDigest sha256 = createSha256();
+        MessageDigest sha256 = copySha256();
         sha256.update(application.getBytes(StandardCharsets.UTF_8));
         // No UTF-8 text contains this byte, so it separates the two strings.
         sha256.update((byte) 0xff);
@@ -161,6 +162,15 @@ public final class Request {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {
             throw new IllegalStateException("The JDK has no SHA-256", exception);
+        }
+    }
+
+    /** A copy costs much less than the search for a provider. */
+    private static MessageDigest copySha256() {
+        try {
+            return (MessageDigest) UNUSED_SHA_256.clone();
+        } catch (CloneNotSupportedException exception) {
+            throw new IllegalStateException("The JDK's SHA-256 cannot be copied", exception);
         }
     }
 

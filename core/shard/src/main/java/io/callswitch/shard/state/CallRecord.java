@@ -22,6 +22,9 @@ public final class CallRecord extends ResizableBytes {
     /** The objects of an active call, with their copies in a snapshot and the owner's timer and directives. */
     private static final int ACTIVE_OVERHEAD_BYTES = 512;
 
+    /** A second leg and the times of both legs, which most calls soon get. */
+    private static final int USUAL_GROWTH_BYTES = 192;
+
     private final long number;
     private final long firstParent;
     private final long secondParent;
@@ -179,7 +182,7 @@ public final class CallRecord extends ResizableBytes {
     /** Applies {@code change} in place. */
     void applyChange(WireChange change, long clockMicros) {
         if (change.replacesState()) {
-            copyContent(change.content());
+            copyContent(change.content(), change.created() ? USUAL_GROWTH_BYTES : 0);
         } else {
             applyPatch(change.content());
             if (getSizeBytes() != change.stateBytes()) {
