@@ -13,6 +13,12 @@ final class RoundGatherer {
     /** A node with this many publications in consecutive rounds is busy. */
     private static final int BUSY_PUBLICATION_COUNT = 4;
 
+    /** The arrivals of more nodes are farther apart, so the wait is a round times the node count, within these bounds, over the divisor. */
+    private static final int WAIT_DIVISOR = 18;
+
+    private static final int MIN_WAIT_NODE_COUNT = 3;
+    private static final int MAX_WAIT_NODE_COUNT = 9;
+
     private final Scheduler scheduler;
     private final Runnable timeoutHandler;
     private final long minRoundMicros;
@@ -68,10 +74,13 @@ final class RoundGatherer {
     /** Returns whether the caller must close its entry, which is not empty, now. If not, the timeout handler will run. */
     boolean pollEntryDue() {
         long nowMicros = scheduler.getMonotonicMicros();
+        long waitMicros = roundMicros
+                * Math.clamp(publishersByNodeId.size(), MIN_WAIT_NODE_COUNT, MAX_WAIT_NODE_COUNT)
+                / WAIT_DIVISOR;
         // The second term bounds the rate of entries where rounds are not aligned. It is under a round, so that the
         // phase recovers.
         long deadlineMicros = hasEvents
-                ? Math.max(firstEventMicros + roundMicros / 2, lastEntryMicros + roundMicros * 3 / 4)
+                ? Math.max(firstEventMicros + waitMicros, lastEntryMicros + (roundMicros + waitMicros) / 2)
                 : lastEntryMicros + getMaxIdleMicros();
         if (lateRoundComplete || nowMicros >= deadlineMicros || !isAnyPublisherAwaited(nowMicros)) {
             return true;

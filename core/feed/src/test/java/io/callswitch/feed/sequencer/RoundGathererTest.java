@@ -35,20 +35,20 @@ class RoundGathererTest {
         publish("c", 0);
         publish("a", 100);
         publish("c", 200);
-        publish("b", 700);
+        publish("b", 600);
 
-        assertThat(entryTimes).containsExactly(700L);
+        assertThat(entryTimes).containsExactly(600L);
     }
 
     @Test
-    void waitsHalfARoundForALateNodeAndThenDoesNotDelayIt() {
+    void waitsASixthOfARoundForALateNodeAndThenDoesNotDelayIt() {
         runBusyRounds();
 
         publish("a", 0);
         publish("b", 100);
         publish("c", 2500);
 
-        assertThat(entryTimes).containsExactly(ROUND / 2, 2500L);
+        assertThat(entryTimes).containsExactly(ROUND / 6, 2500L);
     }
 
     @Test
@@ -60,7 +60,7 @@ class RoundGathererTest {
             publish("b", time + 100);
         }
 
-        assertThat(entryTimes).containsExactly(ROUND / 2, ROUND + ROUND / 2, 2 * ROUND + 100, 3 * ROUND + 100);
+        assertThat(entryTimes).containsExactly(ROUND / 6, ROUND + ROUND / 6, 2 * ROUND + 100, 3 * ROUND + 100);
     }
 
     @Test
@@ -81,10 +81,21 @@ class RoundGathererTest {
 
         for (long time = 0; time <= 10 * nodeRound; time += nodeRound) {
             publish("a", time);
-            publish("b", time + 2500);
+            publish("b", time + 1500);
         }
 
-        assertThat(entryTimes).endsWith(9 * nodeRound + 2500, 10 * nodeRound + 2500);
+        assertThat(entryTimes).endsWith(9 * nodeRound + 1500, 10 * nodeRound + 1500);
+    }
+
+    @Test
+    void waitsUpToHalfARoundForManyNodes() {
+        for (long time = 0; time <= 10 * ROUND; time += ROUND) {
+            for (int number = 0; number < 20; number++) {
+                publish("node-" + number, time + 100L * number);
+            }
+        }
+
+        assertThat(entryTimes).endsWith(9 * ROUND + 1900, 10 * ROUND + 1900);
     }
 
     private void runBusyRounds() {
