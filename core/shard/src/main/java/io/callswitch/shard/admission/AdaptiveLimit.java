@@ -119,7 +119,7 @@ final class AdaptiveLimit {
         return average + Math.min(1, weight) * (sample - average);
     }
 
-    /** The limit from the start of a congestion until nothing has been refused for a while. */
+    /** The limit from the start of a congestion until it has ended and nothing has been refused for a while. */
     private final class Episode {
         private final double maxTokens = Math.max(10 * kind.minRate, usualRate);
         private double tokens = maxTokens;
@@ -133,7 +133,7 @@ final class AdaptiveLimit {
         private double severeSeconds;
         private double mildSeconds;
         private double uncongestedSeconds;
-        private double secondsSinceRefusal;
+        private double secondsSinceRefusal = Double.POSITIVE_INFINITY;
 
         Episode(double limitRate) {
             this.limitRate = limitRate;
@@ -193,7 +193,7 @@ final class AdaptiveLimit {
             }
             limitRate = Math.max(limitRate, Math.min(floorRate, admittedRate));
             previousExcess = congestion.excess();
-            return Math.min(uncongestedSeconds, secondsSinceRefusal) < TRANSIENT_SECONDS;
+            return congested || secondsSinceRefusal < TRANSIENT_SECONDS;
         }
 
         private void updateFloor(Congestion congestion) {

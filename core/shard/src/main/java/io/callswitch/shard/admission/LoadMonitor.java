@@ -33,7 +33,7 @@ public final class LoadMonitor {
      */
     public LoadMonitor(LongSupplier busyTime, LongSupplier inputDelay, ShardSettings.Overload settings) {
         this.inputDelay = inputDelay;
-        this.targetDelayMicros = settings.targetDelayMicros();
+        this.targetDelayMicros = Math.max(1, settings.targetDelayMicros());
         this.busyTime = busyTime;
     }
 

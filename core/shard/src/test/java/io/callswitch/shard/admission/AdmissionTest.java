@@ -93,6 +93,17 @@ class AdmissionTest {
     }
 
     @Test
+    void admitsCallsOfDrainedNodeAfterBriefDelay() {
+        cluster.baseLatencyMillis = 120;
+        cluster.runSeconds(1);
+        cluster.baseLatencyMillis = 10;
+        calls.rate = 1_000;
+        cluster.runSeconds(10);
+
+        assertThat(calls.refusedCount).isZero();
+    }
+
+    @Test
     void refusesUsualCallsWhenCapacityFalls() {
         cluster.actionsPerSecond = 17_000;
         cluster.runSeconds(20);

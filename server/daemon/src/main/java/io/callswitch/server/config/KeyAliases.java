@@ -45,6 +45,7 @@ final class KeyAliases {
     /** The documented keys that set one value of a module. */
     private static final List<Alias> MODULE_KEYS = List.of(
             exposeDuration("stop_timeout", "controller.stop_timeout_micros"),
+            exposeDuration("overload_delay", "shard.overload.target_delay_micros"),
             exposeCount("delivery.max_streams"),
             exposeCount("delivery.max_starting_streams"),
             exposeCount("delivery.max_pending_queries"));
