@@ -48,6 +48,10 @@ A second workload only creates, bridges and ends calls, at 2,000 joins/s. Each r
 
 At 5,000 joins/s the machine was saturated, and commands had a p99 of 21 s. The partitions were no later than the whole stream, with no violation.
 
+In `node-failure` at scale 0.4, a paused and an isolated gateway stalled causal partitions for 2,458 and 2,146 ms, but other groups for at most 860.
+The Java SDK waited 1.6 s before it resent a posted acknowledgment elsewhere, and every partition waited with it. With 0.4 s, one run had 1,556 and 934 ms.
+The first still misses the workload's limit of 1,500 ms. Its last stream reconnected after 1,266 ms, and a subscription waits for its slowest partition.
+
 ## Sharing partitions
 
 Every instance connects to every partition as a standby, so there is no membership protocol and the SDKs hold no balancing logic. A standby

@@ -16,7 +16,10 @@ record GatewayAccess(Requests requests, EndpointGroup gateways, RetryPolicy poli
     private static final Duration ACK_TIMEOUT = Duration.ofSeconds(5);
 
     CompletableFuture<JsonNode> postAck(String subscriptionName, Map<String, Long> ack) {
-        var ackPolicy = new RetryPolicy(ACK_TIMEOUT, policy.hedgeDelay().multipliedBy(4), true);
+        // Other partitions may wait for a partition's acknowledgment, so it leaves a silent gateway as soon as a
+        // command does.
+        Duration hedgeDelay = policy.hedgeDelay().multipliedBy(ack.containsKey("partition") ? 1 : 4);
+        var ackPolicy = new RetryPolicy(ACK_TIMEOUT, hedgeDelay, true);
         return requests.sendHttp(
                 gateways,
                 ackPolicy,
