@@ -101,8 +101,15 @@ SettingChange:
       maxLength: 64
 OwnedShards:
   type: object
-  required: [node_id, owned_shards, degraded]
+  required: [node_id, application, shard_count, owned_shards, degraded]
   properties:
+    application:
+      description: The application of the request's token.
+      type: string
+    shard_count:
+      description: The number of shards, or 0 if the node has yet to learn it.
+      type: integer
+      minimum: 0
     degraded:
       description: True if the node is or recently was much slower than its peers, so that a client should send its requests to other nodes.
       type: boolean
