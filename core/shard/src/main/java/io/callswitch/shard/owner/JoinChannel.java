@@ -6,6 +6,7 @@ import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.proto.JoinBatch;
 import io.callswitch.shard.routing.Outbox;
 import io.callswitch.shard.stage.Lanes;
@@ -17,12 +18,14 @@ public final class JoinChannel {
     public static final Channel<JoinBatch> CHANNEL = new Channel<>(Channel.Id.JOINS, JoinBatch.parser());
 
     private final Replication replication;
+    private final Scheduler scheduler;
     private final Lanes lanes;
     private final Outbox<WireWriter> outbox;
 
     public JoinChannel(
             Environment environment, Replication replication, Lanes lanes, BiConsumer<String, JoinMessage> handler) {
         this.replication = replication;
+        this.scheduler = environment.scheduler();
         this.lanes = lanes;
         Network network = environment.network();
         this.outbox = new Outbox<>(
@@ -41,18 +44,25 @@ public final class JoinChannel {
     /** Sends {@code message} to the leader of its shard, or drops it if none is known. */
     void sendToOwner(JoinMessage message) {
         ByteString encoded = JoinCodec.encodeMessage(message);
-        lanes.runEffect(() -> addToBatch(replication.getLeaderId(message.shard()), encoded));
+        lanes.runEffect(() -> queueMessage(replication.getLeaderId(message.shard()), message, encoded));
     }
 
     /** Keeps no reference to the memory of {@code message}. */
     void sendToNode(String nodeId, JoinMessage message) {
         ByteString encoded = JoinCodec.encodeMessage(message);
-        lanes.runEffect(() -> addToBatch(nodeId, encoded));
+        lanes.runEffect(() -> queueMessage(nodeId, message, encoded));
     }
 
-    private void addToBatch(@Nullable String nodeId, ByteString message) {
-        if (nodeId != null) {
-            outbox.obtainBuilder(nodeId, message.size()).appendBytes(message);
+    /** A join's events do not wait for the messages after its decision, so those share the next round's write and wake-up. */
+    private void queueMessage(@Nullable String nodeId, JoinMessage message, ByteString encoded) {
+        if (nodeId == null) {
+            return;
+        }
+        Runnable addToBatch = () -> outbox.obtainBuilder(nodeId, encoded.size()).appendBytes(encoded);
+        if (message instanceof JoinMessage.Commit || message instanceof JoinMessage.Committed) {
+            scheduler.runAtRoundEnd(addToBatch);
+        } else {
+            addToBatch.run();
         }
     }
 }
