@@ -186,6 +186,7 @@ public final class ShardHost implements StateMachine.Factory {
         long nowMicros = node.scheduler().getMonotonicMicros();
         owners.values().forEach(owner -> owner.checkTimeouts(nowMicros));
         node.trunks().checkTimeouts();
+        replicas.values().forEach(replica -> replica.checkTimeout(nowMicros));
         node.stages().requestFollowerApply();
     }
 

@@ -8,7 +8,6 @@ import io.callswitch.shard.stage.Stage;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireEntry;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The committed entries that a follower has not applied yet. Nothing reads a follower's state between snapshots, and one
@@ -29,7 +28,7 @@ final class DeferredEntries {
     private final Supplier<ShardState> state;
     private final Stage.Job job;
     private WireWriter entries = new WireWriter(0);
-    private Scheduler.@Nullable Timer timer;
+    private long deadlineMicros = Long.MAX_VALUE;
 
     DeferredEntries(NodeContext node, Supplier<ShardState> state) {
         this.scheduler = node.scheduler();
@@ -47,10 +46,13 @@ final class DeferredEntries {
         } else if (previousBytes < BATCH_BYTES && entries.getSizeBytes() >= BATCH_BYTES) {
             requestApply();
         } else if (previousBytes == 0) {
-            if (timer != null) {
-                timer.cancel();
-            }
-            timer = scheduler.schedule(timeoutMicros, this::requestApply);
+            deadlineMicros = scheduler.getMonotonicMicros() + timeoutMicros;
+        }
+    }
+
+    void checkTimeout(long nowMicros) {
+        if (nowMicros >= deadlineMicros) {
+            requestApply();
         }
     }
 
@@ -67,6 +69,7 @@ final class DeferredEntries {
             entries = new WireWriter(0);
         }
         entries.clear();
+        deadlineMicros = Long.MAX_VALUE;
     }
 
     private void requestApply() {

@@ -48,6 +48,11 @@ public final class ShardReplica implements StateMachine {
         return state;
     }
 
+    /** Runs once a tick. */
+    public void checkTimeout(long nowMicros) {
+        deferredEntries.checkTimeout(nowMicros);
+    }
+
     /** Returns the applied state of a call or conference, which may be out of date. */
     public @Nullable CallRead readCall(String targetId) {
         CallTable calls = applyDeferredEntries().getCalls();
