@@ -35,6 +35,7 @@ consumer. Cores are a whole machine's, with its network tunnel. Machines differe
 | The leader's MB/s, in and out | 69, 63 | 69, 46-108 |
 | A gateway's MB/s in; its cores | 31; 1.5-2.4 | 70-110; saturated |
 | p50; p99, ms | 22; 151 | Over 11,000 |
+| The leader is killed, two runs | 0.31 s, 0.26 s | Not run |
 | The leader loses power, two runs | 0.94 s, 1.09 s | Not run |
 
 The guess was that ranges would win here, as they do in the skeleton. But each replica then reads 19,000 small messages a second, stores plain events in its log
@@ -62,6 +63,9 @@ would only move the two copies to that voter.
 
 After a pause of 15 s at 250,000 events/s, a voter copied 115 MB/s and had caught up 22 s later. After a power loss it copied all 10.7 million events and
 had caught up 30 s after it connected. That was the slowest machine, which applies 350,000-490,000 events/s.
+
+Three later runs without a slow checkpoint had a p99 of 392, 170 and 194 ms. The first had the two slow relays, and only the last had the rule against them, so the
+gain of that rule is shown only in simulated tests.
 
 Learners now sync every 20 ms instead of after each entry, since no commit waits for them. The gain of that alone was not measured.
 
