@@ -16,7 +16,7 @@ Only the last option was built.
 
 A refresh needs both a second and ten requests per URL, so an idle client sends none. A failed owner is skipped: the Java SDK waits for
 its readiness, and the TypeScript SDK for the next refresh. Creations are still forwarded, because routing them would make the hash of
-the request id part of the API.
+the request id part of the API. [That changed later](routing-creations.md).
 
 ## Gain
 
