@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -23,6 +24,9 @@ final class Acknowledger {
 
     /** A shared partition goes to another instance after five of these intervals without an acknowledgment. */
     private static final long KEEPALIVE_INTERVAL_MILLIS = 1000;
+
+    /** Keeps a request below the limit of 64 KiB. */
+    private static final int MAX_CALLS_PER_REQUEST = 1000;
 
     private final EventLoop loop;
     private final ConsumerOptions options;
@@ -42,7 +46,10 @@ final class Acknowledger {
         /** Returns the offset through which the application has finished every event. */
         long getFinishedOffset();
 
-        CompletableFuture<JsonNode> postAck(Map<String, Long> ack);
+        /** Returns each call's last finished sequence, among the events after the finished offset. */
+        Map<String, Long> getHandledSequences();
+
+        CompletableFuture<JsonNode> postAck(Map<String, Object> ack);
 
         void onCursorSaved(long offset);
 
@@ -71,11 +78,24 @@ final class Acknowledger {
     CompletableFuture<?> stop() {
         timers.forEach(timer -> timer.cancel(false));
         timers.clear();
-        return options.subscriptionName() != null
-                        && stream.getConsumerEpoch() > 0
-                        && owner.getFinishedOffset() > ackedOffset
-                ? postAck()
-                : CompletableFuture.completedFuture(true);
+        CompletableFuture<Boolean> saved = CompletableFuture.completedFuture(true);
+        if (options.subscriptionName() == null || stream.getConsumerEpoch() == 0) {
+            return saved;
+        }
+        if (owner.getFinishedOffset() > ackedOffset) {
+            saved = postFinishedOffset();
+        }
+        var sequences = List.copyOf(owner.getHandledSequences().entrySet());
+        for (int start = 0; start < sequences.size(); start += MAX_CALLS_PER_REQUEST) {
+            Map<String, Long> calls = sequences.stream()
+                    .skip(start)
+                    .limit(MAX_CALLS_PER_REQUEST)
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+            saved = saved.thenCompose(previousSaved -> previousSaved
+                    ? postAck(createAck("calls", calls), ackedOffset)
+                    : CompletableFuture.completedFuture(false));
+        }
+        return saved;
     }
 
     /** Acknowledges all progress at once, until it reaches {@code offset}. */
@@ -125,11 +145,11 @@ final class Acknowledger {
                         stream.getConsumerEpoch(), offset, ackedOffset, requestedOffset, System.nanoTime())) {
             return;
         }
-        if (stream.trySendMessage(createAck(offset))) {
+        if (stream.trySendMessage(createAck("offset", offset))) {
             ackPacer.recordSend(stream.getConsumerEpoch(), offset, System.nanoTime());
         } else {
             posting = true;
-            var unused = postAck().thenAccept(saved -> {
+            var unused = postFinishedOffset().thenAccept(saved -> {
                 posting = false;
                 if (saved) {
                     onProgress();
@@ -141,14 +161,19 @@ final class Acknowledger {
     /** Uses HTTP, because a message on the stream can wait behind a slow handler's backlog. */
     private void sendKeepalive() {
         if (stream.isReady()) {
-            var unused = postAck();
+            var unused = postFinishedOffset();
         }
     }
 
-    private CompletableFuture<Boolean> postAck() {
-        long epoch = stream.getConsumerEpoch();
+    private CompletableFuture<Boolean> postFinishedOffset() {
         long offset = Math.max(0, owner.getFinishedOffset());
-        return owner.postAck(createAck(offset))
+        return postAck(createAck("offset", offset), offset);
+    }
+
+    /** Returns whether {@code ack} was saved, after which the cursor is at least {@code offset}. */
+    private CompletableFuture<Boolean> postAck(Map<String, Object> ack, long offset) {
+        long epoch = stream.getConsumerEpoch();
+        return owner.postAck(ack)
                 .handleAsync(
                         (response, error) -> {
                             if (error == null) {
@@ -174,8 +199,8 @@ final class Acknowledger {
                         loop);
     }
 
-    private Map<String, Long> createAck(long offset) {
-        Map<String, Long> ack = new HashMap<>(Map.of("consumer_epoch", stream.getConsumerEpoch(), "offset", offset));
+    private Map<String, Object> createAck(String field, Object value) {
+        Map<String, Object> ack = new HashMap<>(Map.of("consumer_epoch", stream.getConsumerEpoch(), field, value));
         if (assignment.partition() != Assignment.NO_PARTITION) {
             ack.put("partition", (long) assignment.partition());
         }

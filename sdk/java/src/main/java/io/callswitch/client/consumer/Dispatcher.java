@@ -2,6 +2,7 @@ package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.Event;
 import io.netty.channel.EventLoop;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /** Passes received events to the handler and tracks which are unhandled. Confined to the consumer's event loop. */
@@ -31,6 +32,11 @@ interface Dispatcher {
 
     /** Returns the highest offset for which the handler has returned, or 0. */
     long getLastHandledOffset();
+
+    /** Returns each call's last handled sequence, among the events after the first pending one. */
+    default Map<String, Long> getHandledSequences() {
+        return Map.of();
+    }
 
     /** Starts no further handler. */
     void stop();

@@ -15,7 +15,7 @@ import tools.jackson.databind.JsonNode;
 record GatewayAccess(Requests requests, EndpointGroup gateways, RetryPolicy policy) {
     private static final Duration ACK_TIMEOUT = Duration.ofSeconds(5);
 
-    CompletableFuture<JsonNode> postAck(String subscriptionName, Map<String, Long> ack) {
+    CompletableFuture<JsonNode> postAck(String subscriptionName, Map<String, Object> ack) {
         // Other partitions may wait for a partition's acknowledgment, so it leaves a silent gateway as soon as a
         // command does.
         Duration hedgeDelay = policy.hedgeDelay().multipliedBy(ack.containsKey("partition") ? 1 : 4);

@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,14 @@ final class ParallelDispatcher implements Dispatcher {
     @Override
     public long getLastHandledOffset() {
         return lastHandledOffset;
+    }
+
+    @Override
+    public Map<String, Long> getHandledSequences() {
+        return window.stream()
+                .filter(task -> task.handled)
+                .map(task -> task.event)
+                .collect(Collectors.toMap(Event::getCallId, Event::getSequence, Math::max));
     }
 
     @Override

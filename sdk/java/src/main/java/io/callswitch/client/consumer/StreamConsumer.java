@@ -277,7 +277,12 @@ final class StreamConsumer implements PartitionContext {
         }
 
         @Override
-        public CompletableFuture<JsonNode> postAck(Map<String, Long> ack) {
+        public Map<String, Long> getHandledSequences() {
+            return dispatcher.getHandledSequences();
+        }
+
+        @Override
+        public CompletableFuture<JsonNode> postAck(Map<String, Object> ack) {
             return access.postAck(Objects.requireNonNull(options.subscriptionName()), ack);
         }
 
