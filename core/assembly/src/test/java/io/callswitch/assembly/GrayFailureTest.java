@@ -64,8 +64,12 @@ class GrayFailureTest {
 
     @Test
     void gatewayIsDegradedIfOnlyItsCopyOfTheFeedIsLate() {
-        LinkConditions slow = LinkConditions.createDefault().withDelay(450_000, 450_000);
-        meter.measureStallMicros(() -> network.setConditions("gateway-1", "gateway-2", slow), 3 * SECOND);
+        // In one step, the delay would count as a cut.
+        for (long delayMicros = 0; delayMicros < SECOND; delayMicros += 40_000) {
+            LinkConditions slow = LinkConditions.createDefault().withDelay(delayMicros, delayMicros);
+            cluster.simulation.schedule(2 * delayMicros, () -> network.setConditions("gateway-1", "gateway-2", slow));
+        }
+        meter.measureStallMicros(() -> {}, 3 * SECOND);
         assertThat(cluster.readStatus().warnings()).singleElement().asString().startsWith("gateway-2 ");
     }
 

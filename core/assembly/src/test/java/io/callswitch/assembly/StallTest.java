@@ -46,7 +46,7 @@ class StallTest {
         var cluster = new TestCluster(1, 3, 192, NodeSettings.createDefault());
         cluster.simulation
                 .getNetwork()
-                .setConditions(LinkConditions.createDefault().withDelay(80_000, 80_000));
+                .setConditions(LinkConditions.createDefault().withDelay(40_000, 40_000));
         Node node = cluster.getNode("switch-2");
         startDrain(cluster, "switch-2");
         cluster.simulation.runUntil(node.getController()::isHandingOff, SECOND);

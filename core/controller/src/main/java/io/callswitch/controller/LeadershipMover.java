@@ -25,7 +25,7 @@ final class LeadershipMover {
     private static final int MAX_BALANCING_TRANSFERS_PER_TICK = 2;
 
     /** A new owner decodes every call and resends its directives, which delays its other shards. */
-    private static final int MAX_CONCURRENT_HANDOFFS = 4;
+    private static final int MAX_CONCURRENT_HANDOFFS = 2;
 
     private final String nodeId;
     private final Replication replication;

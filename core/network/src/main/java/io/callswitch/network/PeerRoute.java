@@ -23,6 +23,9 @@ final class PeerRoute {
     /** After this many ticks without a relay, the peer is probably down, and the search repeats at this interval. */
     private static final int SEARCH_TICKS = 10;
 
+    /** The probes of two ticks. A direct link that answers only older ones is slower than the relay. */
+    private static final int RECENT_PROBE_COUNT = 4;
+
     private static final int MAX_HELD_BYTES = 1 << 20;
 
     final String peerId;
@@ -104,7 +107,7 @@ final class PeerRoute {
 
     void handleAnswer(@Nullable String answerRelayId, long answeredNumber) {
         if (answerRelayId == null) {
-            ticksSinceDirectAnswer = 0;
+            ticksSinceDirectAnswer = probeNumber - answeredNumber < RECENT_PROBE_COUNT ? 0 : ticksSinceDirectAnswer;
         } else if (answerRelayId.equals(relayId)) {
             ticksSinceRelayAnswer = 0;
             if (answeredNumber == lastRelayProbeNumber) {

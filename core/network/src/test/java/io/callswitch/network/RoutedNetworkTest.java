@@ -79,6 +79,14 @@ class RoutedNetworkTest {
     }
 
     @Test
+    void keepsRelayWhileDirectLinkAnswersLate() {
+        network.setConditions("a", "b", LinkConditions.createDefault().withDelay(600_000, 600_000));
+        simulation.runFor(SECOND);
+        assertLosslessFor(5 * SECOND);
+        assertThat(nodes.get("a").isRelayed("b")).isTrue();
+    }
+
+    @Test
     void dropsDirectMessageThatRelayedOnesHaveOvertaken() {
         long staleMicros = simulation.getNowMicros() - 1;
         cutLinks("a", "b");

@@ -31,8 +31,8 @@ public final class HealthMonitor {
     /** The time in which a degraded gateway's streams move, which may end its slowness. */
     private static final int STREAM_MOVE_TICKS = 4;
 
-    /** A replica can lag its neighbors by this much while the feed's leader or its relay is replaced. */
-    private static final long FEED_LAG_ALLOWANCE_MICROS = 200_000;
+    /** A replica can lag its neighbors by this much while the feed's leader or its relay is replaced, or the rate rises. */
+    private static final long FEED_LAG_ALLOWANCE_MICROS = 400_000;
 
     /** An event waits for its delivery only once, unlike for the other delays. */
     private static final long DELIVERY_LAG_ALLOWANCE_MICROS = 100_000;
