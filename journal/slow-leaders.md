@@ -12,7 +12,7 @@ tenants. Its heartbeats still arrived, so it kept leading, and the p99 was 2.5 s
 | Learners that lag | Not built. Overloaded gateways would move the leadership for no gain. |
 | **The time from a proposal until it is applied** | Chosen. It is the symptom itself, whatever the cause. |
 
-Slow commits do not say whose fault they are, and a node that leads nothing looks fast. [The rules](../docs/replication.md#slow-leaders)
+Slow commits do not say whose fault they are, and a node that leads nothing looks fast. The rules, [since replaced](gray-failures.md),
 therefore have to be harmless when the leader is not the cause. At first they moved [shards](#shards) too:
 
 | Case | Without a rule | Rule |
