@@ -1,5 +1,7 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.filter.IndexedField;
+import io.callswitch.feed.EventBatch;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.FairQueue;
 import java.util.List;
@@ -23,6 +25,9 @@ final class CatchUp {
 
     private static final int BUSY_READER_COUNT = 24;
     private static final long BUSY_DURATION_MICROS = 100_000;
+    private static final long EXPECTATION_MICROS = 500_000;
+    private static final List<IndexedField> COMMON_FIELDS =
+            List.of(IndexedField.AGENT, IndexedField.QUEUE, IndexedField.TYPE);
 
     private final LoopContext context;
     private final LiveFanOut fanOut;
@@ -38,6 +43,11 @@ final class CatchUp {
     /** Workers apply the latest reader's encoder. A reader with another one encodes on the loop. */
     private List<PageEncoder> expectedEncoders = List.of();
 
+    /** Workers prepare pages for the kinds of readers that had a turn shortly before these times. */
+    private long encodeUntilMicros = Long.MIN_VALUE;
+
+    private long indexUntilMicros = Long.MIN_VALUE;
+
     CatchUp(LoopContext context, LiveFanOut fanOut) {
         this.context = context;
         this.fanOut = fanOut;
@@ -46,8 +56,7 @@ final class CatchUp {
         var renderedCache = new PageCache(readAheadBytes);
         var compactCache = new PageCache(
                 () -> Math.max(readAheadBytes.getAsLong(), context.divideLimit(settings.pageCacheBytes())));
-        renderedLoader = new PageLoader(
-                context, fanOut, renderedCache, batch -> new RenderedPage(batch, expectedEncoders), this::addReader);
+        renderedLoader = new PageLoader(context, fanOut, renderedCache, this::createRenderedPage, this::addReader);
         compactLoader = new PageLoader(
                 context, fanOut, compactCache, batch -> new CompactPage(batch, renderedEvents), this::addReader);
         readTask = new CycleEndTask(context.scheduler(), this::serveReaders);
@@ -97,10 +106,10 @@ final class CatchUp {
         long writeCount = fanOut.getTotalWriteCount() - previousWriteCount;
         previousLiveBytes += liveBytes;
         previousWriteCount += writeCount;
-        long multiplier = 1
+        long multiplier = fanOut.getBatchFactor()
                 + writeCount / LIVE_WRITES_PER_BUDGET
                 + liveBytes * JSON_BYTES_PER_LIVE_BYTE / settings.catchUpJsonBytesPerCycle();
-        return new ScanBudget(settings, (int) Math.min(multiplier, MAX_BUDGETS_PER_CYCLE));
+        return new ScanBudget(settings, fanOut.isBehind() ? 1 : (int) Math.min(multiplier, MAX_BUDGETS_PER_CYCLE));
     }
 
     private List<BacklogReader> findReadyReaders(PageLoader loader) {
@@ -109,20 +118,35 @@ final class CatchUp {
                 .toList();
     }
 
+    private RenderedPage createRenderedPage(EventBatch batch) {
+        long nowMicros = context.scheduler().getMonotonicMicros();
+        return new RenderedPage(
+                batch,
+                nowMicros < encodeUntilMicros ? expectedEncoders : List.of(),
+                nowMicros < indexUntilMicros ? COMMON_FIELDS : List.of());
+    }
+
+    /** At a high rate, the loop has no time to render the matches in compact pages, and the store none to read each page twice. */
     private PageLoader selectLoader(BacklogReader reader) {
-        return reader.findPageEncoder() != null ? renderedLoader : compactLoader;
+        return reader.findPageEncoder() != null || fanOut.getBatchFactor() > 1 ? renderedLoader : compactLoader;
     }
 
     /**
-     * A turn is one stored page, so that readers that start together stay together and share rendered events. It takes
+     * A turn is one stored page, so that readers that start together stay together and share rendered events. At high rates
+     * it is several, because a write for each page would cost more than the live streams do. It takes
      * any number of recent pages, which are so small that new ones would outpace a reader that got one a turn.
      */
     private void serveReader(BacklogReader reader, ScanBudget budget) {
         PageLoader loader = selectLoader(reader);
         PageEncoder encoder = reader.findPageEncoder();
+        long expiryMicros = context.scheduler().getMonotonicMicros() + EXPECTATION_MICROS;
         if (encoder != null) {
             expectedEncoders = List.of(encoder);
+            encodeUntilMicros = expiryMicros;
+        } else if (loader.equals(renderedLoader)) {
+            indexUntilMicros = expiryMicros;
         }
+        int remainingPageCount = fanOut.getBatchFactor() * fanOut.getBatchFactor();
         boolean turnFinished = false;
         while (reader.continueReading()) {
             if (turnFinished || budget.isSpent()) {
@@ -143,8 +167,10 @@ final class CatchUp {
             if (reader.getPosition() < fanOut.getOffset() && !loader.isRecent(reader.getPosition() + 1)) {
                 loader.requestPages(reader);
             }
-            turnFinished = reader.getPosition() == page.getLastOffset() && !loader.isRecent(reader.getPosition());
-            if (turnFinished && isIdle()) {
+            boolean pageFinished =
+                    reader.getPosition() == page.getLastOffset() && !loader.isRecent(reader.getPosition());
+            turnFinished = pageFinished && --remainingPageCount == 0;
+            if (pageFinished && isIdle()) {
                 // No other reader needs it, and the garbage collector would copy it while it stayed cached.
                 renderedLoader.evictPage(page);
             }

@@ -74,6 +74,15 @@ final class LiveFanOut {
         delayedStreamCount += delta;
     }
 
+    /** Returns whether the live streams are tens of milliseconds behind. */
+    boolean isBehind() {
+        return pendingBytes > (long) settings.recentBytes() * rate.getMultiple() / 4;
+    }
+
+    int getBatchFactor() {
+        return rate.getBatchFactor();
+    }
+
     /** A reader gets one read per round trip to the store, so the size of a read must follow the rate of the feed. */
     int getPagesPerRead() {
         return settings.pagesPerRead() * rate.getBatchFactor();
@@ -142,7 +151,7 @@ final class LiveFanOut {
     }
 
     private void addPage(RenderedPage page) {
-        if (pendingBytes > settings.maxPendingBytes()) {
+        if (pendingBytes > (long) settings.maxPendingBytes() * rate.getMultiple()) {
             context.metrics().liveOverflows.increment();
             skipTo(page.getFirstOffset() - 1);
         }

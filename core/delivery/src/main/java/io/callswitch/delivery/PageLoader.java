@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * stay cached for a short time, so that consumers that reconnect together share their common backlog.
  */
 final class PageLoader {
-    private static final int WORKER_COUNT = 3;
+    private static final int WORKER_COUNT = 4;
     private static final int MIN_DISTANCE_EVENTS = 256;
     private static final long CACHE_IDLE_MICROS = 2_000_000;
 
@@ -67,11 +67,17 @@ final class PageLoader {
         }
 
         int getPagesPerRead() {
-            return Math.ceilDiv(fanOut.getPagesPerRead(), hasPriority ? 1 : 2);
+            return hasPriority
+                    ? fanOut.getPagesPerRead()
+                    : Math.ceilDiv(context.settings().pagesPerRead(), 2);
         }
 
+        /** At a high rate, the priority readers need most of the store's time to gain on the feed. */
         int getMaxLoadCount() {
-            return 2 * fanOut.getPagesPerRead();
+            int factor = fanOut.getBatchFactor();
+            return hasPriority
+                    ? 2 * fanOut.getPagesPerRead()
+                    : Math.ceilDiv(2 * context.settings().pagesPerRead(), factor * factor * factor);
         }
 
         boolean hasCapacity() {

@@ -21,12 +21,19 @@ final class RenderedPage extends EventPage {
     private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();
     private final Map<PageEncoder, byte[]> bytesByEncoder = new ConcurrentHashMap<>();
     private final List<PageEncoder> expectedEncoders;
+    private final List<IndexedField> expectedFields;
     private int jsonByteCount;
     private volatile @Nullable List<FeedEvent> events;
 
     /** {@link #prepare} applies {@code expectedEncoders}. */
     RenderedPage(EventBatch batch, List<PageEncoder> expectedEncoders) {
+        this(batch, expectedEncoders, List.of());
+    }
+
+    /** It then also computes the signatures of {@code expectedFields}. */
+    RenderedPage(EventBatch batch, List<PageEncoder> expectedEncoders, List<IndexedField> expectedFields) {
         super(batch);
+        this.expectedFields = expectedFields;
         this.expectedEncoders = expectedEncoders;
     }
 
@@ -42,6 +49,7 @@ final class RenderedPage extends EventPage {
     @Override
     void prepare() {
         prepare(expectedEncoders);
+        expectedFields.forEach(field -> signaturesByField.put(field, computeSignatures(field)));
     }
 
     void prepare(List<PageEncoder> encoders) {
