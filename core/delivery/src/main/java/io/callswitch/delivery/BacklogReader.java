@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.protocol.Problem;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,11 @@ interface BacklogReader {
     /** Returns the encoder of a reader that will send every event, so that a worker can encode pages ahead of it. */
     @Nullable
     PageEncoder findPageEncoder();
+
+    /** Returns the matcher of a stream that needs only some of the events. */
+    default @Nullable EventMatcher findFilteringMatcher() {
+        return null;
+    }
 
     /** Returns true if the reader needs another page. Otherwise the reader has moved to its next state, and {@link CatchUp} drops it. */
     boolean continueReading();

@@ -1,11 +1,15 @@
 package io.callswitch.delivery;
 
-import io.callswitch.delivery.filter.IndexedField;
+import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.FairQueue;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Schedules the readers of stored events on one loop. Applications take turns within a small budget per cycle, and so do
@@ -26,8 +30,7 @@ final class CatchUp {
     private static final int BUSY_READER_COUNT = 24;
     private static final long BUSY_DURATION_MICROS = 100_000;
     private static final long EXPECTATION_MICROS = 500_000;
-    private static final List<IndexedField> COMMON_FIELDS =
-            List.of(IndexedField.AGENT, IndexedField.QUEUE, IndexedField.TYPE);
+    private static final long INDEXING_INTERVAL_MICROS = 200_000;
 
     private final LoopContext context;
     private final LiveFanOut fanOut;
@@ -36,6 +39,10 @@ final class CatchUp {
     private final CycleEndTask readTask;
     private final RenderedEventCache renderedEvents = new RenderedEventCache();
     private final FairQueue<BacklogReader> readyReaders = new FairQueue<>();
+
+    /** The ready readers whose next page is recent. They go first, so that a short block does not put a live stream behind a storm. */
+    private final FairQueue<BacklogReader> nearlyLiveReaders = new FairQueue<>();
+
     private long previousLiveBytes;
     private long previousWriteCount;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
@@ -43,10 +50,11 @@ final class CatchUp {
     /** Workers apply the latest reader's encoder. A reader with another one encodes on the loop. */
     private List<PageEncoder> expectedEncoders = List.of();
 
-    /** Workers prepare pages for the kinds of readers that had a turn shortly before these times. */
+    /** Workers stop applying it at this time, shortly after that reader's last turn. */
     private long encodeUntilMicros = Long.MIN_VALUE;
 
-    private long indexUntilMicros = Long.MIN_VALUE;
+    private SharedMatchers expectedMatchers = SharedMatchers.NONE;
+    private long nextIndexingMicros = Long.MIN_VALUE;
 
     CatchUp(LoopContext context, LiveFanOut fanOut) {
         this.context = context;
@@ -68,39 +76,54 @@ final class CatchUp {
     }
 
     private boolean isIdle() {
-        return readyReaders.isEmpty() && renderedLoader.isIdle() && compactLoader.isIdle();
+        return readyReaders.isEmpty()
+                && nearlyLiveReaders.isEmpty()
+                && renderedLoader.isIdle()
+                && compactLoader.isIdle();
     }
 
     /** Adds a reader, and calls none of its methods before returning. */
     void addReader(BacklogReader reader) {
-        readyReaders.addLast(reader.getApplication(), reader);
+        selectQueue(reader).addLast(reader.getApplication(), reader);
         readTask.requestRun();
+    }
+
+    private FairQueue<BacklogReader> selectQueue(BacklogReader reader) {
+        return renderedLoader.isRecent(reader.getPosition() + 1) ? nearlyLiveReaders : readyReaders;
     }
 
     private void serveReaders() {
         renderedLoader.selectPriorityReaders(findReadyReaders(renderedLoader));
         compactLoader.selectPriorityReaders(findReadyReaders(compactLoader));
-        ScanBudget budget = createBudget();
-        while (!readyReaders.isEmpty() && !budget.isSpent()) {
-            BacklogReader reader = readyReaders.removeNext();
-            serveReader(reader, budget);
-            reader.finishTurn();
-        }
+        int multiplier = takeBudgetMultiplier();
+        serveQueue(nearlyLiveReaders, new ScanBudget(context.settings(), multiplier));
+        serveQueue(readyReaders, new ScanBudget(context.settings(), fanOut.isBehind() ? 1 : multiplier));
         int readerCount = readyReaders.copyElements().size()
+                + nearlyLiveReaders.copyElements().size()
                 + renderedLoader.countWaitingReaders()
                 + compactLoader.countWaitingReaders();
         if (readerCount >= BUSY_READER_COUNT) {
             busyUntilMicros = context.scheduler().getMonotonicMicros() + BUSY_DURATION_MICROS;
         }
-        if (!readyReaders.isEmpty()) {
+        if (!readyReaders.isEmpty() || !nearlyLiveReaders.isEmpty()) {
             context.scheduler().execute(readTask::requestRun);
         } else if (isIdle()) {
             renderedEvents.clear();
+            expectedMatchers = SharedMatchers.NONE;
+            nextIndexingMicros = Long.MIN_VALUE;
+        }
+    }
+
+    private void serveQueue(FairQueue<BacklogReader> readers, ScanBudget budget) {
+        while (!readers.isEmpty() && !budget.isSpent()) {
+            BacklogReader reader = readers.removeNext();
+            serveReader(reader, budget);
+            reader.finishTurn();
         }
     }
 
     /** A busy loop has few cycles with large fan-outs, where a fixed budget would read more slowly than the feed grows. */
-    private ScanBudget createBudget() {
+    private int takeBudgetMultiplier() {
         DeliverySettings settings = context.settings();
         long liveBytes = fanOut.getSentBytes() - previousLiveBytes;
         long writeCount = fanOut.getTotalWriteCount() - previousWriteCount;
@@ -109,7 +132,7 @@ final class CatchUp {
         long multiplier = fanOut.getBatchFactor()
                 + writeCount / LIVE_WRITES_PER_BUDGET
                 + liveBytes * JSON_BYTES_PER_LIVE_BYTE / settings.catchUpJsonBytesPerCycle();
-        return new ScanBudget(settings, fanOut.isBehind() ? 1 : (int) Math.min(multiplier, MAX_BUDGETS_PER_CYCLE));
+        return (int) Math.min(multiplier, MAX_BUDGETS_PER_CYCLE);
     }
 
     private List<BacklogReader> findReadyReaders(PageLoader loader) {
@@ -120,10 +143,27 @@ final class CatchUp {
 
     private RenderedPage createRenderedPage(EventBatch batch) {
         long nowMicros = context.scheduler().getMonotonicMicros();
-        return new RenderedPage(
-                batch,
-                nowMicros < encodeUntilMicros ? expectedEncoders : List.of(),
-                nowMicros < indexUntilMicros ? COMMON_FIELDS : List.of());
+        if (nowMicros >= nextIndexingMicros) {
+            nextIndexingMicros = nowMicros + INDEXING_INTERVAL_MICROS;
+            indexMatchers(nowMicros);
+        }
+        return new RenderedPage(batch, nowMicros < encodeUntilMicros ? expectedEncoders : List.of(), expectedMatchers);
+    }
+
+    private void indexMatchers(long hashSeed) {
+        Set<EventMatcher> matchers = Stream.concat(
+                        findReadyReaders(renderedLoader).stream(), renderedLoader.copyWaitingReaders().stream())
+                .flatMap(reader -> Stream.ofNullable(reader.findFilteringMatcher()))
+                .filter(matcher -> !matcher.followsLineage())
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        Set<EventMatcher> previous = expectedMatchers.getMatchers();
+        // A reader whose socket is full is absent for a moment, so the index shrinks only when half of it is unused.
+        if (previous.size() <= 2 * matchers.size()) {
+            matchers.addAll(previous);
+        }
+        if (!matchers.equals(previous)) {
+            expectedMatchers = new SharedMatchers(matchers, hashSeed);
+        }
     }
 
     /** At a high rate, the loop has no time to render the matches in compact pages, and the store none to read each page twice. */
@@ -139,19 +179,17 @@ final class CatchUp {
     private void serveReader(BacklogReader reader, ScanBudget budget) {
         PageLoader loader = selectLoader(reader);
         PageEncoder encoder = reader.findPageEncoder();
-        long expiryMicros = context.scheduler().getMonotonicMicros() + EXPECTATION_MICROS;
+
         if (encoder != null) {
             expectedEncoders = List.of(encoder);
-            encodeUntilMicros = expiryMicros;
-        } else if (loader.equals(renderedLoader)) {
-            indexUntilMicros = expiryMicros;
+            encodeUntilMicros = context.scheduler().getMonotonicMicros() + EXPECTATION_MICROS;
         }
         int remainingPageCount = fanOut.getBatchFactor() * fanOut.getBatchFactor();
         boolean turnFinished = false;
         while (reader.continueReading()) {
             if (turnFinished || budget.isSpent()) {
                 if (turnFinished || loader.isRecent(reader.getPosition() + 1)) {
-                    readyReaders.addLast(reader.getApplication(), reader);
+                    selectQueue(reader).addLast(reader.getApplication(), reader);
                 } else {
                     readyReaders.addFirst(reader.getApplication(), reader);
                 }

@@ -6,6 +6,7 @@ import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.delivery.filter.PageSummary;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.wire.WireMessage;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -28,6 +29,12 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
     abstract FeedEvent getEvent(int index, ScanBudget budget);
 
     abstract long[] getSignatures(IndexedField field, ScanBudget budget);
+
+    /** Returns the indexes of the events that {@code matcher} matches, if {@link #prepare} has found them. */
+    @Nullable
+    IntList findPreparedMatches(EventMatcher matcher) {
+        return null;
+    }
 
     final long getFirstOffset() {
         return batch.getFirstOffset();
@@ -74,10 +81,15 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
             Partition partition,
             ScanBudget budget,
             Predicate<FeedEvent> receiver) {
-        long[] signatures =
-                matcher.matchesAll() ? new long[getEventCount()] : getSignatures(matcher.getIndexedField(), budget);
+
         int index = (int) (afterOffset + 1 - getFirstOffset());
         int endIndex = (int) (Math.min(limitOffset, getLastOffset()) + 1 - getFirstOffset());
+        IntList matches = findPreparedMatches(matcher);
+        if (matches != null) {
+            return getFirstOffset() + passMatches(matches, index, endIndex, partition, budget, receiver) - 1;
+        }
+        long[] signatures =
+                matcher.matchesAll() ? new long[getEventCount()] : getSignatures(matcher.getIndexedField(), budget);
         if (!matcher.matchesAll()
                 && !matcher.mayHaveCandidate(summariesByField.computeIfAbsent(
                         matcher.getIndexedField(), _ -> new PageSummary(signatures)))) {
@@ -101,6 +113,24 @@ abstract sealed class EventPage permits RenderedPage, CompactPage {
             }
         } while (index < endIndex && !budget.isSpent());
         return getFirstOffset() + index - 1;
+    }
+
+    /** Returns the index of the first event that was not passed. */
+    private int passMatches(
+            IntList matches,
+            int startIndex,
+            int endIndex,
+            Partition partition,
+            ScanBudget budget,
+            Predicate<FeedEvent> receiver) {
+        budget.chargeScan(1, matches.size());
+        for (int position = 0; position < matches.size() && matches.getInt(position) < endIndex; position++) {
+            int index = matches.getInt(position);
+            if (index >= startIndex && isInPartition(index, partition) && !receiver.test(getEvent(index, budget))) {
+                return index;
+            }
+        }
+        return Math.max(startIndex, endIndex);
     }
 
     private boolean isInPartition(int index, Partition partition) {

@@ -391,6 +391,11 @@ public final class EventStream {
         }
 
         @Override
+        public @Nullable EventMatcher findFilteringMatcher() {
+            return matcher.matchesAll() ? null : matcher;
+        }
+
+        @Override
         public boolean continueReading() {
             if (isClosed()) {
                 return false;

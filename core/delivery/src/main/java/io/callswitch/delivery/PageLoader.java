@@ -104,6 +104,10 @@ final class PageLoader {
         return waitingReaders.copyElements().size();
     }
 
+    List<BacklogReader> copyWaitingReaders() {
+        return waitingReaders.copyElements();
+    }
+
     boolean isIdle() {
         return waitingReaders.isEmpty();
     }

@@ -1,8 +1,10 @@
 package io.callswitch.delivery;
 
 import io.callswitch.calls.json.EventJson;
+import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.feed.EventBatch;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,20 +23,27 @@ final class RenderedPage extends EventPage {
     private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();
     private final Map<PageEncoder, byte[]> bytesByEncoder = new ConcurrentHashMap<>();
     private final List<PageEncoder> expectedEncoders;
-    private final List<IndexedField> expectedFields;
+    private final SharedMatchers expectedMatchers;
+    private Map<EventMatcher, IntList> matches = Map.of();
     private int jsonByteCount;
     private volatile @Nullable List<FeedEvent> events;
 
     /** {@link #prepare} applies {@code expectedEncoders}. */
     RenderedPage(EventBatch batch, List<PageEncoder> expectedEncoders) {
-        this(batch, expectedEncoders, List.of());
+        this(batch, expectedEncoders, SharedMatchers.NONE);
     }
 
-    /** It then also computes the signatures of {@code expectedFields}. */
-    RenderedPage(EventBatch batch, List<PageEncoder> expectedEncoders, List<IndexedField> expectedFields) {
+    /** It then also applies {@code expectedMatchers}, and must have finished before the page is scanned. */
+    RenderedPage(EventBatch batch, List<PageEncoder> expectedEncoders, SharedMatchers expectedMatchers) {
         super(batch);
-        this.expectedFields = expectedFields;
+        this.expectedMatchers = expectedMatchers;
         this.expectedEncoders = expectedEncoders;
+    }
+
+    @Override
+    @Nullable
+    IntList findPreparedMatches(EventMatcher matcher) {
+        return expectedMatchers.getMatchers().contains(matcher) ? matches.getOrDefault(matcher, IntList.of()) : null;
     }
 
     boolean isRendered() {
@@ -49,7 +58,7 @@ final class RenderedPage extends EventPage {
     @Override
     void prepare() {
         prepare(expectedEncoders);
-        expectedFields.forEach(field -> signaturesByField.put(field, computeSignatures(field)));
+        matches = expectedMatchers.matchEvents(getEvents());
     }
 
     void prepare(List<PageEncoder> encoders) {
