@@ -2,7 +2,7 @@ import { createReadStream, createWriteStream } from "node:fs";
 import { createInterface } from "node:readline";
 import { pipeline } from "node:stream/promises";
 import { createGunzip, createGzip } from "node:zlib";
-import type { Command, Control, Filter, Reply, Signal } from "./client/model.js";
+import type { Command, Control, Filter, Partition, Reply, Signal } from "./client/model.js";
 
 /** Distinguishes the audit's calls from background load. */
 export const INTERACTION_PREFIX = "audit-";
@@ -21,7 +21,7 @@ export type Action =
   | { kind: "read"; callId: string };
 
 export type ConsumerRecord = { consumer: string } & (
-  | { kind: "consumer"; filter: Filter; resumesFromCursor: boolean }
+  | { kind: "consumer"; filter: Filter; resumesFromCursor: boolean; partition?: Partition }
   | { kind: "control"; control: Control }
   | { kind: "delivery"; offset: number; checksum: number }
   | { kind: "ack_sent" | "ack_confirmed"; offset: number }

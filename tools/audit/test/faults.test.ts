@@ -55,4 +55,5 @@ test("a history recorded through crashes and old disks has no violation", async 
   const verdict = await checkHistory(historyPath);
   assert.deepEqual(verdict.examples, []);
   assert.ok(verdict.joins > 0 && verdict.states > 0 && verdict.queries > 1 && verdict.deliveries > verdict.events);
+  assert.ok(verdict.barriers > 0);
 });

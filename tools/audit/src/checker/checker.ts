@@ -5,7 +5,9 @@ import { type HistoryRecord, INTERACTION_PREFIX, readHistory } from "../history.
 import { ActionRules } from "./action-rules.js";
 import { ConsumerRules } from "./consumer-rules.js";
 import { FeedRules } from "./feed-rules.js";
+import { createMatcher } from "./filter-model.js";
 import { formatTimeline } from "./latency.js";
+import { PartitionRules, selectPartition } from "./partition-rules.js";
 import { Violations } from "./violations.js";
 
 /** Judges a history in which the client has hung up all its calls and every consumer has caught up. */
@@ -13,6 +15,7 @@ export class Checker {
   private readonly feed: FeedRules;
   private readonly actions: ActionRules;
   private readonly consumers = new Map<string, ConsumerRules>();
+  private readonly causalSubscriptions = new Map<string, PartitionRules>();
   private readonly checksums = new Map<number, number>();
   private readonly offsetsByCall = new Map<string, number[]>();
   private readonly queries: Extract<HistoryRecord, { kind: "snapshot" | "journal" }>[] = [];
@@ -43,13 +46,13 @@ export class Checker {
       case "failure":
         return this.violations.add("progress", record.detail);
       case "consumer":
-        this.consumers.set(
-          record.consumer,
-          new ConsumerRules(record.consumer, record.filter, record.resumesFromCursor, this.violations),
-        );
-        return;
-      default:
-        return this.consumers.get(record.consumer)!.checkRecord(record);
+        return this.addConsumer(record);
+      default: {
+        const consumer = this.consumers.get(record.consumer)!;
+        if (record.kind === "delivery")
+          for (const rules of this.causalSubscriptions.values()) rules.addDelivery(consumer, record.offset);
+        return consumer.checkRecord(record);
+      }
     }
   }
 
@@ -58,6 +61,7 @@ export class Checker {
     this.actions.checkResults(this.feed);
     this.feed.checkEnded(new Set(this.offsetsByCall.keys()));
     for (const consumer of consumers) consumer.checkDeliveries(this.feed, this.checksums);
+    for (const rules of this.causalSubscriptions.values()) rules.checkOrder();
     this.checkQueries();
     return {
       violations: this.violations.counts,
@@ -70,8 +74,23 @@ export class Checker {
       states: this.stateCount,
       connections: consumers.reduce((sum, consumer) => sum + consumer.connectionCount, 0),
       deliveries: consumers.reduce((sum, consumer) => sum + consumer.deliveryCount, 0),
+      barriers: [...this.causalSubscriptions.values()].reduce((sum, rules) => sum + rules.barrierCount, 0),
       timeline: formatTimeline(this.actions.operations.values()),
     };
+  }
+
+  private addConsumer(record: Extract<HistoryRecord, { kind: "consumer" }>): void {
+    const { filter, partition } = record;
+    const matchesFilter = createMatcher(filter);
+    const matchesEvent = (event: CallEvent) =>
+      matchesFilter(event) && (!partition || selectPartition(event.call_id, partition.count) === partition.index);
+    const consumer = new ConsumerRules(record.consumer, matchesEvent, record.resumesFromCursor, this.violations);
+    this.consumers.set(record.consumer, consumer);
+    if (partition?.order !== "causal") return;
+    const { subscriptionName: name, count } = partition;
+    const rules = this.causalSubscriptions.get(name) ?? new PartitionRules(name, filter, count, this.violations);
+    this.causalSubscriptions.set(name, rules);
+    rules.partitions[partition.index] = consumer;
   }
 
   private addEvent(json: string, timeMs: number): void {
@@ -79,6 +98,7 @@ export class Checker {
     this.checksums.set(event.offset, crc32(json));
     this.feed.checkEvent(event);
     for (const consumer of this.consumers.values()) consumer.addFeedEvent(event);
+    for (const rules of this.causalSubscriptions.values()) rules.addFeedEvent(event);
     if (!event.interaction_id?.startsWith(INTERACTION_PREFIX)) return;
     this.actions.addEvent(event, timeMs);
     this.offsetsByCall.set(event.call_id, [...(this.offsetsByCall.get(event.call_id) ?? []), event.offset]);

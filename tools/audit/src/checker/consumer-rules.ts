@@ -1,30 +1,26 @@
-import type { CallEvent, Control, Filter } from "../client/model.js";
+import type { CallEvent, Control } from "../client/model.js";
 import type { ConsumerRecord } from "../history.js";
-import { createMatcher } from "./filter-model.js";
 import type { Violations } from "./violations.js";
 
-/** Compares what one subscription received, over all its connections, with the filtered feed. */
+/** Compares what one subscription or partition received, over all its connections, with the filtered feed. */
 export class ConsumerRules {
-  private readonly matchesEvent: (event: CallEvent) => boolean;
   private readonly expectedOffsets: number[] = [];
   private readonly offsets: number[] = [];
   private readonly checksums: number[] = [];
   private startOffset = 0;
   private position = 0;
   private epoch = 0;
-  private sentAckOffset = 0;
   private confirmedAckOffset = 0;
+  sentAckOffset = 0;
   connectionCount = 0;
   deliveryCount = 0;
 
   constructor(
     private readonly name: string,
-    filter: Filter,
+    private readonly matchesEvent: (event: CallEvent) => boolean,
     private readonly resumesFromCursor: boolean,
     private readonly violations: Violations,
-  ) {
-    this.matchesEvent = createMatcher(filter);
-  }
+  ) {}
 
   addFeedEvent(event: CallEvent): void {
     if (this.matchesEvent(event)) this.expectedOffsets.push(event.offset);

@@ -15,6 +15,7 @@ export type Rule =
   | "linearizable_read"
   | "call_state"
   | "exact_delivery"
+  | "partition_order"
   | "cursor"
   | "snapshot"
   | "journal"

@@ -22,6 +22,13 @@ export interface Filter {
   interaction_ids?: string[];
 }
 
+export interface Partition {
+  subscriptionName: string;
+  index: number;
+  count: number;
+  order: "causal" | "call";
+}
+
 export interface CallLabels {
   call_id: string;
   interaction_id?: string;

@@ -9,7 +9,7 @@ import {
   type Transport,
 } from "../client/event-stream.js";
 import { sendRequest } from "../client/http.js";
-import { type ClusterFile, type Control, type Filter, getNodeUrls } from "../client/model.js";
+import { type ClusterFile, type Control, type Filter, getNodeUrls, type Partition } from "../client/model.js";
 import type { Recorder } from "../history.js";
 import { waitUntil } from "../wait.js";
 import type { Random } from "./random.js";
@@ -17,34 +17,57 @@ import type { Random } from "./random.js";
 export interface ConsumerPlan {
   transport: Transport;
   /** Absent for the consumer that records the whole feed from `/v1/events`. */
-  subscription?: { filter: Filter; resumesFromCursor: boolean };
+  subscription?: { filter: Filter; resumesFromCursor: boolean; partition?: Partition };
+  /** Makes the consumer a standby that takes part in balancing. */
+  instanceId?: string;
+}
+
+/** The instances that compete for one partition share this, as they would share a row of a database. */
+export class ConsumerProgress {
+  readonly name = `audit-${randomUUID()}`;
+  isRecorded = false;
+  epoch = 0;
+  position = 0;
 }
 
 const IDLE_TIMEOUT_MS = 4000;
 const ACK_INTERVAL_MS = 300;
+/** An event that ignores its barrier arrives during this delay. */
+const REQUESTED_ACK_DELAY_MS = 2;
 const MAX_CONNECTION_AGE_MS = 20_000;
 
 /** Records a stream from offset 0. It moves to a random gateway after a failure, and at random times. */
 export class Consumer {
-  private readonly name = `audit-${randomUUID()}`;
+  private readonly name: string;
+  private readonly subscriptionPath: string;
   private stream?: EventStream;
   private epoch?: number;
   private isStopped = false;
-  position = 0;
 
   constructor(
     private readonly cluster: ClusterFile,
     private readonly plan: ConsumerPlan,
     private readonly random: Random,
     private readonly addRecord: Recorder,
-  ) {}
+    readonly progress = new ConsumerProgress(),
+  ) {
+    this.name = progress.name;
+    this.subscriptionPath = `/subscriptions/${plan.subscription?.partition?.subscriptionName ?? this.name}`;
+  }
 
   async consumeUntilStopped(): Promise<void> {
     const { subscription } = this.plan;
     if (subscription) {
-      this.addRecord({ kind: "consumer", consumer: this.name, ...subscription });
+      if (!this.progress.isRecorded) this.addRecord({ kind: "consumer", consumer: this.name, ...subscription });
+      this.progress.isRecorded = true;
+      const { filter, partition } = subscription;
       await waitUntil(`the creation of ${this.name}`, () =>
-        this.changeSubscription("PUT", "", { filter: subscription.filter, start: "earliest" }),
+        this.changeSubscription("PUT", "", {
+          filter,
+          start: "earliest",
+          partitions: partition?.count,
+          order: partition?.order,
+        }),
       );
     }
     for (let attempt = 1; !this.isStopped; attempt++) {
@@ -63,11 +86,15 @@ export class Consumer {
   }
 
   private async consumeConnection(attempt: number): Promise<void> {
-    const { subscription, transport } = this.plan;
-    const query = new URLSearchParams(subscription && { instance_id: this.name, attempt: String(attempt) });
-    if (!subscription?.resumesFromCursor) query.set("after_offset", String(this.position));
+    const { subscription, transport, instanceId } = this.plan;
+    const query = new URLSearchParams(
+      subscription && { instance_id: instanceId ?? this.name, attempt: String(attempt) },
+    );
+    if (!subscription?.resumesFromCursor) query.set("after_offset", String(this.progress.position));
+    if (subscription?.partition) query.set("partition", String(subscription.partition.index));
+    if (instanceId !== undefined) for (const parameter of ["standby", "balance"]) query.set(parameter, "true");
     if (subscription && this.random.drawInteger(2) === 0) query.set("compression", "zstd");
-    const url = `${this.drawGatewayUrl()}/v1${subscription ? `/subscriptions/${this.name}` : ""}/events?${query.toString()}`;
+    const url = `${this.drawGatewayUrl()}/v1${subscription ? this.subscriptionPath : ""}/events?${query.toString()}`;
     this.epoch = undefined;
     const stream = await openStream(
       transport,
@@ -79,7 +106,7 @@ export class Consumer {
       },
     );
     this.stream = stream;
-    const ackTimer = setInterval(() => void this.sendAck(stream), ACK_INTERVAL_MS);
+    const ackTimer = setInterval(() => void this.sendAck(), ACK_INTERVAL_MS);
     const closeTimer = setTimeout(
       () => stream.close(),
       this.isStopped ? 0 : this.random.drawInteger(MAX_CONNECTION_AGE_MS),
@@ -90,30 +117,43 @@ export class Consumer {
   }
 
   private recordEvent(json: string): void {
-    this.position = parseOffset(json);
+    if (!this.holdsPartition()) return;
+    this.progress.position = parseOffset(json);
     this.addRecord(
       this.plan.subscription
-        ? { kind: "delivery", consumer: this.name, offset: this.position, checksum: crc32(json) }
+        ? { kind: "delivery", consumer: this.name, offset: this.progress.position, checksum: crc32(json) }
         : { kind: "event", json, timeMs: Date.now() },
     );
   }
 
   private recordControl(control: Control): void {
-    this.position = control.after_offset ?? control.scanned_offset ?? this.position;
+    if (control.type === "ready" && this.plan.subscription) {
+      this.epoch = control.consumer_epoch!;
+      this.progress.epoch = Math.max(this.progress.epoch, this.epoch);
+    }
+    if (!this.holdsPartition()) return;
+    this.progress.position = control.after_offset ?? control.scanned_offset ?? this.progress.position;
     if (!this.plan.subscription) return;
     this.addRecord({ kind: "control", consumer: this.name, control });
-    if (control.type === "ready") this.epoch = control.consumer_epoch;
+    if (control.type === "ack_request") setTimeout(() => void this.sendAck(), REQUESTED_ACK_DELAY_MS);
+    if (control.type === "release_request") setTimeout(() => this.stream?.close(), ACK_INTERVAL_MS);
     if (control.type === "acked")
       this.addRecord({ kind: "ack_confirmed", consumer: this.name, offset: control.acked_offset! });
-    if (control.type === "superseded")
+    if (control.type === "superseded" && this.plan.instanceId === undefined)
       this.addRecord({ kind: "failure", detail: `${this.name} was superseded by an earlier attempt` });
   }
 
-  private async sendAck(stream: EventStream): Promise<void> {
-    if (this.epoch === undefined) return;
-    const ack = { consumer_epoch: this.epoch, offset: this.position };
+  /** An instance may still receive messages after another one has got a higher epoch. */
+  private holdsPartition(): boolean {
+    return !this.isStopped && (this.plan.instanceId === undefined || this.epoch === this.progress.epoch);
+  }
+
+  private async sendAck(): Promise<void> {
+    if (this.epoch === undefined || !this.holdsPartition()) return;
+    const partition = this.plan.subscription?.partition?.index;
+    const ack = { partition, consumer_epoch: this.epoch, offset: this.progress.position };
     this.addRecord({ kind: "ack_sent", consumer: this.name, offset: ack.offset });
-    if (stream.sendMessage) stream.sendMessage(ack);
+    if (this.stream?.sendMessage) this.stream.sendMessage(ack);
     else if (await this.changeSubscription("POST", "/acks", ack)) {
       this.addRecord({ kind: "ack_confirmed", consumer: this.name, offset: ack.offset });
     }
@@ -121,7 +161,7 @@ export class Consumer {
 
   /** Returns whether the change was confirmed. */
   private changeSubscription(method: string, pathSuffix: string, body: object): Promise<boolean> {
-    const url = `${this.drawGatewayUrl()}/v1/subscriptions/${this.name}${pathSuffix}`;
+    const url = `${this.drawGatewayUrl()}/v1${this.subscriptionPath}${pathSuffix}`;
     return sendRequest(method, url, { token: this.cluster.token, body, timeoutMs: IDLE_TIMEOUT_MS }).then(
       (reply) => reply.status === 200,
       () => false,

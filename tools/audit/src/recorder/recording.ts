@@ -1,13 +1,21 @@
+import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { sendRequest } from "../client/http.js";
-import { type CallEvent, type ClusterFile, getNodeUrls, type Snapshot } from "../client/model.js";
+import {
+  type CallEvent,
+  type ClusterFile,
+  type Filter,
+  getNodeUrls,
+  type Partition,
+  type Snapshot,
+} from "../client/model.js";
 import { INTERACTION_PREFIX, type Recorder } from "../history.js";
 import { waitUntil } from "../wait.js";
 import { ActionSender } from "./action-sender.js";
 import { CallDriver } from "./call-driver.js";
 import { CALL_FLOWS } from "./call-flows.js";
 import { CallTracker } from "./call-tracker.js";
-import { Consumer, type ConsumerPlan } from "./consumer.js";
+import { Consumer, type ConsumerPlan, ConsumerProgress } from "./consumer.js";
 import { LateRetries } from "./late-retries.js";
 import { runLongCall } from "./long-call.js";
 import { Random } from "./random.js";
@@ -33,8 +41,29 @@ const SUBSCRIPTION_PLANS: ConsumerPlan[] = [
   subscription: { filter, resumesFromCursor: index >= 3 },
 }));
 
+const PARTITIONED_SUBSCRIPTIONS: ({ filter: Filter } & Pick<Partition, "count" | "order">)[] = [
+  { filter: {}, count: 4, order: "causal" },
+  { filter: { types: ["call.created", "leg.hangup"] }, count: 3, order: "causal" },
+  { filter: { queues: ["audit-queue-0"] }, count: 2, order: "call" },
+];
+const INSTANCE_TRANSPORTS = ["websocket", "sse", "websocket"] as const;
+
 const SNAPSHOT_INTERVAL_MS = 15_000;
 const MAX_FLOW_PAUSE_MS = 500;
+
+/** Returns one consumer for each instance and partition. */
+function createPartitionConsumers(cluster: ClusterFile, random: Random, addRecord: Recorder): Consumer[] {
+  return PARTITIONED_SUBSCRIPTIONS.flatMap(({ filter, count, order }) => {
+    const subscriptionName = `audit-${randomUUID()}`;
+    return Array.from({ length: count }, () => new ConsumerProgress()).flatMap((progress, index) => {
+      const subscription = { filter, resumesFromCursor: true, partition: { subscriptionName, index, count, order } };
+      return INSTANCE_TRANSPORTS.map((transport, instanceIndex) => {
+        const plan = { transport, subscription, instanceId: `instance-${instanceIndex}` };
+        return new Consumer(cluster, plan, random, addRecord, progress);
+      });
+    });
+  });
+}
 
 /** Runs call flows, consumers and queries until `stopSignal`, and then until every consumer has caught up. */
 export async function recordHistory(options: RecordingOptions): Promise<void> {
@@ -82,6 +111,7 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
 
   const feedConsumer = new Consumer(cluster, { transport: "sse" }, random, addRecord);
   const subscribers = SUBSCRIPTION_PLANS.map((plan) => new Consumer(cluster, plan, random, addRecord));
+  subscribers.push(...createPartitionConsumers(cluster, random, addRecord));
   const feedStopped = feedConsumer.consumeUntilStopped();
   const subscribersStopped = subscribers.map((subscriber) => subscriber.consumeUntilStopped().catch(recordFailure));
 
@@ -97,18 +127,15 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
   sender.close();
   await waitUntil(
     "the end of every call",
-    () => feedConsumer.position >= snapshotOffset && !calls.hasOpenCalls(),
+    () => feedConsumer.progress.position >= snapshotOffset && !calls.hasOpenCalls(),
   ).catch(recordFailure);
   feedConsumer.stop();
   await feedStopped;
-  const hasCaughtUp = (subscriber: Consumer) => subscriber.position >= feedConsumer.position;
-  await Promise.all(
-    subscribers.map(async (subscriber) => {
-      await waitUntil(`a consumer to reach offset ${feedConsumer.position}`, () => hasCaughtUp(subscriber)).catch(
-        recordFailure,
-      );
-      subscriber.stop();
-    }),
-  );
+  // A causal partition needs the acknowledgments of the others, so all consumers stop together.
+  const endOffset = feedConsumer.progress.position;
+  await waitUntil(`every consumer to reach offset ${endOffset}`, () =>
+    subscribers.every((subscriber) => subscriber.progress.position >= endOffset),
+  ).catch(recordFailure);
+  for (const subscriber of subscribers) subscriber.stop();
   await Promise.all(subscribersStopped);
 }
