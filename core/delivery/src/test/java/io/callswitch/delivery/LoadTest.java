@@ -202,12 +202,13 @@ class LoadTest {
 
     @Test
     void admitsAnotherApplicationAndGivesItsReaderAnEqualShare() {
+        var eventCounts = IntStream.rangeClosed(1, 8)
+                .map(this::countReplayedEventsBesideAnotherReader)
+                .summaryStatistics();
+
         // With equal shares per stream, the replays would have received 16,000 events on each loop.
-        assertThat(IntStream.rangeClosed(1, 8)
-                        .map(this::countReplayedEventsBesideAnotherReader)
-                        .average()
-                        .orElseThrow())
-                .isLessThan(10_000);
+        assertThat(eventCounts.getMax()).isLessThan(16_000);
+        assertThat(eventCounts.getAverage()).isLessThan(10_000);
     }
 
     private int countReplayedEventsBesideAnotherReader(int seed) {
