@@ -28,6 +28,14 @@ between machines and minutes. That is more than most single changes gain, so the
 | Each consumer thread reads one gateway | p50 9.4 ms against 12.6 at half scale, and 10.0 against 12.6 at full scale; one pair each, with 3 threads against 4 and 2 |
 | Shenandoah's control threads poll every 10 ms | 0.04 cores and 1,200 wake-ups a second |
 
+## Latency that the generator added
+
+The first measured seconds were the slowest of nearly every run, such as 37 and 32 ms before twelve seconds of 10-18. Two things happened only then. The
+generator's hot methods took their `isMeasured` branches for the first time, which makes the JVM discard compiled code, and every node served its first scrape. `MeasuredOnly` now
+runs the same code throughout, and the first scrape is during the fill. In one run afterwards, on a busier machine, the first two seconds had 33 and 45 ms, and the others 20-51.
+
+With at least 16 cores and a light load, the action and consumer threads' cycles are 0.2 and 0.1 ms instead of 0.5. That change was not measured by itself.
+
 ## Attempts that lost
 
 | Attempt | Result |

@@ -14,3 +14,14 @@ events, which is enough to set the p99. In a profile, forwarded commands were ab
 | **The SDK computes the shard** | The hash becomes public. Stored outcomes already depend on it, and a wrong result only costs the forward. |
 
 `GET /v1/shards` now also returns the two inputs that a client lacked: its application and the shard count.
+
+## Gain
+
+`shift-change` with 3+3 nodes and the generator on 8 cores. Each cell has one run on each of two machines, the second with a busy host.
+
+| | Server cores | Delivery, µs per event | Gateways' core threads, µs | p99, ms | Transfers' p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Zipf entry nodes | 4.05, 4.92 | 38.7, 42.8 | 23.4, 27.0 | 29, 77 | 41, 112 |
+| **To the owner** | 3.92, 4.47 | 36.5, 40.5 | 21.3, 23.9 | 27, 43 | 37, 60 |
+
+The built-in workloads use the SDK's default, so their creations no longer follow the Zipf distribution of entry nodes. `owner_routing: false` restores that for all commands.
