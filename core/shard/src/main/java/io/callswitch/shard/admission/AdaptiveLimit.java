@@ -5,38 +5,36 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the rate of one application's new calls, or of its other commands, at one node. There is no limit until the
- * cluster is congested. The limit then falls while the congestion grows and rises while there is none, but never goes
- * below a floor that follows the application's usual rate. Rates are per second. Thread-safe.
+ * cluster is congested. The limit then falls while the delay is above its target and rises while it is below, but never
+ * goes under a floor that follows the application's usual rate. Rates are per second. Thread-safe.
  */
 final class AdaptiveLimit {
+    /** The target during a large surge, as a part of the threshold. The delay's peaks then stay under that threshold. */
+    static final double MIN_TARGET = 0.4;
+
     private static final double RECENT_SECONDS = 0.5;
     private static final double USUAL_SECONDS = 10;
-    /** The relative change of the limit per second, at an excess of 1. A call's later actions make a higher one oscillate. */
-    private static final double GAIN = 0.3;
-    /** The gain while the limit is still a guess. */
-    private static final double INITIAL_GAIN = 1;
-
-    private static final double IDLE_EXCESS = -0.75;
-    /** The part of its distance from the highest rate that a limit gains per second. */
-    private static final double FAIRNESS_GAIN = 0.15;
     /** A failover, or the handoff of a slow node's work, ends within this time. */
     private static final double TRANSIENT_SECONDS = 3;
     /** A rate of this many times the usual one is a surge. The failure of another node causes a smaller rise. */
     private static final double SURGE_FACTOR = 2;
 
+    /** The relative change of the limit per second, at twice the target. A call's later actions make a higher one oscillate. */
+    private static final double GAIN = 0.3;
+    /** The gain while the limit is only a guess. */
+    private static final double INITIAL_GAIN = 1;
+    /** The part of its distance from the highest rate that a limit gains per second. */
+    private static final double FAIRNESS_GAIN = 0.15;
+
     private static final double USUAL_FRACTION_STEP = 0.8;
     private static final double MIN_USUAL_FRACTION = 0.25;
 
-    /** The part of the rate that goes to the oldest retries. With all of it, every caller would wait until its timeout. */
-    private static final double RETRY_SHARE = 0.5;
-
-    private static final double CREDIT_SECONDS_PER_SECOND = 0.03;
-    private static final double MAX_AGE_SECONDS = 30;
-
     private final Kind kind;
     private int offeredCount;
+    private int retryCount;
     private int refusedCount;
     private double offeredRate;
+    private double firstAttemptRate;
     private double admittedRate;
     private double usualRate;
     private @Nullable Episode episode;
@@ -58,12 +56,13 @@ final class AdaptiveLimit {
     /**
      * The cluster's state for one kind of request.
      *
-     * @param excess the delay less its target, as a multiple of the target; from 1, only the floor is admitted
+     * @param delayFactor the longest delay, as a multiple of the threshold at which limits start
+     * @param target the delay to aim for, in the same unit
      * @param severe whether the floor must fall below the usual rate
      * @param highestRate the highest rate that any node admits for one application
      */
-    record Congestion(double excess, boolean severe, double highestRate) {
-        static final Congestion NONE = new Congestion(-1, false, 0);
+    record Congestion(double delayFactor, double target, boolean severe, double highestRate) {
+        static final Congestion NONE = new Congestion(0, 1, false, 0);
     }
 
     AdaptiveLimit(Kind kind) {
@@ -71,31 +70,32 @@ final class AdaptiveLimit {
     }
 
     /** {@code ageSeconds} returns the time since the request's first attempt, or 0 if that is unknown. */
-    synchronized boolean tryAdmit(double excess, DoubleSupplier ageSeconds, long nowMicros) {
+    synchronized boolean tryAdmit(double delayFactor, DoubleSupplier ageSeconds, long nowMicros) {
         offeredCount++;
-        if (episode == null || episode.tryTakeToken(excess, ageSeconds, nowMicros)) {
-            return true;
-        }
-        refusedCount++;
-        return false;
+        return episode == null || episode.tryAdmit(delayFactor, ageSeconds.getAsDouble(), nowMicros);
     }
 
-    /** Ends an interval of {@code seconds}. */
-    synchronized void updateLimit(double seconds, Congestion congestion) {
+    /** Ends an interval of {@code seconds}. While {@code learning}, the node is so new that any demand counts as usual. */
+    synchronized void updateLimit(double seconds, Congestion congestion, boolean learning) {
         double latestRate = (offeredCount - refusedCount) / seconds;
         offeredRate = smoothRate(offeredRate, offeredCount / seconds, seconds / RECENT_SECONDS);
+        firstAttemptRate =
+                smoothRate(firstAttemptRate, (offeredCount - retryCount) / seconds, seconds / RECENT_SECONDS);
         admittedRate = smoothRate(admittedRate, latestRate, seconds / RECENT_SECONDS);
-        if (episode == null && congestion.excess() > 0) {
+        if (episode == null && congestion.delayFactor() > 1) {
             // The calls that were just admitted have yet to cause most of their work.
             episode = new Episode(latestRate / 2);
         }
-        if (episode == null || episode.isUsualTraffic()) {
+        if (learning) {
+            usualRate = smoothRate(usualRate, firstAttemptRate, seconds / TRANSIENT_SECONDS);
+        } else if (episode == null || episode.isUsualTraffic()) {
             usualRate = smoothRate(usualRate, latestRate, seconds / USUAL_SECONDS);
         }
         if (episode != null && !episode.advanceTime(seconds, congestion)) {
             episode = null;
         }
         offeredCount = 0;
+        retryCount = 0;
         refusedCount = 0;
     }
 
@@ -104,7 +104,14 @@ final class AdaptiveLimit {
     }
 
     synchronized boolean isSurging() {
-        return offeredRate > SURGE_FACTOR * usualRate + kind.minRate;
+        return firstAttemptRate > SURGE_FACTOR * usualRate + kind.minRate;
+    }
+
+    /** A longer delay makes larger batches, and so more capacity. Only a demand that cannot fit even then lowers the target. */
+    synchronized double getTargetReduction() {
+        return episode == null || episode.lowTargetUnreachable || !isSurging()
+                ? 0
+                : 1 - Math.clamp(2 * episode.limitRate / firstAttemptRate - MIN_TARGET, MIN_TARGET, 1);
     }
 
     synchronized boolean isLimiting() {
@@ -119,48 +126,65 @@ final class AdaptiveLimit {
         return average + Math.min(1, weight) * (sample - average);
     }
 
-    /** The limit from the start of a congestion until it has ended and nothing has been refused for a while. */
+    /** The limit from the start of a congestion until the demand fits again. */
     private final class Episode {
-        private final double maxTokens = Math.max(10 * kind.minRate, usualRate);
-        private double tokens = maxTokens;
-        private double borrowedSeconds;
-        private long refillMicros;
+        private final AdmissionTokens tokens = new AdmissionTokens(Math.max(10 * kind.minRate, usualRate));
         private double limitRate;
         private double floorRate;
         private double usualFraction = 1;
+        private double target = 1;
+        private boolean lowTargetUnreachable;
         private double previousExcess;
         private double congestedSeconds;
         private double severeSeconds;
         private double mildSeconds;
-        private double uncongestedSeconds;
+        private double idleSeconds;
         private double secondsSinceRefusal = Double.POSITIVE_INFINITY;
 
         Episode(double limitRate) {
             this.limitRate = limitRate;
         }
 
-        boolean tryTakeToken(double excess, DoubleSupplier ageSeconds, long nowMicros) {
-            double rate = Math.max(floorRate, limitRate * (1 - Math.max(0, excess)));
-            if (tokens < maxTokens) {
-                double seconds = (double) (nowMicros - refillMicros) / 1e6;
-                tokens = Math.min(maxTokens, tokens + rate * seconds);
-                borrowedSeconds = Math.max(0, borrowedSeconds - RETRY_SHARE * seconds);
-            }
-            refillMicros = nowMicros;
-            if (tokens < 1) {
-                // An older retry may borrow more, so the oldest go first, and no caller loses every draw.
-                if (borrowedSeconds
-                        >= CREDIT_SECONDS_PER_SECOND * (Math.min(ageSeconds.getAsDouble(), MAX_AGE_SECONDS) - 1)) {
-                    return false;
-                }
-                borrowedSeconds += 1 / rate;
-            }
-            tokens--;
-            return true;
+        boolean tryAdmit(double delayFactor, double ageSeconds, long nowMicros) {
+            retryCount += ageSeconds > RECENT_SECONDS ? 1 : 0;
+            boolean admitted = tokens.tryTakeToken(Math.max(floorRate, getRate(delayFactor)), ageSeconds, nowMicros);
+            refusedCount += admitted ? 0 : 1;
+            return admitted;
         }
 
         boolean isUsualTraffic() {
             return refusedCount == 0 ? !isSurging() : kind == Kind.NEW_CALL && hasOtherCause();
+        }
+
+        /** Returns false once the limit is no longer needed. */
+        boolean advanceTime(double seconds, Congestion congestion) {
+            target = congestion.target();
+            double excess = congestion.delayFactor() / target - 1;
+            boolean congested = excess > 0;
+            congestedSeconds = Math.clamp(
+                    congestedSeconds + (congested || refusedCount > 0 ? seconds : -seconds), 0, 2 * TRANSIENT_SECONDS);
+            severeSeconds = Math.max(0, severeSeconds + (congestion.severe() ? seconds : -seconds));
+            boolean atFloor = getRate(congestion.delayFactor()) <= floorRate;
+            mildSeconds = congested && atFloor && !congestion.severe() ? mildSeconds + seconds : 0;
+            if (hasOtherCause() && !lowTargetUnreachable && congestion.delayFactor() < 1) {
+                lowTargetUnreachable = true;
+                limitRate = Math.max(limitRate, firstAttemptRate);
+            }
+            idleSeconds = excess < -0.5 ? idleSeconds + seconds : 0;
+            secondsSinceRefusal = refusedCount > 0 ? 0 : secondsSinceRefusal + seconds;
+            updateFloor(congestion);
+            adjustRate(seconds, excess, congestion.highestRate());
+            boolean demandFits = idleSeconds > RECENT_SECONDS
+                    && !isSurging()
+                    && usualFraction == 1
+                    && offeredRate < SURGE_FACTOR * admittedRate;
+            return congested
+                    || (secondsSinceRefusal < (usualFraction < 1 ? USUAL_SECONDS : TRANSIENT_SECONDS) && !demandFits);
+        }
+
+        /** Falls from the limit, at the target, to 0 at twice the target. */
+        private double getRate(double delayFactor) {
+            return limitRate * Math.min(1, 2 - delayFactor / target);
         }
 
         /** If refusals do not end a mild congestion, they are useless, and the floor must be able to follow the demand. */
@@ -168,43 +192,32 @@ final class AdaptiveLimit {
             return mildSeconds > TRANSIENT_SECONDS;
         }
 
-        /** Returns false once the limit is no longer needed. */
-        boolean advanceTime(double seconds, Congestion congestion) {
-            boolean congested = congestion.excess() > 0;
-            congestedSeconds = Math.clamp(
-                    congestedSeconds + (congested || refusedCount > 0 ? seconds : -seconds), 0, 2 * TRANSIENT_SECONDS);
-            severeSeconds = Math.max(0, severeSeconds + (congestion.severe() ? seconds : -seconds));
-            boolean atFloor = limitRate * (1 - congestion.excess()) <= floorRate;
-            mildSeconds = congested && atFloor && !congestion.severe() ? mildSeconds + seconds : 0;
-            uncongestedSeconds = congested ? 0 : uncongestedSeconds + seconds;
-            secondsSinceRefusal = refusedCount > 0 ? 0 : secondsSinceRefusal + seconds;
-            updateFloor(congestion);
+        private void adjustRate(double seconds, double excess, double highestRate) {
             // A long queue that already shrinks at the floor says nothing about the limit.
-            if (congested && (congestion.excess() < 1 || congestion.excess() >= previousExcess)) {
-                double gain = congestedSeconds < TRANSIENT_SECONDS ? INITIAL_GAIN : GAIN;
-                limitRate *= Math.exp(-gain * Math.min(1, congestion.excess()) * seconds);
-            } else if (!congested && refusedCount > 0) {
-                // After a backlog has drained, the limit is far too low.
-                double gain = uncongestedSeconds > 1 && congestion.excess() < IDLE_EXCESS ? INITIAL_GAIN : GAIN;
-                limitRate *= Math.exp(-gain * congestion.excess() * seconds);
+            if (excess > 0 && (excess < 1 || excess >= previousExcess)) {
+                double gain = congestedSeconds < 2 * TRANSIENT_SECONDS ? INITIAL_GAIN : GAIN;
+                limitRate *= Math.exp(-gain * Math.min(1, excess) * seconds);
+            } else if (excess < 0 && refusedCount > 0) {
+                limitRate *= Math.exp(-(idleSeconds > 1.5 ? INITIAL_GAIN : GAIN) * excess * seconds);
             }
             if (refusedCount > 0) {
-                limitRate += FAIRNESS_GAIN * Math.max(0, congestion.highestRate() - admittedRate) * seconds;
+                limitRate += FAIRNESS_GAIN * Math.max(0, highestRate - admittedRate) * seconds;
             }
             limitRate = Math.max(limitRate, Math.min(floorRate, admittedRate));
-            previousExcess = congestion.excess();
-            return congested || secondsSinceRefusal < TRANSIENT_SECONDS;
+            previousExcess = excess;
         }
 
         private void updateFloor(Congestion congestion) {
-            boolean lasting = congestedSeconds > TRANSIENT_SECONDS;
-            if (severeSeconds > TRANSIENT_SECONDS) {
+            if (severeSeconds > TRANSIENT_SECONDS / 2) {
                 severeSeconds -= RECENT_SECONDS;
                 usualFraction = Math.max(MIN_USUAL_FRACTION, usualFraction * USUAL_FRACTION_STEP);
-            } else if (hasOtherCause()) {
+            } else if (hasOtherCause() || idleSeconds > USUAL_SECONDS) {
                 usualFraction = 1;
             }
-            floorRate = kind.minRate + usualRate * (lasting ? kind.usualRateFactor * usualFraction : SURGE_FACTOR);
+            double factor = congestedSeconds > TRANSIENT_SECONDS || usualFraction < 1
+                    ? kind.usualRateFactor * usualFraction
+                    : SURGE_FACTOR;
+            floorRate = kind.minRate + usualRate * factor;
             // An application that asks for much less than another one gets is not refused.
             if (offeredRate < congestion.highestRate() / 2) {
                 floorRate = Math.max(floorRate, congestion.highestRate());

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,13 @@ public final class Admission {
     private final long startupEndMicros;
     private volatile long tickWallMicros;
     private long tickMicros;
+    /** For how much more traffic any demand counts as usual. */
+    private long learningMicros = STARTUP_MICROS;
+
     private long commandLimitStartMicros;
     private long previousRefusalCount;
     private boolean reporting;
+    private boolean anyNodeRefuses;
 
     private record ReceivedReport(LoadReport report, long expiryMicros) {}
 
@@ -108,24 +113,33 @@ public final class Admission {
         boolean congested = delayFactor > 1;
         LoadReport report = LoadReport.newBuilder()
                 .setDelayFactor(delayFactor)
+                .setRefusing(countRefusals() > previousRefusalCount)
+                .setCongestedWhenWarm(congested && !monitor.isCold())
+                .setTargetReduction(Math.max(
+                        callLimits.findMaximum(AdaptiveLimit::getTargetReduction),
+                        commandLimits.findMaximum(AdaptiveLimit::getTargetReduction)))
                 .setSevere(congested && monitor.isSevere())
                 .setCommandSurge(commandLimits.byApplication.values().stream().anyMatch(AdaptiveLimit::isSurging))
-                .setHighestCallRate(callLimits.findHighestRate())
-                .setHighestCommandRate(commandLimits.findHighestRate())
+                .setHighestCallRate(callLimits.findMaximum(AdaptiveLimit::getAdmittedRate))
+                .setHighestCommandRate(commandLimits.findMaximum(AdaptiveLimit::getAdmittedRate))
                 .build();
         handleReport(environment.nodeId(), report);
         boolean wasReporting = reporting;
         reporting = congested
-                || countRefusals() > previousRefusalCount
-                || (report.getCommandSurge() && callLimits.congestion.excess() > 0);
+                || report.getRefusing()
+                || (anyNodeRefuses && delayFactor > AdaptiveLimit.MIN_TARGET / 2)
+                || (report.getCommandSurge() && callLimits.congestion.delayFactor() > 1);
         previousRefusalCount = countRefusals();
         if (reporting || wasReporting) {
             cluster.getNodes().stream()
                     .filter(node -> !node.getId().equals(environment.nodeId()))
                     .forEach(node -> environment.network().send(node.getId(), CHANNEL, report));
         }
-        callLimits.updateLimits((double) intervalMicros / 1e6);
-        commandLimits.updateLimits((double) intervalMicros / 1e6);
+        learningMicros -=
+                callLimits.byApplication.isEmpty() && commandLimits.byApplication.isEmpty() ? 0 : intervalMicros;
+        boolean learning = learningMicros > 0;
+        callLimits.updateLimits((double) intervalMicros / 1e6, learning);
+        commandLimits.updateLimits((double) intervalMicros / 1e6, learning);
     }
 
     private void handleReport(String senderId, LoadReport report) {
@@ -134,22 +148,30 @@ public final class Admission {
         reportsByNodeId.values().removeIf(received -> received.expiryMicros() <= nowMicros);
         LoadReport.Builder worst = LoadReport.newBuilder();
         reportsByNodeId.values().forEach(received -> mergeReport(worst, received.report()));
-        double excess = nowMicros < startupEndMicros && !worst.getSevere()
-                ? Congestion.NONE.excess()
-                : worst.getDelayFactor() - 1;
+        anyNodeRefuses = worst.getRefusing();
+        if (worst.getCongestedWhenWarm()) {
+            learningMicros = 0;
+        }
+        double delayFactor = nowMicros < startupEndMicros && !worst.getSevere() ? 0 : worst.getDelayFactor();
         if (!worst.getSevere()) {
             commandLimitStartMicros = Math.max(commandLimitStartMicros, nowMicros + COMMAND_LIMIT_DELAY_MICROS);
         }
         boolean limitsCommands =
                 worst.getCommandSurge() && (nowMicros >= commandLimitStartMicros || commandLimits.isLimiting());
-        callLimits.congestion =
-                new Congestion(excess, worst.getSevere() && !worst.getCommandSurge(), worst.getHighestCallRate());
+        callLimits.congestion = new Congestion(
+                delayFactor,
+                1 - worst.getTargetReduction(),
+                worst.getSevere() && !worst.getCommandSurge(),
+                worst.getHighestCallRate());
         commandLimits.congestion = new Congestion(
-                limitsCommands ? excess : Congestion.NONE.excess(), false, worst.getHighestCommandRate());
+                limitsCommands ? delayFactor : 0, 1 - worst.getTargetReduction(), false, worst.getHighestCommandRate());
     }
 
     private static void mergeReport(LoadReport.Builder worst, LoadReport report) {
         worst.setDelayFactor(Math.max(worst.getDelayFactor(), report.getDelayFactor()))
+                .setRefusing(worst.getRefusing() || report.getRefusing())
+                .setCongestedWhenWarm(worst.getCongestedWhenWarm() || report.getCongestedWhenWarm())
+                .setTargetReduction(Math.max(worst.getTargetReduction(), report.getTargetReduction()))
                 .setSevere(worst.getSevere() || report.getSevere())
                 .setCommandSurge(worst.getCommandSurge() || report.getCommandSurge())
                 .setHighestCallRate(Math.max(worst.getHighestCallRate(), report.getHighestCallRate()))
@@ -175,7 +197,7 @@ public final class Admission {
             if (limit == null) {
                 limit = byApplication.computeIfAbsent(application, _ -> new AdaptiveLimit(kind));
             }
-            if (limit.tryAdmit(congestion.excess(), ageSeconds, nowMicros)) {
+            if (limit.tryAdmit(congestion.delayFactor(), ageSeconds, nowMicros)) {
                 return null;
             }
             refusalCount.increment();
@@ -186,15 +208,12 @@ public final class Admission {
             return byApplication.values().stream().anyMatch(AdaptiveLimit::isLimiting);
         }
 
-        double findHighestRate() {
-            return byApplication.values().stream()
-                    .mapToDouble(AdaptiveLimit::getAdmittedRate)
-                    .max()
-                    .orElse(0);
+        double findMaximum(ToDoubleFunction<AdaptiveLimit> value) {
+            return byApplication.values().stream().mapToDouble(value).max().orElse(0);
         }
 
-        void updateLimits(double seconds) {
-            byApplication.values().forEach(limit -> limit.updateLimit(seconds, congestion));
+        void updateLimits(double seconds, boolean learning) {
+            byApplication.values().forEach(limit -> limit.updateLimit(seconds, congestion, learning));
             byApplication.values().removeIf(AdaptiveLimit::isUnused);
         }
     }

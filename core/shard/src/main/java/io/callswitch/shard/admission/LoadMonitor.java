@@ -8,14 +8,14 @@ import java.util.function.LongSupplier;
 
 /** Measures how long work queues at one node, from counters that the node keeps anyway. */
 public final class LoadMonitor {
-    private static final double SEVERE_SATURATED_FACTOR = 2;
-    private static final double SEVERE_FACTOR = 12.5;
+    private static final double SEVERE_SATURATED_FACTOR = 1.5;
+    private static final double SEVERE_FACTOR = 5;
     private static final double SATURATED_FRACTION = 0.8;
 
     /** A process is slow until it has compiled the code that its first traffic runs. */
     private static final int COLD_SAMPLE_COUNT = 200;
 
-    private static final int COLD_TARGET_FACTOR = 10;
+    private static final int COLD_TARGET_FACTOR = 5;
 
     private final LongSupplier busyTime;
     private final LongSupplier inputDelay;
@@ -59,10 +59,14 @@ public final class LoadMonitor {
         return delayMicros;
     }
 
+    boolean isCold() {
+        return stages.stream().allMatch(stage -> stage.getMeanCount() < COLD_SAMPLE_COUNT);
+    }
+
     /** Returns the delay as a multiple of the target. */
     double getDelayFactor() {
-        boolean cold = stages.stream().allMatch(stage -> stage.getMeanCount() < COLD_SAMPLE_COUNT);
-        return (double) delayMicros / (double) (targetDelayMicros * (cold ? COLD_TARGET_FACTOR : 1));
+
+        return (double) delayMicros / (double) (targetDelayMicros * (isCold() ? COLD_TARGET_FACTOR : 1));
     }
 
     /** A delay with spare CPU has more possible causes than the load, so it must be longer to count as severe. */

@@ -8,7 +8,7 @@ import io.callswitch.shard.admission.QueueingCluster.Source;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdmissionTest {
     private final QueueingCluster cluster = new QueueingCluster();
@@ -30,16 +30,16 @@ class AdmissionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {6_000, 15_000})
-    void refusesOnlyNewCallsAndKeepsThroughputDuringSurge(int callRate) {
+    @CsvSource({"6000, 250", "15000, 150"})
+    void refusesOnlyNewCallsAndKeepsThroughputDuringSurge(int callRate, int maxDelayMillis) {
         calls.rate = callRate;
         cluster.runSeconds(5);
-        assertThat(cluster.maxDelayMillis).isLessThan(500);
+        assertThat(cluster.maxDelayMillis).isLessThan(700);
 
         for (int window = 0; window < 12; window++) {
             assertThat(commands.refusedCount).isZero();
             cluster.runSeconds(3);
-            assertThat(cluster.maxDelayMillis).isLessThan(150);
+            assertThat(cluster.maxDelayMillis).isLessThan(maxDelayMillis);
             assertThat(cluster.servedCount).isGreaterThan(3L * cluster.actionsPerSecond * 85 / 100);
         }
 
@@ -104,6 +104,24 @@ class AdmissionTest {
     }
 
     @Test
+    void stopsRefusingSurgeThatFitsWithModerateDelay() {
+        cluster.baseLatencyMillis = 80;
+        calls.rate = 3_000;
+        calls.retries = true;
+        cluster.runSeconds(1);
+        assertThat(calls.refusedCount).isZero();
+
+        cluster.baseLatencyMillis = 400;
+        cluster.runSeconds(1);
+        assertThat(calls.refusedCount).isPositive();
+
+        cluster.baseLatencyMillis = 80;
+        cluster.runSeconds(40);
+        cluster.runSeconds(10);
+        assertThat(calls.refusedCount).isZero();
+    }
+
+    @Test
     void refusesUsualCallsWhenCapacityFalls() {
         cluster.actionsPerSecond = 17_000;
         cluster.runSeconds(20);
@@ -111,7 +129,7 @@ class AdmissionTest {
 
         assertThat(calls.refusedCount).isPositive();
         assertThat(commands.refusedCount).isZero();
-        assertThat(cluster.maxDelayMillis).isLessThan(200);
+        assertThat(cluster.maxDelayMillis).isLessThan(250);
     }
 
     @Test
@@ -122,7 +140,7 @@ class AdmissionTest {
         cluster.runSeconds(25);
 
         assertThat(calls.maxWaitMillis).isBetween(5_000, 14_000);
-        assertThat(cluster.maxDelayMillis).isLessThan(150);
+        assertThat(cluster.maxDelayMillis).isLessThan(250);
     }
 
     @Test
