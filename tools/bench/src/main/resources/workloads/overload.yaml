@@ -1,5 +1,7 @@
-# New calls bring three times the cluster's capacity for 40 s. A refused caller gives up.
-extends: steady
+# New calls bring three times the cluster's capacity for 40 s, at the peak. A refused caller gives up.
+extends: shift-change
+# On few cores, code that is not compiled yet would still raise the capacity throughout the surge.
+warm_up_seconds: 40
 # The servers get few cores, so that the generator can offer a multiple of their capacity.
 server_cores: 4
 retries: {call_attempts: 1}
@@ -17,9 +19,7 @@ flows:
       - {signal: speech, with: {leg_id: $agent, text: $payload}, delay_ms: 500}
       - {signal: hangup, with: {leg_id: $customer}, delay_ms: 1000, extra_events: 2}
 faults:
-  # In the first surge, the capacity still rises while the servers compile the code of high rates. The other limits apply to both.
-  - {type: surge, target: short_call, factor: 3, after_seconds: 2, seconds: 15}
-  - {type: surge, target: short_call, factor: 3, after_seconds: 8, seconds: 40}
+  - {type: surge, target: short_call, factor: 3, after_seconds: 2, seconds: 40}
 limits:
   - {figure: p99_ms, max: 200}
   - {figure: sustained_p99_ms, max: 200}

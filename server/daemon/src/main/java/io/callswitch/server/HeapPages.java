@@ -23,8 +23,9 @@ final class HeapPages {
     private static final int MADV_POPULATE_WRITE = 23;
     private static final int MADV_COLLAPSE = 25;
 
-    /** A call locks the address space, and the node already runs. */
-    private static final long BYTES_PER_CALL = 2 << 20;
+    private static final long HUGE_PAGE_BYTES = 2 << 20;
+    /** The starting JVM maps memory hundreds of times, and waits each time for the running call. */
+    private static final long POPULATED_BYTES_PER_CALL = 64 << 10;
 
     private HeapPages() {}
 
@@ -43,13 +44,14 @@ final class HeapPages {
                     .filter(mapping -> mapping.contains("/memfd:java_heap"))
                     .toList();
             for (int advice : List.of(MADV_POPULATE_WRITE, MADV_COLLAPSE)) {
+                long bytesPerCall = advice == MADV_COLLAPSE ? HUGE_PAGE_BYTES : POPULATED_BYTES_PER_CALL;
                 for (String mapping : mappings) {
                     String[] fields = mapping.split("[- ]", 3);
                     long endAddress = Long.parseUnsignedLong(fields[1], 16);
                     for (long address = Long.parseUnsignedLong(fields[0], 16);
                             address < endAddress;
-                            address += BYTES_PER_CALL) {
-                        madvise.invokeExact(address, BYTES_PER_CALL, advice);
+                            address += bytesPerCall) {
+                        madvise.invokeExact(address, bytesPerCall, advice);
                     }
                 }
             }

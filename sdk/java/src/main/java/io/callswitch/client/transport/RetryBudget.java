@@ -36,8 +36,9 @@ final class RetryBudget {
         }
     }
 
-    void recordSuccess() {
-        addTokens(1);
+    /** A {@code fast} response shows spare capacity, so the retries then double with each round trip. */
+    void recordSuccess(boolean fast) {
+        addTokens(fast ? 2 : 1);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // A refill is never cancelled.

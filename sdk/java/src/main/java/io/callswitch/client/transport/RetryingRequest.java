@@ -142,14 +142,16 @@ final class RetryingRequest {
         @Override
         void onSuccess(JsonNode body) {
             endpoint.recordProgress();
-            if (endpoint.hasProgressedSince(startNanos + policy.hedgeDelay().toNanos() / 2)) {
+            boolean slow =
+                    endpoint.hasProgressedSince(startNanos + policy.hedgeDelay().toNanos() / 2);
+            if (slow) {
                 endpoint.recordSlowResponse();
             }
             finish();
             // A request with several open attempts adds no token to the retry budget, since it has already increased
             // the load.
             if (attempts.size() == 1) {
-                context.budget().recordSuccess();
+                context.budget().recordSuccess(/* fast= */ !slow);
             }
             result.complete(body);
         }

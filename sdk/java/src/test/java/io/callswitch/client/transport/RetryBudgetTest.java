@@ -24,11 +24,12 @@ class RetryBudgetTest {
         assertThat(started).hasSize(RetryBudget.MAX_TOKEN_COUNT);
 
         budget.cancelRetry(retries.get(RetryBudget.MAX_TOKEN_COUNT));
-        budget.recordSuccess();
+        budget.recordSuccess(/* fast= */ false);
+        budget.recordSuccess(/* fast= */ true);
         channel.advanceTimeBy(RetryBudget.REFILL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         channel.runScheduledPendingTasks();
         assertThat(started)
-                .hasSize(RetryBudget.MAX_TOKEN_COUNT + 1 + RetryBudget.TOKENS_PER_REFILL)
+                .hasSize(RetryBudget.MAX_TOKEN_COUNT + 3 + RetryBudget.TOKENS_PER_REFILL)
                 .isSorted()
                 .doesNotContain(RetryBudget.MAX_TOKEN_COUNT);
     }

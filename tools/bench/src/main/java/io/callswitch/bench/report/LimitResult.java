@@ -37,7 +37,7 @@ public record LimitResult(Limit limit, @Nullable Double value, boolean missed) {
             case CONSUMER_RECOVERY_MS -> faults.mapToDouble(FaultResult::consumerRecoveryMs);
             case GATEWAY_GROWTH_MIB -> faults.mapToDouble(FaultResult::gatewayGrowthMib);
             case CAPACITY_FRACTION ->
-                faults.flatMap(fault -> Stream.ofNullable(fault.surge())).reduce((_, last) -> last).stream()
+                faults.flatMap(fault -> Stream.ofNullable(fault.surge()))
                         .mapToDouble(surge -> surge.lowestEventsPerSecond() / surge.capacityEventsPerSecond());
         };
     }
