@@ -33,7 +33,7 @@ class HandshakePacerTest {
             }));
 
             assertThat(started.await(30, TimeUnit.SECONDS)).isTrue();
-            assertThat(countsByCycle.values()).allMatch(count -> count <= HandshakePacer.HANDSHAKES_PER_CYCLE);
+            assertThat(countsByCycle.values()).allMatch(count -> count <= HandshakePacer.MAX_HANDSHAKES_PER_CYCLE);
         }
     }
 }
