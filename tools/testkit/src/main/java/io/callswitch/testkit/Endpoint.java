@@ -1,6 +1,7 @@
 package io.callswitch.testkit;
 
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Network;
@@ -8,6 +9,7 @@ import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Release;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -130,11 +132,21 @@ final class Endpoint implements Network {
         scheduler.handleInput(() -> {
             for (Envelope envelope : envelopes) {
                 Receiver<MessageLite> receiver = receivers.get(envelope.channelId());
-                if (receiver != null) {
+                if (receiver != null && envelope.channelId().isTransient()) {
+                    deliverTransientMessage(receiver, envelope);
+                } else if (receiver != null) {
                     receiver.onMessage(envelope.senderId(), envelope.message());
                 }
             }
         });
+    }
+
+    /** Overwrites the message's bytes afterwards, as the next read from a socket does. */
+    private static void deliverTransientMessage(Receiver<MessageLite> receiver, Envelope envelope) {
+        byte[] bytes = envelope.message().toByteArray();
+        var parser = envelope.message().getParserForType();
+        receiver.onMessage(envelope.senderId(), Messages.parseMessage(parser, UnsafeByteOperations.unsafeWrap(bytes)));
+        Arrays.fill(bytes, (byte) -1);
     }
 
     private boolean isConnected(String peerId) {
