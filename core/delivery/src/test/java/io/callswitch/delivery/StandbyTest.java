@@ -41,6 +41,32 @@ class StandbyTest {
     }
 
     @Test
+    void startsAtTheCursorIfThatPassesTheOffsetOfAWaitingStandby() {
+        node.createSubscription(ALL);
+        RecordingSink active = node.connectConsumer();
+        var identity = new ConsumerIdentity("", 0, "", /* standby= */ true, /* balanced= */ false);
+        RecordingSink standby = node.openStream(new StreamRequest.Durable(KEY, identity), OptionalLong.of(0));
+        node.publishEvents("sales", 3);
+        node.acknowledge(new Acknowledgment.ThroughOffset(active.consumerEpoch, 2));
+
+        active.disconnect();
+        node.simulation.runFor(SECOND_MICROS);
+
+        assertThat(standby.offsets).containsExactly(3L);
+    }
+
+    @Test
+    void ignoresTheLateDisconnectOfASupersededConsumer() {
+        node.createSubscription(ALL);
+        long supersededEpoch = node.connectConsumer().consumerEpoch;
+        node.connectConsumer();
+
+        node.runOnCore(() -> node.feed.reportConnection(KEY, supersededEpoch, null, _ -> {}));
+
+        assertThat(node.feed.findLocal(KEY).holder().connection()).isNotNull();
+    }
+
+    @Test
     void movesOnlyThePartitionsThatEvenOutTheInstances() {
         node.createSubscription(ALL, new Partitioning(7, /* causal= */ false));
         List<RecordingSink> first = startInstance("first", 7);

@@ -3,6 +3,7 @@ package io.callswitch.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import com.google.protobuf.Int64Value;
 import io.callswitch.network.proto.Payload;
 import io.callswitch.network.proto.RoutingMessage;
@@ -93,6 +94,58 @@ class RoutedNetworkTest {
         network.injectMessage(new Envelope("a", "b", CHANNEL.id(), Int64Value.of(staleMicros)), 0);
         assertLosslessFor(SECOND);
         assertThat(simulation.getCounterTotals()).containsEntry("relay_dropped_messages", 1.0);
+    }
+
+    @Test
+    void dropsRelayedMessageThatDirectOnesHaveOvertaken() {
+        List<Envelope> routingMessages = recordRoutingMessages();
+        cutLinks("a", "b");
+        Envelope stale = routingMessages.stream()
+                .filter(envelope -> envelope.message() instanceof RoutingMessage message
+                        && message.hasPayload()
+                        && message.hasOriginId())
+                .findFirst()
+                .orElseThrow();
+        network.heal();
+        simulation.runFor(2 * SECOND);
+
+        network.injectMessage(stale, 0);
+
+        assertLosslessFor(SECOND);
+        assertThat(simulation.getCounterTotals()).containsEntry("relay_dropped_messages", 1.0);
+    }
+
+    @Test
+    void holdsAtMostOneMebibyteWhileItLeavesRelay() {
+        cutLinks("a", "b");
+        network.heal();
+        List<Envelope> routingMessages = recordRoutingMessages();
+        do {
+            routingMessages.clear();
+            simulation.runFor(3_000);
+        } while (routingMessages.stream()
+                .anyMatch(envelope ->
+                        envelope.senderId().equals("a") && ((RoutingMessage) envelope.message()).hasPayload()));
+        assertThat(nodes.get("a").isRelayed("b")).isTrue();
+
+        var channel = new Channel<>(Channel.Id.JOINS, BytesValue.parser());
+        nodes.get("a").send("b", channel, BytesValue.of(ByteString.copyFrom(new byte[1 << 20])));
+
+        assertThat(nodes.get("a").isRelayed("b")).isFalse();
+    }
+
+    @Test
+    void forwardsNothingToNonMember() {
+        simulation.addMachine("trunk").start(Environment::network);
+        simulation.runFor(SECOND);
+        assertThat(nodes.get("d").isWritable("trunk")).isTrue();
+        List<Envelope> routingMessages = recordRoutingMessages();
+
+        RoutingMessage.Builder message = createPayloadMessage(ByteString.EMPTY).setDestinationId("trunk");
+        nodes.get("c").send("d", RoutedNetwork.CHANNEL, message.build());
+        simulation.runFor(SECOND);
+
+        assertThat(routingMessages).extracting(Envelope::receiverId).containsExactly("d");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.callswitch.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.replication.ReplicationSettings;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,20 @@ class LargeRoundTest {
             assertSucceedInOrder(sendUpdatesInOneCycle(20, 30_000));
             assertThat(cluster.simulation.getNowMicros() - startMicros)
                     .isLessThan(ShardSettings.createDefault().tickMicros());
+        }
+    }
+
+    @Test
+    void exceedsTheLimitOfTheLogByAtMostWhatALaneHolds() {
+        for (int run = 0; run < 4; run++) {
+            long previousCount = cluster.getCounter("shard_entries");
+            List<Response<CommandResult>> responses = sendUpdatesInOneCycle(100, 30_000);
+
+            cluster.simulation.runUntil(() -> cluster.getCounter("shard_entries") > previousCount, TestCluster.SECOND);
+
+            assertThat((cluster.getCounter("shard_entries") - previousCount) * 30_000)
+                    .isLessThan(ReplicationSettings.createSmall().flow().maxUnappliedBytes() + 300_000L);
+            assertSucceedInOrder(responses);
         }
     }
 
