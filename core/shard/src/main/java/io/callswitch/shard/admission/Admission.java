@@ -106,10 +106,7 @@ public final class Admission {
         tickMicros += intervalMicros;
         tickWallMicros = environment.scheduler().getWallMicros();
         monitor.sampleLoad(intervalMicros);
-        // The placement policy moves the work off a node that is slower than the others, so its delay is no overload.
-        double delayFactor = cluster.getHealth(environment.nodeId()) == Health.DEGRADED || tickMicros < startupEndMicros
-                ? 0
-                : monitor.getDelayFactor();
+        double delayFactor = isDelayUnrelatedToLoad() ? 0 : monitor.getDelayFactor();
         boolean congested = delayFactor > 1;
         LoadReport report = LoadReport.newBuilder()
                 .setDelayFactor(delayFactor)
@@ -119,7 +116,7 @@ public final class Admission {
                         callLimits.findMaximum(AdaptiveLimit::getTargetReduction),
                         commandLimits.findMaximum(AdaptiveLimit::getTargetReduction)))
                 .setSevere(congested && monitor.isSevere())
-                .setCommandSurge(commandLimits.byApplication.values().stream().anyMatch(AdaptiveLimit::isSurging))
+                .setCommandSurge(commandLimits.isSurging())
                 .setHighestCallRate(callLimits.findMaximum(AdaptiveLimit::getAdmittedRate))
                 .setHighestCommandRate(commandLimits.findMaximum(AdaptiveLimit::getAdmittedRate))
                 .build();
@@ -140,6 +137,14 @@ public final class Admission {
         boolean learning = learningMicros > 0;
         callLimits.updateLimits((double) intervalMicros / 1e6, learning);
         commandLimits.updateLimits((double) intervalMicros / 1e6, learning);
+    }
+
+    /** The placement policy moves the work off a degraded node. But a surge can also be what degrades it. */
+    private boolean isDelayUnrelatedToLoad() {
+        return tickMicros < startupEndMicros
+                || (cluster.getHealth(environment.nodeId()) == Health.DEGRADED
+                        && !callLimits.isSurging()
+                        && !commandLimits.isSurging());
     }
 
     private void handleReport(String senderId, LoadReport report) {
@@ -206,6 +211,10 @@ public final class Admission {
 
         boolean isLimiting() {
             return byApplication.values().stream().anyMatch(AdaptiveLimit::isLimiting);
+        }
+
+        boolean isSurging() {
+            return byApplication.values().stream().anyMatch(AdaptiveLimit::isSurging);
         }
 
         double findMaximum(ToDoubleFunction<AdaptiveLimit> value) {

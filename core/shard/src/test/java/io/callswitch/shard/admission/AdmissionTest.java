@@ -174,6 +174,16 @@ class AdmissionTest {
     }
 
     @Test
+    void limitsSurgeThatDegradesNode() {
+        cluster.health = Health.DEGRADED;
+        cluster.addCalls("dialer", 2, 15_000);
+        cluster.runSeconds(10);
+
+        assertThat(cluster.maxDelayMillis).isLessThan(700);
+        assertThat(commands.refusedCount).isZero();
+    }
+
+    @Test
     void admitsUsualCallsWhileLinksAreSlow() {
         cluster.baseLatencyMillis = 300;
         cluster.runSeconds(60);
