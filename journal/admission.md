@@ -37,6 +37,7 @@ On one 8-core machine at scale 0.5:
   capacity. `shift-change` on a saturated 8-core machine had a p99 of 5.4 s with it, and 187 ms without admission. The threshold became 100 ms,
   and only a large surge lowers the target to 40 ms. On that machine a cold start still leaves a backlog of retries: the p99 was 8.1 s, and about 80 ms once it had cleared.
 - *Any retry may win a token.* In a saturated `rolling-drain`, some callers lost every draw for 66 s. Half of the rate now goes to the oldest retries, which gave 12.7 s.
+  With the threshold of 100 ms, and other changes, the stall was 1.5 s.
 - *A restarted cluster should refuse its backlog.* See [restarts](cluster-restart.md).
 - *Stopping the servers for part of every 10 ms models a small cluster.* It collapsed even at the base load. The workload sets CPU affinity instead.
 

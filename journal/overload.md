@@ -50,6 +50,8 @@ budget is in [its entry](java-sdk-failover.md#retries-under-overload).
 
 ## Refusing by queueing delay
 
+[Admission](admission.md) later replaced this rule.
+
 The 64 MiB of unanswered requests are seconds of work. To overload a cluster at scale 0.7, all three switch nodes were stopped for
 30 ms of every 38, for 15 s. The counts are one entry node's, in one run each.
 
