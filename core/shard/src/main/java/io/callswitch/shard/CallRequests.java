@@ -14,9 +14,9 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.routing.LocalShards;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.routing.RequestChannel;
 import io.callswitch.shard.routing.RequestRouter;
+import io.callswitch.shard.routing.ShardRequest;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -43,7 +43,7 @@ public final class CallRequests {
                     Result.ofError(ErrorCode.INVALID_REQUEST, "A call is created by the type originate or incoming."));
             return;
         }
-        submitCommand(Request.ofCreation(application, command), callback);
+        submitCommand(ShardRequest.ofCreation(application, command), callback);
     }
 
     /** Runs a command on the call or conference {@code targetId}. */
@@ -54,11 +54,11 @@ public final class CallRequests {
                     ErrorCode.INVALID_REQUEST, "The types originate and incoming do not apply to an existing call."));
             return;
         }
-        submitCommand(Request.ofCommand(application, targetId, command), callback);
+        submitCommand(ShardRequest.ofCommand(application, targetId, command), callback);
     }
 
     /** Runs a command whose request another thread has prepared. */
-    public void submitCommand(Request request, Consumer<Result<CommandResult>> callback) {
+    public void submitCommand(ShardRequest request, Consumer<Result<CommandResult>> callback) {
         submitRequest(
                 request.selectShard(cluster.getShardCount()), reply -> ((Reply.Succeeded) reply).result(), callback);
     }
@@ -66,7 +66,7 @@ public final class CallRequests {
     /** Applies a signal in its leg's current call. It succeeds once the signal is saved, also for a repeat. */
     public void sendSignal(Signal signal, Consumer<Result<SignalAck>> callback) {
         submitRequest(
-                Request.ofSignal(signal, ""),
+                ShardRequest.ofSignal(signal, ""),
                 _ -> SignalAck.newBuilder()
                         .setLegId(signal.getLegId())
                         .setSignalSequence(signal.getSignalSequence())
@@ -76,7 +76,7 @@ public final class CallRequests {
 
     /** Reads the call or conference {@code targetId}. The read is linearizable unless its result is offline. */
     public void readCall(String targetId, Consumer<Result<CallView>> callback) {
-        submitRequest(Request.ofRead(targetId), reply -> toView(((Reply.Read) reply).read(), false), result -> {
+        submitRequest(ShardRequest.ofRead(targetId), reply -> toView(((Reply.Read) reply).read(), false), result -> {
             boolean offline = result instanceof Result.Failure<CallView>(Problem problem)
                     && problem.code() == ErrorCode.CALL_OFFLINE;
             callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
@@ -91,7 +91,7 @@ public final class CallRequests {
         channel.setLocalShards(shards);
     }
 
-    private <T> void submitRequest(Request request, Function<Reply, T> toValue, Consumer<Result<T>> callback) {
+    private <T> void submitRequest(ShardRequest request, Function<Reply, T> toValue, Consumer<Result<T>> callback) {
         router.submitRequest(
                 request,
                 reply -> callback.accept(

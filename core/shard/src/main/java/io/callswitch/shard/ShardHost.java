@@ -15,11 +15,11 @@ import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.ActionClock;
 import io.callswitch.shard.owner.JoinChannel;
 import io.callswitch.shard.owner.NodeBudget;
-import io.callswitch.shard.owner.NodeContext;
 import io.callswitch.shard.owner.OwnerCounters;
 import io.callswitch.shard.owner.ShardOwner;
 import io.callswitch.shard.owner.ShardReplica;
 import io.callswitch.shard.owner.ShardStages;
+import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.FeedChannel;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The switch role of one node: creates its shards' state machines, and dispatches messages and ticks to their owners. */
 public final class ShardHost implements StateMachine.Factory {
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
     private boolean serving;
@@ -52,7 +52,7 @@ public final class ShardHost implements StateMachine.Factory {
         Scheduler scheduler = environment.scheduler();
         var lanes = new Lanes(scheduler);
         var actionClock = new ActionClock(scheduler, replication);
-        node = new NodeContext(
+        node = new SwitchContext(
                 environment.nodeId(),
                 scheduler,
                 replication,

@@ -34,7 +34,7 @@ final class EntryReader {
 
     private List<LogEntry> readRecords(List<EntryPointer> pointers) {
         List<LogEntry> entries = new ArrayList<>(pointers.size());
-        try (var segmentFile = new SegmentFile<>(disk, disk::openFile, DiskFile::close)) {
+        try (var segmentFile = new WalSegmentFile<>(disk, disk::openFile, DiskFile::close)) {
             while (entries.size() < pointers.size()) {
                 List<EntryPointer> span = selectSpan(pointers.subList(entries.size(), pointers.size()));
                 long start = span.getFirst().location();

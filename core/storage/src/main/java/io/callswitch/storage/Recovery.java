@@ -39,7 +39,7 @@ final class Recovery {
         DataDirectory.checkExists(disk, DataDirectory.WAL);
         DataDirectory.checkExists(disk, DataDirectory.SNAPSHOTS);
         List<Long> usedSegmentNumbers = replayNewestSegment(DataDirectory.listSegmentNumbers(disk));
-        List<Segment> segments = locateEntries(usedSegmentNumbers);
+        List<WalSegment> segments = locateEntries(usedSegmentNumbers);
         for (RecoveredGroup group : groups.values()) {
             group.checkComplete();
             SnapshotFiles.verifySnapshot(disk, group.getMetadata().getSnapshot());
@@ -95,11 +95,11 @@ final class Recovery {
         }
     }
 
-    private List<Segment> locateEntries(List<Long> segmentNumbers) {
+    private List<WalSegment> locateEntries(List<Long> segmentNumbers) {
         long maxEntryCount =
                 segmentNumbers.stream().mapToLong(this::getFileBytes).sum() / EntryRecord.HEADER_BYTES;
         groups.values().forEach(group -> group.allocateRange(maxEntryCount));
-        List<Segment> segments = new ArrayList<>();
+        List<WalSegment> segments = new ArrayList<>();
         long expectedBatchNumber = -1;
         for (long segmentNumber : segmentNumbers) {
             scanner.loadSegment(segmentNumber);
@@ -117,7 +117,7 @@ final class Recovery {
                 throw new CorruptionException(
                         "the first batch of " + DataDirectory.getSegmentPath(segmentNumber) + " is damaged");
             }
-            segments.add(new Segment(segmentNumber, scanner.getFileBytes(), scanner.getScannedBytes()));
+            segments.add(new WalSegment(segmentNumber, scanner.getFileBytes(), scanner.getScannedBytes()));
         }
         return segments;
     }
@@ -136,7 +136,7 @@ final class Recovery {
     record Result(
             long storageId,
             Position position,
-            List<Segment> segments,
+            List<WalSegment> segments,
             List<RecoveredGroup> groups,
             List<StoredValue> valueChanges) {}
 }

@@ -34,7 +34,7 @@ final class SegmentReclaimer {
     }
 
     void reclaimSegments() {
-        Segment oldest = segments.getOldest();
+        WalSegment oldest = segments.getOldest();
         if (running
                 || oldest.number >= Locations.getSegmentNumber(services.writer().getSyncedLocation())) {
             return;
@@ -55,7 +55,7 @@ final class SegmentReclaimer {
     }
 
     private void releaseOldestAfterSync() {
-        Segment oldest = segments.getOldest();
+        WalSegment oldest = segments.getOldest();
         if (oldest.liveBytes != 0) {
             throw new IllegalStateException("segment " + oldest.number + " still has liveBytes " + oldest.liveBytes);
         }

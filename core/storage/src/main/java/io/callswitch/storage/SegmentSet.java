@@ -22,8 +22,8 @@ final class SegmentSet {
     private final Disk disk;
     private final Worker worker;
     private final StorageSettings settings;
-    private final List<Segment> segments = new ArrayList<>();
-    private final ArrayDeque<Segment> spares = new ArrayDeque<>();
+    private final List<WalSegment> segments = new ArrayList<>();
+    private final ArrayDeque<WalSegment> spares = new ArrayDeque<>();
     private long lastPreparedNumber;
     private int nextPreallocatedBytes;
     private long totalBytes;
@@ -39,7 +39,7 @@ final class SegmentSet {
     }
 
     /** Replaces all segments. No entry may be live. */
-    void restoreSegments(List<Segment> recoveredSegments) {
+    void restoreSegments(List<WalSegment> recoveredSegments) {
         segments.clear();
         segments.addAll(recoveredSegments);
         totalBytes = segments.stream().mapToLong(SegmentSet::getFileBytes).sum();
@@ -59,11 +59,11 @@ final class SegmentSet {
         worker.execute(deleteOldSpares, () -> createSpare(callback));
     }
 
-    Segment getOldest() {
+    WalSegment getOldest() {
         return segments.getFirst();
     }
 
-    Segment getCurrent() {
+    WalSegment getCurrent() {
         return segments.getLast();
     }
 
@@ -90,7 +90,7 @@ final class SegmentSet {
     }
 
     void addWrittenBytes(int byteCount) {
-        Segment current = getCurrent();
+        WalSegment current = getCurrent();
         totalBytes -= getFileBytes(current);
         current.writtenBytes += byteCount;
         totalBytes += getFileBytes(current);
@@ -98,7 +98,7 @@ final class SegmentSet {
 
     /** Makes a spare segment the current one, if one is ready. */
     void advanceToSpare() {
-        Segment spare = spares.poll();
+        WalSegment spare = spares.poll();
         if (spare != null) {
             segments.add(spare);
             totalBytes += getFileBytes(spare);
@@ -110,14 +110,14 @@ final class SegmentSet {
 
     /** Recycles or deletes the oldest segment. The changes that made its entries obsolete must be durable. */
     void releaseOldest() {
-        Segment segment = segments.removeFirst();
+        WalSegment segment = segments.removeFirst();
         int fileBytes = getFileBytes(segment);
         totalBytes -= fileBytes;
         String path = DataDirectory.getSegmentPath(segment.number);
         boolean hasFullSize = fileBytes >= settings.maxSegmentBytes() && fileBytes <= 2 * settings.maxSegmentBytes();
         if (hasFullSize && lastPreparedNumber - getCurrent().number < MAX_SPARE_COUNT) {
             recycledCount++;
-            var spare = new Segment(++lastPreparedNumber, fileBytes, 0);
+            var spare = new WalSegment(++lastPreparedNumber, fileBytes, 0);
             changeDirectory(
                     () -> disk.rename(path, DataDirectory.getSegmentPath(spare.number)), () -> spares.add(spare));
         } else {
@@ -126,7 +126,7 @@ final class SegmentSet {
     }
 
     private void createSpare(Runnable callback) {
-        var spare = new Segment(++lastPreparedNumber, nextPreallocatedBytes, 0);
+        var spare = new WalSegment(++lastPreparedNumber, nextPreallocatedBytes, 0);
         nextPreallocatedBytes = Math.min(2 * nextPreallocatedBytes, settings.maxSegmentBytes());
         changeDirectory(() -> writeZeros(spare.number, spare.preallocatedBytes), () -> {
             spares.add(spare);
@@ -152,7 +152,7 @@ final class SegmentSet {
         }
     }
 
-    private static int getFileBytes(Segment segment) {
+    private static int getFileBytes(WalSegment segment) {
         return Math.max(segment.preallocatedBytes, segment.writtenBytes);
     }
 }

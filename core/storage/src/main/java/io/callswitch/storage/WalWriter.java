@@ -26,7 +26,7 @@ final class WalWriter {
     private final MetadataTracker metadata;
     private final Worker worker;
     private final WalTail tail;
-    private final SegmentFile<SequentialFile> segmentFile;
+    private final WalSegmentFile<SequentialFile> segmentFile;
     private final CycleEndTask flushTask;
     private final Runnable roundSyncTask = this::syncRound;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -61,7 +61,7 @@ final class WalWriter {
         this.metadata = metadata;
         worker = scheduler.createInlineWorker("wal-sync");
         tail = new WalTail(settings.cacheBytes());
-        segmentFile = new SegmentFile<>(disk, disk::openSequentialFile, SequentialFile::close);
+        segmentFile = new WalSegmentFile<>(disk, disk::openSequentialFile, SequentialFile::close);
         flushTask = new CycleEndTask(scheduler, this::flush);
     }
 
@@ -201,7 +201,7 @@ final class WalWriter {
             return;
         }
         checkActive();
-        Segment segment = segments.getCurrent();
+        WalSegment segment = segments.getCurrent();
         if (segment.preallocatedBytes - segment.writtenBytes < segment.preallocatedBytes / RESERVE_DIVISOR
                 && segment.writtenBytes / MIN_CHECKPOINTS_PER_SEGMENT >= checkpointBytes) {
             segments.advanceToSpare();

@@ -60,7 +60,7 @@ public record TlsIdentity(SslContext serverContext, SslContext clientContext, In
             throw new UncheckedIOException(
                     "Cannot use %s with the key %s: %s"
                             .formatted(
-                                    files.certificate(), files.privateKey(), Failures.getRootCauseMessage(exception)),
+                                    files.certificate(), files.privateKey(), RootCauses.getRootCauseMessage(exception)),
                     new IOException(exception));
         }
     }

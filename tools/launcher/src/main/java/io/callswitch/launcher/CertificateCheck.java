@@ -1,6 +1,6 @@
 package io.callswitch.launcher;
 
-import io.callswitch.transport.Failures;
+import io.callswitch.transport.RootCauses;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.TlsIdentity;
 import io.netty.handler.ssl.ClientAuth;
@@ -25,7 +25,7 @@ final class CertificateCheck {
                                     host == null ? "" : "name the host " + host + ", ",
                                     files.privateKey(),
                                     files.caCertificate(),
-                                    Failures.getRootCauseMessage(exception)),
+                                    RootCauses.getRootCauseMessage(exception)),
                     exception);
         }
     }

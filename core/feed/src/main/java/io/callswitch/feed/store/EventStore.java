@@ -9,7 +9,7 @@ import io.callswitch.feed.proto.CopyReply;
 import io.callswitch.feed.proto.CopyRequest;
 import io.callswitch.feed.proto.FeedGeneration;
 import io.callswitch.feed.proto.Filter;
-import io.callswitch.feed.segment.CallQueries;
+import io.callswitch.feed.segment.CallEventSearch;
 import io.callswitch.feed.segment.CorruptSegmentException;
 import io.callswitch.feed.segment.OffsetSearch;
 import io.callswitch.feed.segment.SegmentLog;
@@ -210,7 +210,7 @@ public final class EventStore {
 
     public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback) {
         long afterOffset = floorOffset;
-        read(log -> new CallQueries(log, afterOffset).readJournal(callId, afterSequence, maxEvents), callback);
+        read(log -> new CallEventSearch(log, afterOffset).readJournal(callId, afterSequence, maxEvents), callback);
     }
 
     /** Runs the steps of {@code search}, each behind the tasks that are queued by then. */

@@ -61,7 +61,7 @@ class SegmentLogTest {
             script.endCall(script.createCall(1));
         }
         String successorId = script.joinCalls(script.createCall(1), callId);
-        var queries = new CallQueries(appendScript(openLog()), 0);
+        var queries = new CallEventSearch(appendScript(openLog()), 0);
 
         for (int afterSequence = 0; afterSequence <= 201; afterSequence++) {
             JournalPage page = queries.readJournal(callId, afterSequence, 7);
@@ -89,20 +89,20 @@ class SegmentLogTest {
         script.splitCall(joinedCallId);
         SegmentLog log = appendScript(openLog());
 
-        assertThat(new CallQueries(log, 1).readJournal(callId, 0, 1).truncated())
+        assertThat(new CallEventSearch(log, 1).readJournal(callId, 0, 1).truncated())
                 .isTrue();
-        assertThat(new CallQueries(log, 1).readJournal(callId, 0, 10).truncated())
+        assertThat(new CallEventSearch(log, 1).readJournal(callId, 0, 10).truncated())
                 .isTrue();
-        assertThat(new CallQueries(log, 1).readJournal(callId, 1, 10).truncated())
+        assertThat(new CallEventSearch(log, 1).readJournal(callId, 1, 10).truncated())
                 .isFalse();
-        assertThat(new CallQueries(log, 3).readJournal(callId, 2, 10).truncated())
+        assertThat(new CallEventSearch(log, 3).readJournal(callId, 2, 10).truncated())
                 .as("only the join is retained")
                 .isTrue();
-        assertThat(new CallQueries(log, 3).readJournal(callId, 3, 10).truncated())
+        assertThat(new CallEventSearch(log, 3).readJournal(callId, 3, 10).truncated())
                 .isFalse();
-        assertThat(new CallQueries(log, 3).readJournal(joinedCallId, 0, 1).truncated())
+        assertThat(new CallEventSearch(log, 3).readJournal(joinedCallId, 0, 1).truncated())
                 .isFalse();
-        assertThat(new CallQueries(log, 3).readJournal(joinedCallId, 0, 10).truncated())
+        assertThat(new CallEventSearch(log, 3).readJournal(joinedCallId, 0, 10).truncated())
                 .isFalse();
     }
 
@@ -120,7 +120,7 @@ class SegmentLogTest {
                                 sequence -> event.setSequence(sequence).build().toByteString())
                         .toList())));
 
-        JournalPage page = new CallQueries(log, 0).readJournal("c0-1", 0, 1000);
+        JournalPage page = new CallEventSearch(log, 0).readJournal("c0-1", 0, 1000);
 
         assertThat(page.entries()).hasSize(4);
         assertThat(page.hasMore()).isTrue();
@@ -175,7 +175,7 @@ class SegmentLogTest {
 
         assertThat(listSegmentFiles()).hasSize(2);
         for (String callId : script.getLiveCallIds()) {
-            assertThat(new CallQueries(log, 0).readJournal(callId, 0, 10).entries())
+            assertThat(new CallEventSearch(log, 0).readJournal(callId, 0, 10).entries())
                     .hasSize(1);
         }
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderDirectory {
     private final String localNodeId;
     private final PeerTable peers;
-    private final Outbox outbox;
+    private final PeerOutbox outbox;
     private final RecoveryGossip recovery;
     private final CycleEndTask notificationTask;
     private final Int2LongMap localTerms = new Int2LongOpenHashMap();
@@ -34,7 +34,7 @@ public final class LeaderDirectory {
 
     private record Claim(String nodeId, long term, boolean starting) {}
 
-    LeaderDirectory(Environment environment, PeerTable peers, Outbox outbox, RecoveryGossip recovery) {
+    LeaderDirectory(Environment environment, PeerTable peers, PeerOutbox outbox, RecoveryGossip recovery) {
         this.recovery = recovery;
         this.localNodeId = environment.nodeId();
         this.peers = peers;

@@ -32,7 +32,7 @@ public final class Liveness implements Network.ConnectionListener {
     private final String localNodeId;
     private final Timing timing;
     private final PeerTable peers;
-    private final Outbox outbox;
+    private final PeerOutbox outbox;
     private final LeaderDirectory directory;
     private final Runnable changeListener;
     private final long incarnation;
@@ -47,7 +47,7 @@ public final class Liveness implements Network.ConnectionListener {
             Environment environment,
             Timing timing,
             PeerTable peers,
-            Outbox outbox,
+            PeerOutbox outbox,
             LeaderDirectory directory,
             Runnable changeListener) {
         this.localNodeId = environment.nodeId();

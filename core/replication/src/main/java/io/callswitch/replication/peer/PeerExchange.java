@@ -22,7 +22,7 @@ public final class PeerExchange {
     private final Listener listener;
     private final PeerTable peers = new PeerTable();
     private final MessageReader reader = new MessageReader();
-    private final Outbox outbox;
+    private final PeerOutbox outbox;
     private final LeaderDirectory directory;
     private final Liveness liveness;
     private final RecoveryGossip recovery;
@@ -47,7 +47,7 @@ public final class PeerExchange {
         this.environment = environment;
         this.storage = storage;
         this.listener = listener;
-        this.outbox = new Outbox(environment, this::createHeader);
+        this.outbox = new PeerOutbox(environment, this::createHeader);
         this.recovery = recovery;
         this.clock = new ClusterClock(environment.scheduler(), peers);
         this.directory = new LeaderDirectory(environment, peers, outbox, recovery);
@@ -89,7 +89,7 @@ public final class PeerExchange {
         return peers;
     }
 
-    public Outbox getOutbox() {
+    public PeerOutbox getOutbox() {
         return outbox;
     }
 

@@ -2,9 +2,9 @@ package io.callswitch.replication.raft;
 
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.peer.LeaderDirectory;
-import io.callswitch.replication.peer.Outbox;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
+import io.callswitch.replication.peer.PeerOutbox;
 import io.callswitch.replication.peer.PeerTable;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.runtime.Environment;
@@ -24,7 +24,7 @@ public final class NodeContext {
     final Scheduler scheduler;
     final Storage storage;
 
-    final Outbox outbox;
+    final PeerOutbox outbox;
     final LeaderDirectory directory;
     final ReplicaScheduler replicaScheduler;
     final Policies policies;

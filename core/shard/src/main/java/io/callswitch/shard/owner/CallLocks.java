@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The proposed locks of a shard's calls, each with a bounded queue of the tasks that wait for it. */
 final class CallLocks {
-    private final NodeContext node;
+    private final SwitchContext node;
     private final TaskQueue tasks;
     private final Long2ObjectMap<LockedCall> locksByCall = new Long2ObjectOpenHashMap<>();
     private final Map<TransactionId, LockedCall> locksByTransaction = new LinkedHashMap<>();
 
-    CallLocks(NodeContext node, TaskQueue tasks, Collection<Lock> appliedLocks) {
+    CallLocks(SwitchContext node, TaskQueue tasks, Collection<Lock> appliedLocks) {
         this.node = node;
         this.tasks = tasks;
         appliedLocks.forEach(this::addLock);

@@ -21,7 +21,7 @@ final class CallTimers {
     private static final Comparator<Deadline> DEADLINE_ORDER =
             Comparator.comparingLong(Deadline::wallMicros).thenComparingLong(Deadline::callNumber);
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
@@ -35,7 +35,7 @@ final class CallTimers {
     private Scheduler.@Nullable Timer timer;
     private long timerWallMicros;
 
-    CallTimers(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, ReleaseWaits releaseWaits) {
+    CallTimers(SwitchContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, ReleaseWaits releaseWaits) {
         this.node = node;
         this.proposer = proposer;
         this.tasks = tasks;

@@ -12,7 +12,7 @@ import io.callswitch.shard.routing.Failures;
 
 /** Validates each new command against the proposed state, and turns it into one entry. */
 final class CommandHandler {
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final Outcomes outcomes;
     private final CallLocks locks;
@@ -21,7 +21,7 @@ final class CommandHandler {
     private final JoinCoordinator coordinator;
 
     CommandHandler(
-            NodeContext node,
+            SwitchContext node,
             Proposer proposer,
             Outcomes outcomes,
             CallLocks locks,

@@ -30,7 +30,7 @@ final class DeferredEntries {
     private WireWriter entries = new WireWriter(0);
     private long deadlineMicros = Long.MAX_VALUE;
 
-    DeferredEntries(NodeContext node, Supplier<ShardState> state) {
+    DeferredEntries(SwitchContext node, Supplier<ShardState> state) {
         this.scheduler = node.scheduler();
         this.timeoutMicros = node.settings().applyDelayMicros();
         this.state = state;

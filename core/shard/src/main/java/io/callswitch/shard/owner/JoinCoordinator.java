@@ -21,7 +21,7 @@ import io.callswitch.shard.owner.JoinMessage.Vote;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.reconciliation.ShardReconciler;
 import io.callswitch.shard.routing.Failures;
-import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.state.Decision;
 import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.Lock;
@@ -55,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  * proposed only while {@code locks} has no lock on that call. For the other source, see {@link JoinParticipant}.
  */
 final class JoinCoordinator {
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
@@ -69,7 +69,7 @@ final class JoinCoordinator {
     private long transactionCount;
 
     JoinCoordinator(
-            NodeContext node,
+            SwitchContext node,
             Proposer proposer,
             TaskQueue tasks,
             CallLocks locks,
@@ -195,7 +195,7 @@ final class JoinCoordinator {
     }
 
     private record ScopedKey(String targetId, long key) {
-        ScopedKey(Request request) {
+        ScopedKey(ShardRequest request) {
             this(request.getTargetId(), request.getKey());
         }
     }

@@ -42,7 +42,7 @@ import java.util.Set;
  * that is exported under the lock is final.
  */
 final class JoinParticipant {
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
@@ -52,7 +52,7 @@ final class JoinParticipant {
     /** The transactions with a queued prepare. An abort removes its own, which then takes no lock. */
     private final Set<TransactionId> queuedPrepares = new HashSet<>();
 
-    JoinParticipant(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, Quotas quotas) {
+    JoinParticipant(SwitchContext node, Proposer proposer, TaskQueue tasks, CallLocks locks, Quotas quotas) {
         this.node = node;
         this.proposer = proposer;
         this.tasks = tasks;

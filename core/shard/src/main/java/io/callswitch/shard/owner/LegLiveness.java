@@ -18,7 +18,7 @@ final class LegLiveness {
     private static final long SAVE_INTERVAL_MICROS = 1_000_000;
     private static final long LEG_REPORT_LIFETIME_MICROS = 2_000_000;
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final long generation;
     private final TrunkProgressTable table = new TrunkProgressTable();
     private final Map<String, TrunkProgress> unsavedByTrunk = new LinkedHashMap<>();
@@ -28,7 +28,7 @@ final class LegLiveness {
 
     private long saveAtMicros = Long.MIN_VALUE;
 
-    LegLiveness(NodeContext node, TrunkProgressTable saved, long generation) {
+    LegLiveness(SwitchContext node, TrunkProgressTable saved, long generation) {
         this.node = node;
         this.generation = generation;
         saved.listRecords().forEach(table::putRecord);

@@ -10,11 +10,11 @@ import java.util.TreeMap;
 
 /** Expires the record of a leg that left this shard, once the shard that it moved to has expired its own. */
 final class LegProbes {
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final ShardState state;
 
-    LegProbes(NodeContext node, Proposer proposer) {
+    LegProbes(SwitchContext node, Proposer proposer) {
         this.node = node;
         this.proposer = proposer;
         this.state = proposer.getAppliedState();

@@ -11,8 +11,8 @@ import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.routing.RequestIds;
+import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.Conference;
 import io.callswitch.shard.state.CreationTable;
@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** Checks request ids against the stored and proposed outcomes, and proposes each new outcome with its events. */
 final class Outcomes {
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final Quotas quotas;
     private final ShardState state;
 
-    Outcomes(NodeContext node, Proposer proposer, TaskQueue tasks, Quotas quotas) {
+    Outcomes(SwitchContext node, Proposer proposer, TaskQueue tasks, Quotas quotas) {
         this.node = node;
         this.proposer = proposer;
         this.tasks = tasks;
@@ -42,7 +42,7 @@ final class Outcomes {
 
     /** Returns false if the creation's request id is new. Otherwise {@code task} is answered or deferred. */
     boolean handleKnownCreation(RequestTask task) {
-        Request request = task.getRequest();
+        ShardRequest request = task.getRequest();
         if (proposer.getProposals().mayHaveOutcome(NewOutcome.CREATION_SCOPE, request.getKey())) {
             deferTask(task);
             return true;
@@ -78,7 +78,7 @@ final class Outcomes {
      * @param call the proposed state of the call that the addressed id resolves to
      */
     boolean handleKnownCommand(RequestTask task, WireCall call) {
-        Request request = task.getRequest();
+        ShardRequest request = task.getRequest();
         long key = request.getKey();
         long callNumber = call.getNumber();
         boolean addressesConference = request.addressesConference();
@@ -136,7 +136,7 @@ final class Outcomes {
     }
 
     void proposeSuccess(RequestTask task, WireCall call, @Nullable JoinStep joinStep, Transition transition) {
-        Request request = task.getRequest();
+        ShardRequest request = task.getRequest();
         ByteString result = CommandCodec.encodeResult(transition.result(), request.getTargetId());
         proposer.proposeEntry(
                 transition, createOutcome(NewOutcome.Kind.SUCCESS, request, call.getNumber(), result), joinStep);
@@ -191,7 +191,8 @@ final class Outcomes {
                 .build());
     }
 
-    private static NewOutcome createOutcome(NewOutcome.Kind kind, Request request, long callNumber, ByteString body) {
+    private static NewOutcome createOutcome(
+            NewOutcome.Kind kind, ShardRequest request, long callNumber, ByteString body) {
         return new NewOutcome(
                 kind,
                 request.getKey(),

@@ -16,7 +16,7 @@ final class OwnerClock {
     /** A smaller jump is ignored within an epoch. Between two epochs it cannot be told from an idle log. */
     private static final long MIN_STEP_MICROS = 20 * 60_000_000L;
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final ShardClock appliedClock;
     private Lifetimes proposedLifetimes;
 
@@ -30,7 +30,7 @@ final class OwnerClock {
     private boolean stepPending;
     private int proposedStepCount;
 
-    OwnerClock(NodeContext node, ShardState state) {
+    OwnerClock(SwitchContext node, ShardState state) {
         this.node = node;
         appliedClock = state.getClock();
         proposedLifetimes =

@@ -12,7 +12,7 @@ import io.callswitch.shard.state.TransactionId;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the reconciliation package access to one owner. */
-record OwnerRepairs(NodeContext node, Proposer proposer, CallLocks locks, TrunkLegs trunkLegs)
+record OwnerRepairs(SwitchContext node, Proposer proposer, CallLocks locks, TrunkLegs trunkLegs)
         implements RepairableShard {
     @Override
     public @Nullable WireCall findCall(long callNumber) {

@@ -19,7 +19,7 @@ import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.state.Bookkeeping;
 import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.LegLocations;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proposer implements CallContext {
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final ReplicatedLog log;
     private final ShardState state;
     private final long epoch;
@@ -61,7 +61,7 @@ final class Proposer implements CallContext {
     private long proposedPublishedIndex;
     private Cleanup.@Nullable Builder cleanup;
 
-    Proposer(NodeContext node, ReplicatedLog log, ShardState state, long epoch) {
+    Proposer(SwitchContext node, ReplicatedLog log, ShardState state, long epoch) {
         this.node = node;
         this.log = log;
         this.state = state;
@@ -161,7 +161,7 @@ final class Proposer implements CallContext {
 
     /** The same as {@link #resolveCall(String)} for the target of {@code request}. */
     @Nullable
-    WireCall resolveTarget(Request request) {
+    WireCall resolveTarget(ShardRequest request) {
         if (request.addressesConference()) {
             return resolveCall(request.getTargetId());
         }

@@ -5,7 +5,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.BudgetStatus;
 import io.callswitch.shard.proto.BudgetStatus.Level;
-import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import java.util.Map;
@@ -23,12 +23,12 @@ final class Quotas {
     /** The application key of an action that stores no outcome, to which only the backlog limits apply. */
     private static final int NO_APPLICATION = 0;
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final ShardState state;
     private final ShardSettings.Limits limits;
     private final Map<String, ReceivedStatus> statusesByNode = new TreeMap<>();
 
-    Quotas(NodeContext node, ShardState state) {
+    Quotas(SwitchContext node, ShardState state) {
         this.node = node;
         this.state = state;
         this.limits = node.settings().limits();
@@ -45,7 +45,7 @@ final class Quotas {
 
     /** New calls are refused first, which leaves capacity for the live ones. */
     @Nullable
-    Problem checkCreation(Request request) {
+    Problem checkCreation(ShardRequest request) {
         if (state.getCreations().getEntryCount() >= limits.creationCount()) {
             return createShardRefusal(state.getCreations().getEntryCount() + " stored creation ids");
         }
@@ -54,7 +54,7 @@ final class Quotas {
 
     /** A command that {@code closesCall}, such as a join, is never refused for the outcomes that its call has stored. */
     @Nullable
-    Problem checkCommand(Request request, boolean closesCall) {
+    Problem checkCommand(ShardRequest request, boolean closesCall) {
         if (!closesCall && state.getCalls().getOutcomeBytes() >= limits.outcomeBytes()) {
             int outcomeBytes = state.getCalls().getScopeOutcomeBytes(request.getTargetId());
             if (outcomeBytes >= limits.outcomeBytes()) {
@@ -71,7 +71,7 @@ final class Quotas {
         return checkBudgets(NO_APPLICATION, Level.REFUSES_COMMANDS);
     }
 
-    private @Nullable Problem checkRequest(Request request, Level refusingLevel) {
+    private @Nullable Problem checkRequest(ShardRequest request, Level refusingLevel) {
         String trunk = request.getCommand().getTrunk();
         if (!node.trunks().isAdmitted(trunk)) {
             return createRefusal("Trunk " + trunk + " is not connected, and node " + node.nodeId()

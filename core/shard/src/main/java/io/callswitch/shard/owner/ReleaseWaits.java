@@ -24,14 +24,14 @@ final class ReleaseWaits {
     /** How long a wait outlasts its tasks, so that a retried request does not restart the timeout. */
     private static final long IDLE_TIMEOUT_MICROS = 1_000_000;
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final Map<String, Wait> waitsByCallId = new LinkedHashMap<>();
     private int waitingTaskCount;
     private Consumer<String> reportListener = _ -> {};
 
-    ReleaseWaits(NodeContext node, Proposer proposer, TaskQueue tasks) {
+    ReleaseWaits(SwitchContext node, Proposer proposer, TaskQueue tasks) {
         this.node = node;
         this.proposer = proposer;
         this.tasks = tasks;

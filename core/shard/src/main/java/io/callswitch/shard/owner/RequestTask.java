@@ -3,7 +3,7 @@ package io.callswitch.shard.owner;
 import io.callswitch.protocol.Problem;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.stage.Lanes;
 import java.util.function.Consumer;
 
@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 final class RequestTask implements Task, Attempt {
     private final Lanes lanes;
     private final Attempt attempt;
-    private final Request request;
+    private final ShardRequest request;
     private final Consumer<RequestTask> handler;
     private long joinStartedAtMicros;
 
@@ -23,7 +23,7 @@ final class RequestTask implements Task, Attempt {
     }
 
     @Override
-    public Request getRequest() {
+    public ShardRequest getRequest() {
         return request;
     }
 

@@ -26,7 +26,7 @@ import io.callswitch.shard.publication.ShardPublisher;
 import io.callswitch.shard.reconciliation.ShardReconciler;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.stage.Stage;
 import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.ShardState;
@@ -39,7 +39,7 @@ public final class ShardOwner {
     private static final int LEG_PROBES_PER_RETENTION = 4;
     private static final int ESTIMATED_APPLY_MICROS = 5;
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final ShardState state;
     private final Proposer proposer;
     private final TaskQueue tasks;
@@ -61,7 +61,7 @@ public final class ShardOwner {
     private long maintenanceAtMicros;
     private long legProbeAtMicros;
 
-    ShardOwner(NodeContext node, ReplicatedLog log, ShardState state, long epoch) {
+    ShardOwner(SwitchContext node, ReplicatedLog log, ShardState state, long epoch) {
         this.node = node;
         this.state = state;
         applyJob = node.stages().ownerApply.createJob(this::applyCommittedEntries);
@@ -272,7 +272,7 @@ public final class ShardOwner {
     }
 
     private void handleRequest(RequestTask task) {
-        Request request = task.getRequest();
+        ShardRequest request = task.getRequest();
         if (request.hasSignal()) {
             signals.handleSignal(task);
         } else if (!request.hasCommand()) {

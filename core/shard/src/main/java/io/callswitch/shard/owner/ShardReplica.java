@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's state machine, which has a {@link ShardOwner} while it leads. */
 public final class ShardReplica implements StateMachine {
-    private final NodeContext node;
+    private final SwitchContext node;
     private final ReplicatedLog log;
     private final Listener listener;
     private final DeferredEntries deferredEntries;
@@ -26,7 +26,7 @@ public final class ShardReplica implements StateMachine {
     /** A term in which the shard is not recovering, so that deferring an entry reads nothing of the state. */
     private long recoveredTerm;
 
-    public ShardReplica(NodeContext node, ReplicatedLog log, Listener listener) {
+    public ShardReplica(SwitchContext node, ReplicatedLog log, Listener listener) {
         this.node = node;
         this.log = log;
         this.listener = listener;

@@ -10,7 +10,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.ShardRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies each signal once, in its leg's order and in the leg's current call. */
 final class SignalHandler {
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
@@ -34,7 +34,7 @@ final class SignalHandler {
     private int heldSignalCount;
 
     SignalHandler(
-            NodeContext node,
+            SwitchContext node,
             Proposer proposer,
             TaskQueue tasks,
             CallLocks locks,
@@ -198,7 +198,7 @@ final class SignalHandler {
         return heldSignalsByLeg.getOrDefault(legId, List.of()).stream().anyMatch(signal -> isHangup(signal.task()));
     }
 
-    private static boolean isOfAnotherTrunk(Request request, WireCall call) {
+    private static boolean isOfAnotherTrunk(ShardRequest request, WireCall call) {
         WireLeg leg = request.getTrunk().isEmpty()
                 ? null
                 : call.findLeg(request.getSignal().getLegId());

@@ -16,13 +16,13 @@ final class TaskQueue {
     /** The log's limits do not count the entries that a lane still holds, so this bounds how far they are exceeded. */
     private static final int MAX_DEFERRED_BYTES = 256 << 10;
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final ArrayDeque<Task> tasks = new ArrayDeque<>();
     private final Stage.Job job;
     private boolean closed;
 
-    TaskQueue(NodeContext node, Proposer proposer) {
+    TaskQueue(SwitchContext node, Proposer proposer) {
         this.node = node;
         this.proposer = proposer;
         this.job = node.stages().decision.createJob(this::listCalls, this::runTasks);

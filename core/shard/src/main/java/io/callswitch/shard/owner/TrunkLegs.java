@@ -24,7 +24,7 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
     /** The number of ticks over which a new owner repeats the older directives. */
     private static final int TAKEOVER_TICK_COUNT = 20;
 
-    private final NodeContext node;
+    private final SwitchContext node;
     private final Proposer proposer;
     private final TaskQueue tasks;
     private final CallLocks locks;
@@ -40,7 +40,7 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
     private int inheritedCallsPerTick;
     private boolean joinsLost;
 
-    TrunkLegs(NodeContext node, Proposer proposer, TaskQueue tasks, CallLocks locks) {
+    TrunkLegs(SwitchContext node, Proposer proposer, TaskQueue tasks, CallLocks locks) {
         this.node = node;
         this.proposer = proposer;
         this.tasks = tasks;

@@ -4,7 +4,7 @@ import io.callswitch.protocol.Problem;
 
 /** One delivery of a request to a node. It gets at most one reply, by which its origin knows whether it can still run. */
 public interface Attempt {
-    Request getRequest();
+    ShardRequest getRequest();
 
     void sendReply(Reply reply);
 

@@ -10,7 +10,7 @@ final class PendingRequest {
     final Consumer<Reply> callback;
     final long startMicros;
     final int sizeBytes;
-    Request request;
+    ShardRequest request;
 
     /** The node that has the latest attempt, or null while the request is held. */
     @Nullable
@@ -21,7 +21,7 @@ final class PendingRequest {
     /** The number of attempts that are not known to have had no effect. Only at 0 may the request be refused. */
     int uncertainAttemptCount;
 
-    PendingRequest(long number, Request request, Consumer<Reply> callback, long startMicros) {
+    PendingRequest(long number, ShardRequest request, Consumer<Reply> callback, long startMicros) {
         this.number = number;
         this.request = request;
         this.callback = callback;

@@ -67,7 +67,7 @@ public final class RequestChannel {
     }
 
     /** Sends one attempt. A local one runs at once, to join this cycle's log batch; its reply still comes later. */
-    void sendRequest(String nodeId, long number, Request request) {
+    void sendRequest(String nodeId, long number, ShardRequest request) {
         if (nodeId.equals(environment.nodeId())) {
             runAttempt(new RoutedAttempt(this, nodeId, number, request));
             return;

@@ -24,7 +24,7 @@ final class RequestCodec {
 
     private RequestCodec() {}
 
-    static void writeRequest(WireWriter output, Request request) {
+    static void writeRequest(WireWriter output, ShardRequest request) {
         output.appendString(request.getTargetId());
         if (request.hasCommand()) {
             writeContent(output, COMMAND, request.getCommand().toByteString());
@@ -39,25 +39,25 @@ final class RequestCodec {
         }
     }
 
-    static Request readRequest(WireReader input, int shard) {
+    static ShardRequest readRequest(WireReader input, int shard) {
         String targetId = input.readRawString();
         int kind = (int) input.readRawVarint();
         ByteString content = input.readRawBytes();
         return switch (kind) {
             case COMMAND -> {
-                var command = new Request.KeyedCommand(
+                var command = new ShardRequest.KeyedCommand(
                         Messages.parseMessage(Command.parser(), content),
                         input.readRawFixed64(),
                         (int) input.readRawVarint(),
                         (int) input.readRawVarint(),
                         content.size(),
                         /* shardHash= */ 0);
-                yield new Request(shard, targetId, command, null, "");
+                yield new ShardRequest(shard, targetId, command, null, "");
             }
             case SIGNAL ->
-                new Request(
+                new ShardRequest(
                         shard, targetId, null, Messages.parseMessage(Signal.parser(), content), input.readRawString());
-            case READ -> new Request(shard, targetId, null, null, "");
+            case READ -> new ShardRequest(shard, targetId, null, null, "");
             default -> throw new IllegalStateException("A request has the unknown kind " + kind);
         };
     }

@@ -87,7 +87,7 @@ public final class RequestRouter {
     }
 
     /** Passes the final reply to {@code callback}: a failure, or the body that belongs to the request's action. */
-    public void submitRequest(Request request, Consumer<Reply> callback) {
+    public void submitRequest(ShardRequest request, Consumer<Reply> callback) {
         long number = firstRequestNumber + requestCount++;
         Problem failure = checkRequest(request);
         if (failure != null) {
@@ -100,7 +100,7 @@ public final class RequestRouter {
         scheduleTick();
     }
 
-    private @Nullable Problem checkRequest(Request request) {
+    private @Nullable Problem checkRequest(ShardRequest request) {
         if (cluster.getShardCount() == 0) {
             return new Problem(ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " has not joined the cluster yet.");
         }
@@ -283,7 +283,7 @@ public final class RequestRouter {
         });
         String candidateId = findOwner(route);
         if (candidateId != null) {
-            channel.sendRequest(candidateId, PROBE_NUMBER, Request.ofProbe(route.shard));
+            channel.sendRequest(candidateId, PROBE_NUMBER, ShardRequest.ofProbe(route.shard));
         }
     }
 

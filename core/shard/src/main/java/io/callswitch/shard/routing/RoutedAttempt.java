@@ -5,10 +5,10 @@ final class RoutedAttempt implements Attempt {
     private final RequestChannel channel;
     private final String originId;
     private final long number;
-    private final Request request;
+    private final ShardRequest request;
     private boolean answered;
 
-    RoutedAttempt(RequestChannel channel, String originId, long number, Request request) {
+    RoutedAttempt(RequestChannel channel, String originId, long number, ShardRequest request) {
         this.channel = channel;
         this.originId = originId;
         this.number = number;
@@ -16,7 +16,7 @@ final class RoutedAttempt implements Attempt {
     }
 
     @Override
-    public Request getRequest() {
+    public ShardRequest getRequest() {
         return request;
     }
 

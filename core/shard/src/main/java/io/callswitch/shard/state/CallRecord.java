@@ -6,7 +6,7 @@ import io.callswitch.protocol.wire.ResizableBytes;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.shard.proto.StoredCall;
-import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.ShardRequest;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 
 /**
@@ -135,7 +135,7 @@ public final class CallRecord extends ResizableBytes {
      * {@code addressesConference}, dropped commands to conferences do not count: they would expire each delayed first attempt
      * to a busy conference.
      */
-    public boolean mayHaveDropped(Request request, boolean addressesConference, long clockMicros) {
+    public boolean mayHaveDropped(ShardRequest request, boolean addressesConference, long clockMicros) {
         return firstParent != 0
                 && (inheritance.containsHash(request.getKey(), request.getFingerprint())
                         || inheritance.droppedIds().coversId(request, !addressesConference, clockMicros));

@@ -1,7 +1,7 @@
 package io.callswitch.shard.state;
 
 import io.callswitch.shard.proto.StoredConference;
-import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.ShardRequest;
 
 /** A conference id, which is its own request-id scope. It can outlive any number of calls, so its outcomes expire. */
 public final class Conference {
@@ -41,7 +41,7 @@ public final class Conference {
     }
 
     /** Returns whether {@code request}, whose outcome is not stored, may have run on this conference. */
-    public boolean mayHaveExpired(Request request, long clockMicros) {
+    public boolean mayHaveExpired(ShardRequest request, long clockMicros) {
         return expiredIds.coversId(request, /* includesConferences= */ true, clockMicros);
     }
 

@@ -1,8 +1,8 @@
 package io.callswitch.shard.state;
 
 import io.callswitch.shard.proto.DroppedIdRange;
-import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.routing.RequestIds;
+import io.callswitch.shard.routing.ShardRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -48,7 +48,7 @@ final class DroppedIds {
      *
      * @param includesConferences whether the dropped commands to conferences count
      */
-    boolean coversId(Request request, boolean includesConferences, long clockMicros) {
+    boolean coversId(ShardRequest request, boolean includesConferences, long clockMicros) {
         long idTimeMicros = rangesByGroup.isEmpty()
                 ? RequestIds.NO_TIME
                 : RequestIds.parseTimeMicros(request.getCommand().getRequestId());

@@ -8,8 +8,8 @@ import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Outbox;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.routing.Request;
 import io.callswitch.shard.routing.RequestRouter;
+import io.callswitch.shard.routing.ShardRequest;
 import java.util.function.Consumer;
 
 /**
@@ -40,7 +40,7 @@ final class TrunkSignals {
 
     /** If too many local attempts are unanswered, the signal goes to the router, which has timeouts and its own limit. */
     void handleSignal(String trunkName, String peerId, Signal signal) {
-        var attempt = new LocalAttempt(Request.ofSignal(signal, trunkName), peerId);
+        var attempt = new LocalAttempt(ShardRequest.ofSignal(signal, trunkName), peerId);
         pendingBytes += attempt.sizeBytes;
         if (pendingBytes <= maxPendingBytes) {
             localOwners.accept(attempt);
@@ -60,18 +60,18 @@ final class TrunkSignals {
     }
 
     private final class LocalAttempt implements Attempt {
-        private final Request request;
+        private final ShardRequest request;
         private final String peerId;
         private final int sizeBytes;
 
-        LocalAttempt(Request request, String peerId) {
+        LocalAttempt(ShardRequest request, String peerId) {
             this.request = request;
             this.peerId = peerId;
             this.sizeBytes = request.estimateSizeBytes();
         }
 
         @Override
-        public Request getRequest() {
+        public ShardRequest getRequest() {
             return request;
         }
 

@@ -16,7 +16,7 @@ import io.callswitch.server.auth.Principal;
 import io.callswitch.shard.CallRequests;
 import io.callswitch.shard.CallView;
 import io.callswitch.shard.admission.Admission;
-import io.callswitch.shard.routing.Request;
+import io.callswitch.shard.routing.ShardRequest;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +52,7 @@ record CallApi(
         }
         Command command = CommandJson.parseCreation(body, idempotencyKey);
         Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
-        Request request = Request.ofCreation(principal.application(), command);
+        ShardRequest request = ShardRequest.ofCreation(principal.application(), command);
         return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
 
@@ -70,7 +70,7 @@ record CallApi(
             return () -> reply.accept(new Result.Failure<>(refusal));
         }
         Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
-        Request request = Request.ofCommand(principal.application(), callId, command);
+        ShardRequest request = ShardRequest.ofCommand(principal.application(), callId, command);
         return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
 

@@ -8,8 +8,8 @@ import io.callswitch.runtime.Network;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
-import io.callswitch.transport.Failures;
 import io.callswitch.transport.HostPort;
+import io.callswitch.transport.RootCauses;
 import io.callswitch.transport.Sockets;
 import io.callswitch.transport.TlsIdentity;
 import io.netty.buffer.ByteBuf;
@@ -253,7 +253,7 @@ public final class PeerNetwork implements Network {
                         .log(
                                 "Closing the peer connection with {}: {}",
                                 connection,
-                                Failures.getRootCauseMessage(cause));
+                                RootCauses.getRootCauseMessage(cause));
             }
         }
 

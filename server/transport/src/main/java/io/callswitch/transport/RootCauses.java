@@ -1,8 +1,8 @@
 package io.callswitch.transport;
 
 /** Describes exceptions for logs and error messages. */
-public final class Failures {
-    private Failures() {}
+public final class RootCauses {
+    private RootCauses() {}
 
     /** Returns the innermost cause's message. The TLS engine wraps a certificate's fault in a generic message. */
     public static String getRootCauseMessage(Throwable failure) {

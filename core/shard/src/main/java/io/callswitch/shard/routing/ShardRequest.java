@@ -13,7 +13,7 @@ import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 
 /** A command, signal or read for a shard's owner, or a probe of whether a node serves the shard. Any thread may create one. */
-public final class Request {
+public final class ShardRequest {
     private static final MessageDigest UNUSED_SHA_256 = createSha256();
     private static final int OVERHEAD_BYTES = 512;
 
@@ -24,7 +24,7 @@ public final class Request {
     private final @Nullable Signal signal;
     private final String trunk;
 
-    Request(int shard, String targetId, @Nullable KeyedCommand command, @Nullable Signal signal, String trunk) {
+    ShardRequest(int shard, String targetId, @Nullable KeyedCommand command, @Nullable Signal signal, String trunk) {
         this.targetNumber = CallIds.parseTargetNumber(targetId);
         this.shard = targetId.isEmpty() || targetNumber != CallIds.INVALID ? shard : CallIds.INVALID;
         this.targetId = targetId;
@@ -34,36 +34,36 @@ public final class Request {
     }
 
     /** The result has no shard until {@link #selectShard}. */
-    public static Request ofCreation(String application, Command command) {
-        return new Request(CallIds.INVALID, "", addKeys(application, command), null, "");
+    public static ShardRequest ofCreation(String application, Command command) {
+        return new ShardRequest(CallIds.INVALID, "", addKeys(application, command), null, "");
     }
 
-    public static Request ofCommand(String application, String targetId, Command command) {
-        return new Request(CallIds.parseShard(targetId), targetId, addKeys(application, command), null, "");
+    public static ShardRequest ofCommand(String application, String targetId, Command command) {
+        return new ShardRequest(CallIds.parseShard(targetId), targetId, addKeys(application, command), null, "");
     }
 
     /** {@code trunk} is empty for a signal of the HTTP API. */
-    public static Request ofSignal(Signal signal, String trunk) {
-        return new Request(CallIds.parseShard(signal.getCallId()), signal.getCallId(), null, signal, trunk);
+    public static ShardRequest ofSignal(Signal signal, String trunk) {
+        return new ShardRequest(CallIds.parseShard(signal.getCallId()), signal.getCallId(), null, signal, trunk);
     }
 
-    public static Request ofRead(String targetId) {
-        return new Request(CallIds.parseShard(targetId), targetId, null, null, "");
+    public static ShardRequest ofRead(String targetId) {
+        return new ShardRequest(CallIds.parseShard(targetId), targetId, null, null, "");
     }
 
-    static Request ofProbe(int shard) {
-        return new Request(shard, "", null, null, "");
+    static ShardRequest ofProbe(int shard) {
+        return new ShardRequest(shard, "", null, null, "");
     }
 
     /** A creation's request id selects one of {@code shardCount} shards, so that a retry finds its outcome. */
-    public Request selectShard(int shardCount) {
+    public ShardRequest selectShard(int shardCount) {
         return command != null && Commands.isCreation(command.command)
-                ? new Request(Math.floorMod(command.shardHash, Math.max(1, shardCount)), "", command, null, "")
+                ? new ShardRequest(Math.floorMod(command.shardHash, Math.max(1, shardCount)), "", command, null, "")
                 : this;
     }
 
-    Request withTarget(String callId) {
-        return new Request(CallIds.parseShard(callId), callId, command, signal, trunk);
+    ShardRequest withTarget(String callId) {
+        return new ShardRequest(CallIds.parseShard(callId), callId, command, signal, trunk);
     }
 
     /** Returns {@link CallIds#INVALID} if the target is malformed. */

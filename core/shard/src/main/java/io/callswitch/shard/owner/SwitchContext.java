@@ -9,7 +9,7 @@ import io.callswitch.shard.stage.Lanes;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 
 /** What all shard owners of one node share. */
-public record NodeContext(
+public record SwitchContext(
         String nodeId,
         Scheduler scheduler,
         Replication replication,

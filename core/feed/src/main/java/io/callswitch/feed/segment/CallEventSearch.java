@@ -12,12 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Finds the events of one call through the segments' indexes. */
-public final class CallQueries {
+public final class CallEventSearch {
     private final List<Segment> segments;
     private final long afterOffset;
 
     /** Creates queries that see only the offsets above {@code afterOffset}. */
-    public CallQueries(SegmentLog log, long afterOffset) {
+    public CallEventSearch(SegmentLog log, long afterOffset) {
         segments = log.getSegmentsAfter(afterOffset);
         this.afterOffset = afterOffset;
     }

@@ -1,7 +1,7 @@
 package io.callswitch.storage;
 
 /** The space accounting of one file of the write-ahead log. */
-final class Segment {
+final class WalSegment {
     final long number;
     final int preallocatedBytes;
     /** The end of the last closed batch. */
@@ -9,7 +9,7 @@ final class Segment {
     /** The size of the entry records that some group's index still points to. */
     long liveBytes;
 
-    Segment(long number, int preallocatedBytes, int writtenBytes) {
+    WalSegment(long number, int preallocatedBytes, int writtenBytes) {
         this.number = number;
         this.preallocatedBytes = preallocatedBytes;
         this.writtenBytes = writtenBytes;

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Function;
 
 /** Collects the messages of all groups into one batch per peer and cycle. */
-public final class Outbox {
+public final class PeerOutbox {
     /** The size at which a batch is sent before the cycle ends, so that the network's backpressure covers it. */
     private static final int MAX_BATCH_BYTES = 96 * 1024;
 
@@ -21,7 +21,7 @@ public final class Outbox {
     private final List<Peer> openPeers = new ArrayList<>();
     private long batchCount;
 
-    Outbox(Environment environment, Function<Peer, PeerBatch.Builder> headerFactory) {
+    PeerOutbox(Environment environment, Function<Peer, PeerBatch.Builder> headerFactory) {
         this.network = environment.network();
         this.headerFactory = headerFactory;
         this.flushTask = new CycleEndTask(environment.scheduler(), this::flushBatches);

@@ -6,14 +6,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the most recently used segment open. It is confined to one worker. */
-final class SegmentFile<F> implements AutoCloseable {
+final class WalSegmentFile<F> implements AutoCloseable {
     private final Disk disk;
     private final Function<String, F> opener;
     private final Consumer<F> closer;
     private @Nullable F file;
     private long segmentNumber;
 
-    SegmentFile(Disk disk, Function<String, F> opener, Consumer<F> closer) {
+    WalSegmentFile(Disk disk, Function<String, F> opener, Consumer<F> closer) {
         this.disk = disk;
         this.opener = opener;
         this.closer = closer;
