@@ -34,8 +34,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private static final RoundIntervals UNPACED = RoundIntervals.createFixed(0);
     private static final double UPSTREAM_LEAD_FRACTION = 0.25;
     private static final long MAX_GAP_DELAY_MICROS = 15_000;
-    private static final long CORE_SLICE_MICROS = Long.getLong("cs", 1_000);
-    private static final long UPSTREAM_SLICE_MICROS = Long.getLong("us", 1_300);
 
     private final String name;
     private final CycleLoop eventLoop;
@@ -98,16 +96,12 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     /** Starts a thread that runs one round per interval while it is busy. */
     public static EventLoopScheduler startWithRounds(
             String name, RoundIntervals intervals, Consumer<Throwable> fatalErrorHandler) {
-        var scheduler = new EventLoopScheduler(name, () -> {}, intervals, null, fatalErrorHandler);
-        scheduler.execute(() -> TimeSlices.requestSlice(CORE_SLICE_MICROS));
-        return scheduler;
+        return new EventLoopScheduler(name, () -> {}, intervals, null, fatalErrorHandler);
     }
 
     /** Starts a thread whose rounds precede this one's by a quarter of the interval, so that the requests which it forwards join them. */
     public EventLoopScheduler startUpstreamThread(String threadName) {
-        var scheduler = new EventLoopScheduler(threadName, () -> {}, UNPACED, roundClock, fatalErrorHandler);
-        scheduler.execute(() -> TimeSlices.requestSlice(UPSTREAM_SLICE_MICROS));
-        return scheduler;
+        return new EventLoopScheduler(threadName, () -> {}, UNPACED, roundClock, fatalErrorHandler);
     }
 
     public RoundClock getRoundClock() {
