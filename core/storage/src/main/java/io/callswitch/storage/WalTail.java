@@ -1,8 +1,10 @@
 package io.callswitch.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,9 @@ final class WalTail {
 
     private static final int MAX_REUSED_GROWTH_FACTOR = 4;
 
+    /** Chunks that have grown differ in size, so one new chunk can evict several. */
+    private static final int MAX_SPARE_COUNT = 3;
+
     private final long maxBytes;
     private final int chunkBytes;
 
@@ -24,7 +29,7 @@ final class WalTail {
     private final List<Chunk> chunks = new ArrayList<>();
 
     private Chunk current = new Chunk(-1, ByteBuffer.allocate(0));
-    private @Nullable ByteBuffer spare;
+    private final Queue<ByteBuffer> spares = new ArrayDeque<>();
     private long allocatedBytes;
     private int batchStart;
 
@@ -50,8 +55,11 @@ final class WalTail {
         int previousBatchBytes = buffer.position() - batchStart;
         int reserveBytes = Math.clamp(2L * previousBatchBytes, chunkBytes / RESERVE_DIVISOR, chunkBytes / 2);
         if (location != getEndLocation() || buffer.remaining() < reserveBytes) {
-            current = new Chunk(location, spare == null ? ByteBuffer.allocate(chunkBytes) : spare.clear());
-            spare = null;
+            current = new Chunk(
+                    location,
+                    spares.isEmpty()
+                            ? ByteBuffer.allocate(chunkBytes)
+                            : spares.remove().clear());
             chunks.add(current);
             allocatedBytes += current.buffer().capacity();
         }
@@ -99,8 +107,9 @@ final class WalTail {
             }
             chunks.removeFirst();
             allocatedBytes -= oldest.buffer().capacity();
-            if (oldest.buffer().capacity() <= MAX_REUSED_GROWTH_FACTOR * chunkBytes) {
-                spare = oldest.buffer();
+            if (oldest.buffer().capacity() <= MAX_REUSED_GROWTH_FACTOR * chunkBytes
+                    && spares.size() < MAX_SPARE_COUNT) {
+                spares.add(oldest.buffer());
             }
         }
     }
