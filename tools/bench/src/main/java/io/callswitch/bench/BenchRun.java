@@ -130,8 +130,11 @@ final class BenchRun implements AutoCloseable {
     private Measurements.Interval measureInterval(List<Fault> faults) {
         listener.onStatus("Measuring");
         metrics.scrapeNodes();
-        var _ = samplers.scheduleWithFixedDelay(
-                metrics::scrapeNodes, SCRAPE_INTERVAL_SECONDS, SCRAPE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        // A merged result has the first partition's figures, so further scrapes would only load the nodes.
+        if (options.partition().number() == 1) {
+            var _ = samplers.scheduleWithFixedDelay(
+                    metrics::scrapeNodes, SCRAPE_INTERVAL_SECONDS, SCRAPE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        }
         double startCpuSeconds = getOwnCpuSeconds();
         FeedCounts startCounts = consumers.getFeedCounts();
         clock.startMeasurement();
