@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * <p>A round's output to a follower ends with a {@link RoundMarker}, in which a busy node also announces its next round.
  * If the round has sent requests to that peer, the marker asks it to release their entries at once, and the sync waits
  * for those too. So a forwarded command, or the lock of a join, commits in the round that read it. If the peer has
- * other replicas, only a join's lock is released early, and they sync it separately. Every wait is shorter than the
+ * other replicas, only a join's lock is released early, and two of them sync it separately. Every wait is shorter than the
  * interval, and no guarantee depends on a marker.
  */
 public final class RoundBarrier {
@@ -196,6 +196,8 @@ public final class RoundBarrier {
                 nextRoundAnnounced = consecutiveRoundCount == MIN_CONSECUTIVE_ROUND_COUNT;
             }
             if (startsSync) {
+                // The leader and one follower are a majority. If that follower fails, the next round commits the lock.
+                separateSyncRequested = false;
                 boolean awaits = hasRequests && announcedRoundTime != 0;
                 awaitsRelease |= awaits;
                 sender.accept(new RoundMarker(

@@ -7,7 +7,7 @@ package io.callswitch.transport;
  * @param distantMicros the interval while an event spends most of its latency in the network
  */
 public record RoundIntervals(long nearMicros, long distantMicros) {
-    public static final RoundIntervals DEFAULT = new RoundIntervals(3_000, 9_000);
+    public static final RoundIntervals DEFAULT = new RoundIntervals(3_000, 12_000);
 
     public static RoundIntervals createFixed(long intervalMicros) {
         return new RoundIntervals(intervalMicros, intervalMicros);

@@ -111,6 +111,22 @@ class RoundBarrierTest {
     }
 
     @Test
+    void onlyOneFollowerSyncsALockSeparately() {
+        List<RoundMarker> markers = new ArrayList<>();
+        first.barrier
+                .createLink(_ -> {})
+                .onMarkerReceived(new RoundMarker(
+                        nowMicros, 0, /* requestsRelease= */ true, /* awaitsRelease= */ false, /* released= */ false));
+        first.barrier.setPhase(RoundBarrier.Phase.RELEASING);
+        first.barrier.createLink(markers::add).onReplicationSent();
+        first.barrier.createLink(markers::add).onReplicationSent();
+
+        first.barrier.sendMarkers(/* late= */ true);
+
+        assertThat(markers).hasSize(1);
+    }
+
+    @Test
     void alignsOnTheReferenceWhateverTheWallClockShows() {
         for (long skewMicros : new long[] {0, 70_000, -3_600_000_000L, 0}) {
             second.skewMicros = skewMicros;
