@@ -56,3 +56,29 @@ In the run with 9,000 ms, the live stream had left the fan-out within the first 
 
 **That storm did not finish in 14 s in any run.** With a third of those streams, which is one gateway's share of 300 consumers on ten gateways, all were live after 6 s, and the live
 stream's p99 was 87 ms. With only the scaled sizes, none had caught up after 14 s, and the p99 was 597 ms.
+
+## The peak and its generator on one 8-core machine
+
+The target is a p99 under 50 ms. Every run had 0 violations.
+
+| Build | Measured for | p99, ms | Generator, cores |
+| --- | --- | --- | --- |
+| Before [creations were routed](routing-creations.md) | 14 s | 17, 37, 38, 44, 29, and **77** on a busy host | |
+| After | 14 s | 27, 43, 30, 37 | 1.2-1.8 |
+| After | 60 s | 19, 45 | 1.5, 1.9 |
+
+The margin is small on a slow host. In the run with 19 ms, the first minute, which includes the warm-up, had a p99 of 245 ms.
+
+`desktops` **missed its goal of 20 ms**. Its one run on 32 cores had 107 ms, on a host that withheld CPU time. At half scale on 8 cores it went from 184 ms to 80 and, in the last run, 31.
+
+## 200,000 events/s on one 32-core machine
+
+**These runs did not reach it.** All have 300 JSON consumers, and the generator on the same machine.
+
+| Load | Setup | Steal time | Result |
+| --- | --- | --- | --- |
+| `--scale 8`, twice | 9 nodes | About 4 and 7 cores | Failed, at about 45,000 and 130,000 events/s |
+| A ramp from 100,000 to about 180,000 events/s, with a mean of 145,000 (`50f69501`) | 6 switch nodes, 48 shards, `round_interval=15ms` | Little | p99 131 ms, and 204 for transfers. 0 violations. The servers took 72 µs an event, and the generator 8.7 cores. |
+| A step to 201,000 events/s (`fa35471f`) | 6 switch nodes, 24 shards, `round_interval=15ms`, `overload_delay=150ms` | About 9% | Fell to 80,000 events/s, with a p99 of 38 s. 0 violations, 97 unverified. |
+
+In the last run, the backlog was before the shards' commit, which took a median of 3.4 s; delivery added about 25 ms. Live calls grew to 478,000, and admission control did not recover the cluster.
