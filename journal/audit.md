@@ -4,7 +4,7 @@
 
 The product's checker, SDKs and tests were written together with the server, so they can share its misreadings. The audit
 was written from the public contract alone, without reading the checker, the load generator or the SDKs.
-[Its manual](../docs/audit.md) has the rules.
+[Its manual](../docs/contributors/audit.md) has the rules.
 
 ## The promises and how each was checked
 
@@ -106,7 +106,7 @@ Neither change gained anything measurable, so the shedding was removed.
 ## The second audit
 
 It ran while the call engine, replication, the feed and delivery were rewritten to work on encoded data. Its author wrote none of
-that code, nor the first audit. [Guarantees](../docs/guarantees.md#tests) now maps each promise to its tests.
+that code, nor the first audit. [Guarantees](../docs/contributors/tests.md#the-tests-of-each-promise) now maps each promise to its tests.
 
 ### Review of the recorder
 
@@ -174,7 +174,7 @@ The only exits were those of a sequencer and a gateway while their disks were fu
 A first start of run 13 was stopped after 2 minutes, before any fault, because the faults would have outlasted the load.
 
 The same commit passed the audit's 101 local tests, the 16-minute test of outcome lifetimes, and 10,000 simulation seeds from 880001.
-Every test in the [table of promises](../docs/guarantees.md#tests) exists.
+Every test in the [table of promises](../docs/contributors/tests.md#the-tests-of-each-promise) exists.
 
 ### The stalls of run 13
 
@@ -245,7 +245,7 @@ An empty sequencer was ready after 12 s instead of 36. A drain took 12.5 s when 
 
 ### `recover` under load, and the 24-hour lifetimes
 
-Both are now [slow tests](../docs/audit.md#slow-tests) on one machine. The recovery test has 16 concurrent flows and about 13,000 events, far below the peak.
+Both are now [slow tests](../docs/contributors/audit.md#slow-tests) on one machine. The recovery test has 16 concurrent flows and about 13,000 events, far below the peak.
 Each test found a fault.
 
 | Found by | Fault | Fix |

@@ -6,7 +6,7 @@ The modules were written in parallel, so the same logic could exist twice, and a
 
 ## The path of a command and its event
 
-Both follow the steps of the [architecture page](../docs/architecture.md), which now names the first class of each. The
+Both follow the steps of the [architecture page](../docs/contributors/architecture.md), which now names the first class of each. The
 page had step 6 in the wrong order: the feed commits an event first and holds it back while applying it. No Java file exceeded
 400 lines, and none was split.
 

@@ -4,7 +4,7 @@
 
 With [96 switch nodes](scale.md#ten-times-the-size-again), the feed's leader ordered 177,000 of 250,000 events/s on its 4 cores, and one
 follower never caught up. That run was not repeated. **Everything here measures the feed in isolation**, with
-[`scripts/time-feed`](../docs/feed.md#throughput): no shard log, no network link, no TLS, one gateway and one consumer.
+`scripts/time-feed`: no shard log, no network link, no TLS, one gateway and one consumer.
 
 96 mock publishers each send a message every 2 ms. Events average 274 bytes, 400,000 calls are live, and 2% of the events are
 cross-shard joins. Latency runs from an event's scheduled time to the consumer.

@@ -20,5 +20,5 @@ with the source, and its main procedures were run from the archive on a local cl
 ## Left as it is
 
 A bill uses `occurred_at` unchanged. An `answer` dated 2001 gave a leg of 431 ms a `talk_ms` of 26 years. Limiting it to the leg's
-lifetime would make bills differ from the phones' own records, which the checker compares. [Events](../docs/events.md#the-billing-record)
+lifetime would make bills differ from the phones' own records, which the checker compares. [Events](../docs/applications/events.md#the-billing-record)
 stated the requirement on a trunk's clock. That excused a fault, which is now fixed: see [Trunk clocks](trunk-clocks.md).

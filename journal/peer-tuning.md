@@ -5,7 +5,7 @@
 The performance goals are relative to Kafka and NATS, so a badly tuned peer would make them meaningless. An earlier
 harness gave synced Kafka a p99 of 28-32 ms, but with 300-byte events padded by one repeated letter. `shift-change`
 events average 575 bytes and each is delivered 15 times, so the tuning started again with that load. The method is in
-[the manual](../docs/peer-benchmark.md), and every name below is defined in `tools/comparison/tuning-candidates.yaml`
+[the manual](../docs/contributors/peer-benchmark.md), and every name below is defined in `tools/comparison/tuning-candidates.yaml`
 or `tools/comparison/tunings.yaml`.
 
 ## First pass: one run of each candidate
@@ -144,7 +144,7 @@ whole machine idle apart from their 8 cores.
 ## Not established
 
 - Every figure is one short run. `s-p1-l0-preallocate` matched the best p99 while sharing the disk, and may win alone.
-- On 32 cores, Kafka [held 400,000 events/s and not 500,000](../docs/performance.md#rate). Its clients were the limit, so its brokers may carry more.
+- On 32 cores, Kafka held 400,000 events/s and not 500,000. Its clients were the limit, so its brokers may carry more.
 - Whether a 500 ms session fences healthy brokers in a long run at the peak, and whether shorter ones still help.
 - The peers' events imitate callswitch's, but their compression ratios were not compared. That affects the LZ4 rows.
 - NATS had four candidates. Push consumers and more than three streams were not tried.

@@ -167,7 +167,7 @@ Both problems were then studied with [the feed in isolation](feed-throughput.md)
 
 ## Figures of earlier commits
 
-These were the published figures of `0a3a948` and `375d0f2`. [Only some](../docs/performance-at-scale.md) were repeated on `cb11d30`.
+These were the published figures of `0a3a948` and `375d0f2`. Only some were repeated on `cb11d30`.
 
 ### Hardware and method
 
@@ -182,8 +182,8 @@ lose a fifth of their CPU time to other tenants. Their network is a software tun
 as much CPU time as a node does, which "server cores" excludes.
 
 Every run used a new cluster with three replicas, synced disks and authentication. Consumers used the Java SDK, which
-[compresses](../docs/subscriptions.md#compression) the JSON streams. Set-up A has the default settings. No run is left out. Rows marked * are of commit
-`375d0f2`, on a second set of machines. The others are of `0a3a948`, which had no [warm-up](../docs/operations.md#warm-up) at a cluster's
+[compresses](../docs/applications/subscriptions.md#compression) the JSON streams. Set-up A has the default settings. No run is left out. Rows marked * are of commit
+`375d0f2`, on a second set of machines. The others are of `0a3a948`, which had no [warm-up](../docs/operators/operations.md#warm-up) at a cluster's
 first start. Every run with a verdict had 0 violations and no unverified record.
 
 ```sh
@@ -249,7 +249,7 @@ the drain API and a routing rule that drops the peer port's packets.
 
 ### Highest rate
 
-Set-up B ran `shift-change` at several scales, with the [settings for high rates](../docs/sizing.md#higher-rates). Each row is one run with
+Set-up B ran `shift-change` at several scales, with the settings for high rates. Each row is one run with
 20 s of fill, 30 s of warm-up and 20 s measured. Bold marks the highest rate with a p99 under 200 ms.
 
 | Switch nodes | Events/s | p50, ms | p99 | Transfers' p99 | Server cores | CPU per event, µs |

@@ -49,7 +49,7 @@ election replaced it.
 
 ## On 24 switch nodes
 
-Commit `cb11d30` ran on [separate machines](../docs/performance-at-scale.md#a-slow-feed-leader), once for each fault and with 0 violations.
+Commit `cb11d30` ran on separate machines, once for each fault and with 0 violations.
 
 | Fault on the feed leader's machine | Result | Longest latency, ms | p99, ms |
 | --- | --- | --- | --- |
@@ -67,7 +67,7 @@ Both faults were meant to start inside a measurement, but the generators were la
 its rules made it harmless in an overload was wrong. The first sign was dismissed: at the full peak on 8 cores there were about 100 transfers
 in the first minute, but a p99 of 242 ms against 225 before.
 
-Then `node-failure` on the 32-core machine had [stalls of 6.5 and 4.5 s](../docs/performance.md#failover), with 18,000 of 40,000 calls on one of three
+Then `node-failure` on the 32-core machine had stalls of 6.5 and 4.5 s, with 18,000 of 40,000 calls on one of three
 nodes. That host was busy: Kafka's run after it used 2.5 cores. `ea3373d` had these stalls there, in ms:
 
 | Failed process | Killed | Paused | Isolated |

@@ -153,7 +153,7 @@ The third part showed no gain with delays of 8 ms (medians of 242 and 236). Eigh
 
 ### What remains
 
-At the peak on [24 nodes](../docs/performance-at-scale.md#faults-at-the-peak), kills then stalled for 195 and 255 ms, and drains for 179 and 228. A leader change adds about 12-20 ms in simulated time: three syncs and
+At the peak on 24 nodes, kills then stalled for 195 and 255 ms, and drains for 179 and 228. A leader change adds about 12-20 ms in simulated time: three syncs and
 about six messages. The rest of a real stall is the kernel's exit, queueing for CPU, and the cold JVM that returns, which the benchmark counts toward the same fault.
 Sending a handoff's vote request during the candidate's own sync would save one sync, and was not built.
 
