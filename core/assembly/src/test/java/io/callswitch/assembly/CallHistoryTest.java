@@ -57,6 +57,9 @@ class CallHistoryTest {
             "+1 (415) 555-0100", "14155550100",
             "1.415.555.0100", "14155550100",
             "+44 (0)20 7946 0958", "442079460958",
+            "\u202a+44 (0)20\u00a07946 0958\u202c\t", "442079460958",
+            "[1] 415,555_0100", "14155550100",
+            "＋１４１５５５５０１００", "14155550100",
             "+442079460958", "442079460958",
             "sip:a.b@example.com", "sip:a.b@example.com",
             "sip:ab@example.com", "sip:ab@example.com"));
@@ -117,6 +120,20 @@ class CallHistoryTest {
         assertThat(ended.getParties())
                 .extracting(CallSummary.Party::endReason)
                 .containsExactly(Event.Reason.HANGUP, Event.Reason.PEER_HANGUP);
+    }
+
+    @Test
+    void listsTheAgentOfATransferOnlyInTheCallThatItCreates() {
+        CommandResult call = getValue(cluster.sendCommand(
+                "", traffic.createOriginate().setAgentId("a1").build()));
+        cluster.simulation.runFor(SECOND);
+        transferCall(call, "a2");
+        cluster.simulation.runFor(SECOND);
+
+        assertThat(findCalls(Map.of(SearchField.AGENT_ID, "a1")))
+                .extracting(CallSummary::getAgentIds)
+                .containsExactly(List.of("a1", "a2"), List.of("a1"));
+        assertThat(findCalls(Map.of(SearchField.AGENT_ID, "a2"))).hasSize(1);
     }
 
     @Test
@@ -216,8 +233,20 @@ class CallHistoryTest {
                     traffic.createCommand(Command.Type.DIAL)
                             .setTo(selectElement(spellings))
                             .setAgentId("a" + random.nextInt(3)));
+            if (index % 4 == 0) {
+                transferCall(call, "a" + index % 3);
+            }
         }
         cluster.simulation.runFor(5 * SECOND);
+    }
+
+    private void transferCall(CommandResult call, String agentId) {
+        sendCommand(
+                call,
+                traffic.createCommand(Command.Type.BLIND_TRANSFER)
+                        .setLegId(call.getLegId())
+                        .setTo("202")
+                        .setAgentId(agentId));
     }
 
     /** The random actions may have closed the call, so the command can fail. */
@@ -291,7 +320,8 @@ class CallHistoryTest {
             call.startMicros = event.getSequence() == 1 ? event.getTimeMicros() : call.startMicros;
             call.values.add(Map.entry(SearchField.INTERACTION_ID, event.getInteractionId()));
             call.values.add(Map.entry(SearchField.QUEUE, event.getQueue()));
-            event.getAgentIdsList().forEach(agentId -> call.values.add(Map.entry(SearchField.AGENT_ID, agentId)));
+            (event.getType() == EventType.CALL_SPLIT ? event.getSources(0).getAgentIdsList() : event.getAgentIdsList())
+                    .forEach(agentId -> call.values.add(Map.entry(SearchField.AGENT_ID, agentId)));
             Stream<Leg> legs = Stream.concat(
                     state.getLegsList().stream(),
                     Stream.of(event.getNewLeg().getLeg(), event.getBill().getLeg()));

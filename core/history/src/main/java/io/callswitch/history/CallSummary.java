@@ -3,6 +3,7 @@ package io.callswitch.history;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.RelatedCall;
 import java.util.LinkedHashMap;
@@ -98,7 +99,10 @@ public final class CallSummary {
         }
         callId = event.getCallId();
         interactionId = event.getInteractionId();
-        event.getAgentIdsList().forEach(agentId -> addValue(agentIds, agentId));
+        List<String> ownAgentIds = event.getType() == EventType.CALL_SPLIT
+                ? event.getSources(0).getAgentIdsList()
+                : event.getAgentIdsList();
+        ownAgentIds.forEach(agentId -> addValue(agentIds, agentId));
         addValue(queues, event.getQueue());
         if (event.hasCall()) {
             CallState call = event.getCall();

@@ -5,7 +5,9 @@ import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
 import java.lang.invoke.MethodHandles;
@@ -83,15 +85,37 @@ final class EventScanner {
 
     /** Visits each number, agent, queue and interaction that the event names for its own call. */
     void visitValues() {
+        // A split also names the agent to whom it transfers, whom only a target has.
+        boolean isSplit = typeNumber == EventType.CALL_SPLIT_VALUE;
         for (int position = start; position < end; position = Wire.skipField(array, position)) {
             switch (readFieldNumber(position)) {
                 case Event.INTERACTION_ID_FIELD_NUMBER -> visitValue(SearchField.INTERACTION_ID, position);
-                case Event.AGENT_IDS_FIELD_NUMBER -> visitValue(SearchField.AGENT_ID, position);
+                case Event.AGENT_IDS_FIELD_NUMBER -> {
+                    if (!isSplit) {
+                        visitValue(SearchField.AGENT_ID, position);
+                    }
+                }
+                case Event.SOURCES_FIELD_NUMBER -> {
+                    if (isSplit) {
+                        visitSourceAgents(position);
+                    }
+                }
                 case Event.QUEUE_FIELD_NUMBER -> visitValue(SearchField.QUEUE, position);
                 case Event.CALL_FIELD_NUMBER -> visitCall(position);
                 // The leg is the first field of both.
                 case Event.NEW_LEG_FIELD_NUMBER, Event.BILL_FIELD_NUMBER -> visitLeg(Wire.skipHeader(array, position));
                 default -> {}
+            }
+        }
+    }
+
+    private void visitSourceAgents(int fieldPosition) {
+        int sourceEnd = Wire.skipField(array, fieldPosition);
+        for (int position = Wire.skipHeader(array, fieldPosition);
+                position < sourceEnd;
+                position = Wire.skipField(array, position)) {
+            if (readFieldNumber(position) == RelatedCall.AGENT_IDS_FIELD_NUMBER) {
+                visitValue(SearchField.AGENT_ID, position);
             }
         }
     }

@@ -2,7 +2,7 @@ package io.callswitch.calls.json;
 
 import static io.callswitch.calls.json.RequestJson.createInvalidRequest;
 
-import io.callswitch.protocol.ProblemException;
+import java.text.Normalizer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,9 +18,13 @@ public final class Names {
     private static final Pattern SEPARATORS = Pattern.compile("[\\p{Z}\\p{Pd}()./]");
 
     /** The "(0)" of "+44 (0)20 7946 0958" is dialed only from within that country. */
-    private static final Pattern NATIONAL_PREFIX = Pattern.compile("^(\\+[0-9]{1,3})[\\p{Z}\\p{Pd}.]*\\(0\\)");
+    private static final Pattern NATIONAL_PREFIX =
+            Pattern.compile("^[\\p{Z}\\p{Cc}\\p{Cf}]*(\\+[0-9]{1,3})[\\p{Z}\\p{Pd}.]*\\(0\\)");
 
     private static final Pattern PHONE_NUMBER = Pattern.compile("\\+?[0-9*#]*");
+
+    /** Includes the invisible direction marks around a number that is copied from an address book. */
+    private static final Pattern IGNORED_IN_SEARCH = Pattern.compile("[\\p{P}\\p{Z}\\p{Sm}\\p{Cc}\\p{Cf}&&[^*#]]");
 
     private Names() {}
 
@@ -52,15 +56,15 @@ public final class Names {
         return PHONE_NUMBER.matcher(keys).matches() ? keys : address;
     }
 
-    /** Returns the form in which searches compare numbers: normalized, and without a plus sign. */
+    /** Returns the form in which searches compare numbers: only the keys of a phone number, or any other whole address. */
     public static String toComparableNumber(String number) {
-        try {
-            String normalized = normalizeNumber("number", number);
-            return normalized.startsWith("+") ? normalized.substring(1) : normalized;
-        } catch (ProblemException _) {
-            // Release 0.1.0 stored numbers that are invalid today.
-            return number;
-        }
+        String text = Normalizer.normalize(number, Normalizer.Form.NFKC);
+        String keys = IGNORED_IN_SEARCH
+                .matcher(NATIONAL_PREFIX.matcher(text).replaceFirst("$1"))
+                .replaceAll("");
+        return !keys.isEmpty() && PHONE_NUMBER.matcher(keys).matches()
+                ? keys
+                : OUTER_SPACES.matcher(number).replaceAll("");
     }
 
     /** Holds for digits after an optional plus sign, and for printable ASCII that starts with a letter, such as an agent id. */
