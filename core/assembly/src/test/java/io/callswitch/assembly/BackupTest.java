@@ -20,6 +20,7 @@ import io.callswitch.feed.Subscriptions;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ErrorCode;
@@ -29,6 +30,7 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.PublicationMessage;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.ReplicationSettings;
@@ -36,6 +38,7 @@ import io.callswitch.runtime.Messages;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,22 +112,77 @@ class BackupTest {
                 subscriptions.put(BILLING, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
         cluster.<Subscription>waitForValue(
                 callback -> subscriptions.seek(BILLING, getFeed().getFloorOffset() + 10, callback));
-        openSubscription();
+        openSubscription(BILLING);
         runBackup();
-        long lostEpoch = openSubscription().consumerEpoch;
+        long lostEpoch = openSubscription(BILLING).consumerEpoch;
 
         restoreCluster();
 
         List<Event> events = cluster.readFeed("gateway-1");
-        ByteString snapshot = new RestoredCluster(backupDisk, 0).encodeFeedSnapshot();
-        assertThat(Messages.parseMessage(FeedSnapshot.parser(), snapshot).getSubscriptionsList())
-                .noneMatch(SubscriptionState::hasConnection);
-        TestStream stream = openSubscription();
+        assertThat(readRestoredSubscription().hasConnection()).isFalse();
+        TestStream stream = openSubscription(BILLING);
         assertThat(stream.events).isEqualTo(events.subList(10, events.size()));
         assertThat(stream.consumerEpoch).isGreaterThan(lostEpoch);
         assertThat(getController().getTokens().authenticate("secret")).isEqualTo(token);
         assertThat(getController().getSettings().getValue(ClusterSetting.EVENT_RETENTION))
                 .isEqualTo(3600 * SECOND);
+    }
+
+    @Test
+    void restoresTheCursorOfEachPartition() {
+        Stream.generate(traffic::createCall).limit(30).forEach(_ -> cluster.simulation.runFor(SECOND / 10));
+        Subscriptions subscriptions = getFeed().getSubscriptions();
+        var partitioning = new Partitioning(2, /* causal= */ true);
+        cluster.<Subscription>waitForValue(
+                callback -> subscriptions.put(BILLING, Filter.getDefaultInstance(), partitioning, true, 1, callback));
+        List<Integer> ackedCounts = List.of(10, 50);
+        for (int partition = 0; partition < partitioning.count(); partition++) {
+            SubscriptionKey key = BILLING.withPartition(partition);
+            long epoch = openSubscription(key).consumerEpoch;
+            long offset = getFeed().getFloorOffset() + ackedCounts.get(partition);
+            cluster.<Subscription>waitForValue(
+                    callback -> subscriptions.acknowledge(key, epoch, offset, LongList.of(), callback));
+        }
+        runBackup();
+
+        restoreCluster();
+
+        List<Event> events = cluster.readFeed("gateway-1");
+        assertThat(readRestoredSubscription().getPartitionsList())
+                .hasSize(2)
+                .noneMatch(SubscriptionState::hasConnection);
+        for (int partition : List.of(0, 1)) {
+            assertThat(openSubscription(BILLING.withPartition(partition)).events)
+                    .anyMatch(Event::hasBill)
+                    .isEqualTo(events.stream()
+                            .skip(ackedCounts.get(partition))
+                            .filter(event ->
+                                    partitioning.selectPartition(CallIds.parseShard(event.getCallId())) == partition)
+                            .toList());
+        }
+    }
+
+    @Test
+    void sequencersReleaseTheLiveCallsAfterARestore() {
+        traffic.runActions(50);
+        runBackup();
+        startRestoredNodes();
+        List<String> sequencerIds = cluster.gatewayIds.subList(0, 3);
+        for (String nodeId : sequencerIds) {
+            cluster.simulation.getMachine(nodeId).crash();
+            cluster.startNode(nodeId, List.of(Role.SEQUENCER));
+        }
+
+        cluster.simulation.runFor(30 * SECOND);
+
+        assertThat(cluster.readStatus().offlineShardCount()).isZero();
+        assertThat(sequencerIds)
+                .extracting(nodeId -> cluster.simulation
+                        .getMachine(nodeId)
+                        .getProcess()
+                        .getMetrics()
+                        .getValue("feed_live_calls_loaded"))
+                .containsOnly(0.0);
     }
 
     @Test
@@ -303,8 +361,13 @@ class BackupTest {
         cluster.<Long>waitForValue(callback -> getController().getAdmin().changeSettings(settings, callback));
     }
 
-    private TestStream openSubscription() {
-        return TestStream.openStream(cluster, new StreamRequest.Durable(BILLING, "", 0), OptionalLong.empty());
+    private SubscriptionState readRestoredSubscription() {
+        ByteString snapshot = new RestoredCluster(backupDisk, 0).encodeFeedSnapshot();
+        return Messages.parseMessage(FeedSnapshot.parser(), snapshot).getSubscriptions(0);
+    }
+
+    private TestStream openSubscription(SubscriptionKey key) {
+        return TestStream.openStream(cluster, new StreamRequest.Durable(key, "", 0), OptionalLong.empty());
     }
 
     private List<String> listEventFiles() {

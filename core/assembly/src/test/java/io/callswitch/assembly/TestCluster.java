@@ -143,8 +143,11 @@ final class TestCluster {
     }
 
     void startNode(String nodeId) {
+        startNode(nodeId, Objects.requireNonNull(members.get(nodeId)).getRolesList());
+    }
+
+    void startNode(String nodeId, List<Role> roles) {
         SimulatedMachine machine = simulation.getMachine(nodeId);
-        List<Role> roles = Objects.requireNonNull(members.get(nodeId)).getRolesList();
         nodes.put(
                 nodeId,
                 machine.start(environment -> new Node(

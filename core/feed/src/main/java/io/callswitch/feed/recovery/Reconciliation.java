@@ -2,7 +2,6 @@ package io.callswitch.feed.recovery;
 
 import io.callswitch.calls.LiveCall;
 import io.callswitch.feed.LiveCallsSnapshot;
-import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LossState;
 import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.sequencer.EntryProposer;
@@ -149,7 +148,7 @@ public final class Reconciliation {
 
     private void sendLiveCalls(boolean eventsLost) {
         reading = true;
-        store.readLiveCalls(Filter.getDefaultInstance(), result -> {
+        store.readAllLiveCallsOnce(result -> {
             reading = false;
             if (result instanceof Result.Success<LiveCallsSnapshot>(LiveCallsSnapshot snapshot)) {
                 Map<Integer, List<LiveCall>> callsByShard = snapshot.calls().stream()
