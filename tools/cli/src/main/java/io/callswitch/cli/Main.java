@@ -28,6 +28,8 @@ import io.callswitch.cli.testing.DemoCommand;
 import io.callswitch.cli.testing.MergeResultsCommand;
 import io.callswitch.cli.testing.SimulateCommand;
 import io.callswitch.runtime.Release;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -82,6 +84,16 @@ public final class Main {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .registerConverter(Instant.class, Main::parseTime)
                 .setExecutionExceptionHandler(new ErrorPrinter());
+    }
+
+    private static Instant parseTime(String text) {
+        try {
+            return Instant.parse(text);
+        } catch (DateTimeParseException _) {
+            throw new CommandLine.TypeConversionException(
+                    "'" + text + "' is not an RFC 3339 time, such as 2027-01-08T09:00:00Z");
+        }
     }
 }

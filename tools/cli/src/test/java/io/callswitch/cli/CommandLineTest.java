@@ -125,6 +125,7 @@ class CommandLineTest {
                                 .output())
                         .hasLineCount(3)
                         .containsSubsequence(callIds.getLast(), "active", callIds.getFirst(), "ended", "hangup", "17"));
+        assertThat(runCommand("calls", "--from-time=2027-01-08").errors()).contains("not an RFC 3339 time");
         var newest = runCommand("calls", "--number=1555010099", "--limit=1", "--json");
         assertThat(newest.errors()).contains("More calls");
         var time = newest.parseJson().get("started_at").asString();
@@ -216,7 +217,7 @@ class CommandLineTest {
                 .contains("after offset " + offset);
         runJsonCommand("subscription", "delete", "bills", "--application=finance");
         assertThat(runCommand("subscription", "describe", "bills", token).errors())
-                .contains("subscription_not_found");
+                .contains("subscription_not_found", "'finance' has no subscription 'bills'");
     }
 
     @Test

@@ -131,7 +131,8 @@ public final class SubscriptionTable {
                                 operation.getPut(),
                                 operation.getPut().getStartEarliest() ? floorOffset : endOffset))
                         : Result.ofError(
-                                ErrorCode.SUBSCRIPTION_NOT_FOUND, "Subscription '" + key.name() + "' does not exist");
+                                ErrorCode.SUBSCRIPTION_NOT_FOUND,
+                                "Application '" + key.application() + "' has no subscription '" + key.name() + "'");
             }
             if (operation.hasPartition() || operation.hasConnect() || operation.hasAcknowledge()) {
                 Partitions.requirePartition(current, partitionKey);

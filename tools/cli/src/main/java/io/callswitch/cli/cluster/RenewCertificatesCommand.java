@@ -50,6 +50,9 @@ public final class RenewCertificatesCommand implements Runnable {
                         .toList();
         ObjectNode result = JsonNodeFactory.instance.objectNode();
         directories.forEach(result.putArray("directories")::add);
-        output.printResult(result, "Copy these renewed directories to their hosts:\n" + String.join("\n", directories));
+        output.printResult(result, "Copy these renewed directories to their hosts:");
+        if (!output.isJson()) {
+            directories.forEach(output::printLine);
+        }
     }
 }
