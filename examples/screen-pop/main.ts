@@ -6,6 +6,9 @@ import { createClient, getGatewayUrls } from "../support/client.js";
 const [agentId, port = "7480"] = process.argv.slice(2);
 if (!agentId) throw new Error("Usage: main.ts AGENT_ID [PORT]");
 
+// The page retries, and can report an outage only after a request has failed.
+const REQUEST_OPTIONS = { timeoutMs: 3000, attemptTimeoutMs: 1000 };
+
 const client = createClient();
 const filter = { agent_ids: [agentId] };
 const readAsset = (specifier: string) => readFile(new URL(import.meta.resolve(specifier)));
@@ -16,9 +19,10 @@ const ROUTES: Record<string, [contentType: string, getBody: () => Promise<string
   "GET /sdk.js": ["text/javascript", () => readAsset("@callswitch/sdk/browser")],
   "GET /session": [
     "application/json",
-    async () => JSON.stringify({ agentId, urls: getGatewayUrls(), snapshot: await client.getSnapshot(filter) }),
+    async () =>
+      JSON.stringify({ agentId, urls: getGatewayUrls(), snapshot: await client.getSnapshot(filter, REQUEST_OPTIONS) }),
   ],
-  "POST /ticket": ["text/plain", async () => (await client.createTicket(filter)).path],
+  "POST /ticket": ["text/plain", async () => (await client.createTicket(filter, REQUEST_OPTIONS)).path],
 };
 
 const server = createServer((request, response) => {

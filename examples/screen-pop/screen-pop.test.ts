@@ -58,7 +58,7 @@ test("recovers when it is loaded during an outage", async (context) => {
   await page.goto(await startExample("screen-pop", ["a20", "0"]).waitForOutput(/http:\S+\d\//), {
     waitUntil: "commit",
   });
-  await page.getByText("Reconnecting").waitFor({ timeout: 120_000 });
+  await page.getByText("Reconnecting").waitFor();
 
   await cluster.restartNode("gateway-1");
   await page.getByText("Connected as a20").waitFor();
