@@ -7,8 +7,8 @@ export function readRepositoryFile(path: string): string {
   return readFileSync(join(ROOT_DIRECTORY, path), "utf8");
 }
 
-export function readCodeBlock(path: string, language: string): string {
-  return new RegExp("```" + language + "\n(.*?)```", "s").exec(readRepositoryFile(path))![1]!;
+export function readCodeBlock(path: string, language: string, index = 0): string {
+  return [...readRepositoryFile(path).matchAll(new RegExp("```" + language + "\n(.*?)```", "gs"))][index]![1]!;
 }
 
 /** Returns the standard output, or throws if the exit status is not 0. */

@@ -21,6 +21,8 @@ export interface ClusterOptions {
   settings?: Record<string, unknown>;
   /** Creates the cluster with `./callswitch restore` from this backup. */
   backupDirectory?: string;
+  /** Generates certificates, whose authority is `ca/ca.pem`. Such a cluster's nodes cannot be restarted or resumed. */
+  tls?: boolean;
 }
 
 /** A node of `cluster.json`. */
@@ -71,7 +73,7 @@ export class TestCluster {
 
   async launchNodes(
     basePort: number,
-    { switchCount = 3, gatewayCount = 3, settings = {}, backupDirectory }: ClusterOptions,
+    { switchCount = 3, gatewayCount = 3, settings = {}, backupDirectory, tls }: ClusterOptions,
   ): Promise<void> {
     if (backupDirectory) {
       const listHosts = (count: number) => Array<string>(count).fill("127.0.0.1").join(",");
@@ -95,6 +97,7 @@ export class TestCluster {
       `--base-port=${basePort}`,
       `--data-dir=${this.directory}`,
       "--shards=24",
+      ...(tls ? ["--tls"] : []),
       ...Object.entries(settings).map(([key, value]) => `--set=${key}=${JSON.stringify(value)}`),
     ]);
     const clusterFile = join(this.directory, "cluster.json");
