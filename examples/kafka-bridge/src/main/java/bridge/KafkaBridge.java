@@ -6,6 +6,7 @@ import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +43,12 @@ public final class KafkaBridge {
         String topic = arguments[1];
         String name = "kafka-" + topic;
         var cursorPartition = new TopicPartition(topic + "-cursor", 0);
-        try (var client = CallswitchClient.builder()
-                        .gatewayUrls(urls.split(",", -1))
-                        .token(token)
-                        .build();
+        var builder =
+                CallswitchClient.builder().gatewayUrls(urls.split(",", -1)).token(token);
+        Optional.ofNullable(System.getenv("CALLSWITCH_CA_CERTIFICATE"))
+                .map(Path::of)
+                .ifPresent(builder::caCertificate);
+        try (var client = builder.build();
                 var producer = new KafkaProducer<>(
                         Map.<String, Object>of("bootstrap.servers", servers, "transactional.id", name),
                         new StringSerializer(),
