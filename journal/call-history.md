@@ -56,3 +56,11 @@ that exceeded the noise of a shared machine, and were dropped.
 - A checkpoint's checksum covered its temporary name, so every restart rebuilt the index. All results were right; only a test of the kept files showed it.
 - A joined call names the other source's queue only in `call.dequeued`, which was not indexed. The comparison with a full scan found it.
 - Legs that had not hung up were rendered with cause 0. Validating responses against the OpenAPI document found it.
+
+## Faults that a review found
+
+- A `call.split` lists the agent to whom it transfers, so that the agent's stream gets it. The summary copied that agent into the superseded call, but the
+  index did so only if a run ended during the call. The same search could therefore differ between gateways. The test's scan made the same assumption, and its
+  transfers had no agent. Both now take a split's agents from its source.
+- Searches reused the validation of dialed numbers, which rejects direction marks. A number that was copied with such marks found nothing, with no error.
+  Searches now have their own, wider rule.
