@@ -19,17 +19,30 @@ One run each of `overload`, with the six servers on 4 of 32 cores. The workload 
 
 No run kept 0.8 of the capacity. In the first, throughput rose from 39,000 to 69,000 events/s, probably as code was compiled.
 
-The last run collapsed for the first 20 s of the surge, and then kept a p99 under 175 ms. Its 65 handoffs are about one node's shards.
-That suggests that the surge made a node count as degraded, whose delay admission then ignored. A degraded node now reports its delay while its
-own demand surges. That is tested in the queueing model; the run was not repeated, so the cause is unconfirmed.
+The last run collapsed for the first 20 s of the surge, and then kept a p99 under 175 ms. See [the collapse](#collapse-at-the-start-of-a-surge).
 
-On one 8-core machine at scale 0.5:
+Earlier versions of the workload on one 8-core machine, at scale 0.5:
 
 | Admission | p99, ms | Elections | Part of capacity |
 | --- | --- | --- | --- |
 | None | 41,700 | 397 | |
 | From 40 ms | 162, 159, 184 | 0 | 0.45-0.55 |
 | From 100 ms | 349 | 0 | 0.54 |
+
+## Collapse at the start of a surge
+
+This is unsolved. A new call causes most of its work later, so thousands are probably admitted before the delay reaches 100 ms. Elections
+and handoffs follow. The final workload at scale 0.5, on 8-core machines:
+
+| Variant | p99, ms | Elections | Highest events/s | Kept |
+| --- | --- | --- | --- | --- |
+| A degraded node reports its delay while its own demand surges | 3,928 | 128 | 24,304 | Yes, but it was not the cause |
+| Also, a quarter of the usual rate as the floor when the demand is six times the usual | 5,075 and 11,583 | 129 and 289 | 26,747 and 24,540 | No |
+| Also, such a surge is limited from 20 ms | 783 | 0 | 53,310 | No |
+| Only the first, with a threshold of 40 ms | 282 | 0 | 27,032 | No, see below |
+
+The lower floor cut the delay from 940 to 158 ms in the queueing model, which has no elections, but did not help real processes. The third
+run had twice the capacity, probably from a quieter host, so it is not comparable. It is the next thing to repeat.
 
 ## Wrong guesses
 
