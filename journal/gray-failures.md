@@ -14,7 +14,7 @@ and a slow leader had to take part in its own handoff. On [separate machines](fa
 | A judge on the controller's leader | Not built. It adds a commit to every decision, and can itself be the slow node. |
 | **Each node compares its own delay with its neighbors'** | Chosen. Probes wait in the same queues as real messages. Taking the shortest round trip means that one slow peer cannot make a node look slow. |
 
-A slow node's own messages are late, so the two most urgent moves do not depend on it. The other voters elect a new leader without its help, and a Java consumer whose events are late asks `/healthz` and leaves by itself.
+A slow node's own messages are late, so the two most urgent moves do not depend on it. The other voters elect a new leader without its help, and a Java consumer polls `/healthz` and leaves by itself.
 Before that, the message that closed a stream waited behind the stream's backlog, and the stall was 3.4 s.
 
 ## Wrong guesses
@@ -32,19 +32,24 @@ Before that, the message that closed a stream waited behind the stream's backlog
 
 No run had a violation.
 
-**One machine** with 8 cores ran all processes at half scale. Full scale saturates that machine, and missed the limits.
+**One machine** with 8 cores ran all processes at a scale of 0.4 or 0.5. Full scale saturates that machine, and missed the limits.
 
 | Fault | Longest stall, ms |
 | --- | --- |
-| Cut links | 311-522 |
-| Slow link of a switch node, the feed's leader, a gateway | About 1,200; 856-1,065; 1,860-2,294 |
-| Slow disk | 135-340 |
-| CPU shortage | 1,049-1,253 |
+| Cut links | 289-522 |
+| Slow link of a switch node, the feed's leader, a gateway | 1,139-1,376; 856-1,294; 1,630-2,867 |
+| Slow disk | 89-1,081 |
+| CPU shortage | 442-1,622 |
 | Kill | 276-930 |
-| Pause or isolation | 582-1,483 |
-| Drain, which took 0.8-1.5 s | 297 |
+| Pause or isolation | 541-1,483 |
+| Drain, which took 0.8-1.5 s | 297, 307 and 557, the last for a gateway |
 
-The p99 from 3 s into each fault was at most 69 ms. Overloads of 1.3 and 2.5 times, and a load of 1,387-byte events, caused no election and no handoff.
+The p99 from 3 s into each fault was at most 69 ms in six of eight runs. It was 379 ms once for a gateway's slow link, after which `/healthz` kept its flag for the whole evacuation.
+It was 344 ms once for a gateway's CPU shortage, which moved no stream, for an unknown reason.
+None of 623 status responses during a rolling drain reported an offline shard.
+
+With 24 switch nodes and 2,500 events/s, health probes were 0.9% of the CPU samples and routing 0.3%. That profiled run had 8 elections, when one of its 30 processes was silent for 500 ms. A run without the profiler had none.
+Overloads of 1.3 and 2.5 times, and a load of 1,387-byte events, caused no election and no handoff.
 
 **Separate machines** ran 24 switch nodes and three gateways with sequencers at 25,000 events/s, with a healthy p99 of 75-90 ms.
 

@@ -227,7 +227,7 @@ final class NodeServer implements AutoCloseable {
                         core,
                         () -> isWarm() && node.isReady(),
                         controller::isRefusingStreams,
-                        () -> controller.getHealth(config.nodeId()) == Health.DEGRADED)
+                        () -> controller.getHealth(config.nodeId()) != Health.HEALTHY)
                 .register(router);
         new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);
         ApiDocumentRoutes.register(router);

@@ -14,15 +14,15 @@ public final class HealthRoutes {
     private final Scheduler core;
     private final BooleanSupplier isReady;
     private final BooleanSupplier isRefusingStreams;
-    private final BooleanSupplier isDegraded;
+    private final BooleanSupplier isSlow;
 
     /** The suppliers run on {@code core}. */
     public HealthRoutes(
-            Scheduler core, BooleanSupplier isReady, BooleanSupplier isRefusingStreams, BooleanSupplier isDegraded) {
+            Scheduler core, BooleanSupplier isReady, BooleanSupplier isRefusingStreams, BooleanSupplier isSlow) {
         this.core = core;
         this.isReady = isReady;
         this.isRefusingStreams = isRefusingStreams;
-        this.isDegraded = isDegraded;
+        this.isSlow = isSlow;
     }
 
     public void register(Router router) {
@@ -32,7 +32,8 @@ public final class HealthRoutes {
     }
 
     private void respondLiveness(Exchange exchange) {
-        boolean degraded = isDegraded.getAsBoolean() && isRefusingStreams.getAsBoolean();
+        // A gateway recovers as soon as its first streams leave, but the other consumers must still see the flag.
+        boolean degraded = isSlow.getAsBoolean() && isRefusingStreams.getAsBoolean();
         respondJson(exchange, degraded ? "{\"status\":\"alive\",\"degraded\":true}" : "{\"status\":\"alive\"}");
     }
 
