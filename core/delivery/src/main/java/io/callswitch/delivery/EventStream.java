@@ -7,11 +7,8 @@ import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
-import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +21,7 @@ public final class EventStream {
     private final StreamRequest request;
     private final StreamSink sink;
     private final StreamCost cost = new StreamCost();
-    private final BacklogReader backlogReader = new StreamReader();
+    private final StreamBacklogReader backlogReader;
     private final SubscriptionFollower follower;
     private final HeartbeatTimer heartbeatTimer;
 
@@ -49,7 +46,7 @@ public final class EventStream {
         this.request = request;
         this.sink = sink;
         heartbeatTimer = new HeartbeatTimer(loop.getScheduler(), request.heartbeatMicros(), this::sendHeartbeat);
-
+        backlogReader = new StreamBacklogReader(loop, this, request);
         follower = new SubscriptionFollower(loop, this, sink);
     }
 
@@ -106,6 +103,26 @@ public final class EventStream {
 
     StreamCost getCost() {
         return cost;
+    }
+
+    StreamBacklogReader getBacklogReader() {
+        return backlogReader;
+    }
+
+    long getPosition() {
+        return position;
+    }
+
+    void setPosition(long position) {
+        this.position = position;
+    }
+
+    long getAckedCursor() {
+        return acked.cursor();
+    }
+
+    boolean hasSentEvent() {
+        return hasSentEvent;
     }
 
     boolean isLive() {
@@ -187,33 +204,7 @@ public final class EventStream {
         close();
     }
 
-    /** Until its first event, a stream that starts at the oldest event follows the retention floor. Any other problem goes to {@code onFailure}. */
-    void recoverFromExpiry(Problem problem, Consumer<Problem> onFailure) {
-        if (problem.code() != ErrorCode.CURSOR_EXPIRED || !request.startsAtEarliest() || hasSentEvent) {
-            onFailure.accept(problem);
-            return;
-        }
-        FeedClient feedClient = loop.getContext().feedClient();
-        feedClient.<Long>callFeed(
-                (feed, callback) -> callback.accept(Result.of(feed.getFloorOffset())),
-                floorOffset -> {
-                    if (floorOffset <= position) {
-                        onFailure.accept(problem);
-                        return;
-                    }
-                    position = floorOffset;
-                    var source = (StreamRequest.Ephemeral) request.source();
-                    feedClient.createMatcher(
-                            source.application(),
-                            source.filter(),
-                            floorOffset,
-                            this::restartAtPosition,
-                            next -> recoverFromExpiry(next, onFailure));
-                },
-                onFailure);
-    }
-
-    private void restartAtPosition(EventMatcher newMatcher) {
+    void restartAtPosition(EventMatcher newMatcher) {
         if (state == StreamState.OPENING) {
             start(newMatcher, 0, position);
         } else {
@@ -309,7 +300,7 @@ public final class EventStream {
         return state == StreamState.LIVE ? Math.max(position, loop.getFanOut().getOffset()) : position;
     }
 
-    private boolean sendsAllEvents() {
+    boolean sendsAllEvents() {
         return matcher.matchesAll() && partition.hasAllShards();
     }
 
@@ -326,18 +317,18 @@ public final class EventStream {
     }
 
     /** At the limit, the offsets below the highest acknowledged one are still sent: the cursor cannot move otherwise. */
-    private long getLimitOffset() {
+    private long getAckLimit() {
         return isAtAckLimit() ? acked.getHighestOffset() : Long.MAX_VALUE;
     }
 
-    private void sendEvents(List<FeedEvent> events, long nowMicros) {
+    void sendEvents(List<FeedEvent> events, long nowMicros) {
         if (!events.isEmpty()) {
             sink.sendEvents(events);
             recordSend(events.size(), nowMicros);
         }
     }
 
-    private void sendPages(List<FeedEvent> events, List<RenderedPage> pages, long nowMicros) {
+    void sendPages(List<FeedEvent> events, List<RenderedPage> pages, long nowMicros) {
         PageEncoder encoder = sink.getEncoder();
         sink.sendEncodedEvents(
                 events, pages.stream().map(page -> page.encodeOnce(encoder)).toList());
@@ -371,93 +362,39 @@ public final class EventStream {
         }
     }
 
-    private final class StreamReader implements BacklogReader {
-        /** The events of this turn, which share one write because a recent page has few. */
-        private List<FeedEvent> matches = new ArrayList<>();
-
-        @Override
-        public String getApplication() {
-            return request.source().application();
+    /** Leaves CATCHING_UP if the stream needs no further page or cannot send one. Returns whether it still catches up. */
+    boolean continueCatchUp() {
+        if (isClosed()) {
+            return false;
         }
-
-        @Override
-        public long getPosition() {
-            return position;
+        if (position >= loop.getFanOut().getOffset() && !isAtAckLimit()) {
+            setState(StreamState.LIVE);
+        } else if (position >= getAckLimit()) {
+            metrics.ackPauses.increment();
+            setState(StreamState.BLOCKED);
+        } else if (!sink.isWritable()) {
+            metrics.blocks.increment();
+            setState(StreamState.BLOCKED);
+            socketBlocked = true;
+        } else if (position >= getBarrierLimit()) {
+            setState(StreamState.AT_BARRIER);
         }
+        return state == StreamState.CATCHING_UP;
+    }
 
-        @Override
-        public @Nullable PageEncoder findPageEncoder() {
-            return sendsAllEvents() ? sink.getEncoder() : null;
-        }
+    /** Moves the position through {@code page} as far as {@code budget} and the limits allow, and adds the unsent events to {@code matches}. */
+    void scanPage(EventPage page, ScanBudget budget, List<FeedEvent> matches) {
+        position = page.scanEvents(
+                position, Math.min(getAckLimit(), getBarrierLimit()), matcher, partition, budget, event -> {
+                    if (isUnsent(event)) {
+                        matches.add(event);
+                        budget.chargeSend(event.getJson().length);
+                    }
+                    return true;
+                });
+    }
 
-        @Override
-        public @Nullable EventMatcher findFilteringMatcher() {
-            return matcher.matchesAll() ? null : matcher;
-        }
-
-        @Override
-        public boolean continueReading() {
-            if (isClosed()) {
-                return false;
-            }
-            if (position >= loop.getFanOut().getOffset() && !isAtAckLimit()) {
-                setState(StreamState.LIVE);
-            } else if (position >= getLimitOffset()) {
-                metrics.ackPauses.increment();
-                setState(StreamState.BLOCKED);
-            } else if (!sink.isWritable()) {
-                metrics.blocks.increment();
-                setState(StreamState.BLOCKED);
-                socketBlocked = true;
-            } else if (position >= getBarrierLimit()) {
-                setState(StreamState.AT_BARRIER);
-            }
-            return state == StreamState.CATCHING_UP;
-        }
-
-        @Override
-        public void readPage(EventPage page, ScanBudget budget) {
-            if (page instanceof RenderedPage rendered && needsWholePage(page)) {
-                finishTurn();
-                sendPages(
-                        rendered.getEvents(), List.of(rendered), getScheduler().getMonotonicMicros());
-                budget.chargeSend(rendered.getJsonByteCount());
-                position = page.getLastOffset();
-                return;
-            }
-            position = page.scanEvents(
-                    position, Math.min(getLimitOffset(), getBarrierLimit()), matcher, partition, budget, event -> {
-                        if (isUnsent(event)) {
-                            matches.add(event);
-                            budget.chargeSend(event.getJson().length);
-                        }
-                        return true;
-                    });
-        }
-
-        @Override
-        public void finishTurn() {
-            if (!matches.isEmpty()) {
-                sendEvents(matches, getScheduler().getMonotonicMicros());
-                matches = new ArrayList<>();
-            }
-        }
-
-        private boolean needsWholePage(EventPage page) {
-            return sendsAllEvents() && page.getFirstOffset() > Math.max(position, acked.getHighestOffset());
-        }
-
-        @Override
-        public void onReadFailed(Problem problem) {
-            if (problem.code() == ErrorCode.CURSOR_EXPIRED && position < acked.cursor()) {
-                // The cursor overtook this stream, and retention followed it. Lineage needs a new stream to skip
-                // events.
-                position = acked.cursor();
-                closeWithProblem(
-                        new Problem(ErrorCode.UNAVAILABLE, "Reconnect to continue after the cursor " + position + "."));
-            } else {
-                recoverFromExpiry(problem, EventStream.this::closeWithProblem);
-            }
-        }
+    boolean needsWholePage(EventPage page) {
+        return sendsAllEvents() && page.getFirstOffset() > Math.max(position, acked.getHighestOffset());
     }
 }

@@ -169,7 +169,7 @@ final class StreamOpener {
                 filter,
                 afterOffset,
                 matcher -> stream.start(matcher, consumerEpoch, afterOffset),
-                problem -> stream.recoverFromExpiry(problem, this::refuseStream));
+                problem -> stream.getBacklogReader().recoverFromExpiry(problem, this::refuseStream));
     }
 
     /** A connect with an unknown outcome is safe to repeat, and an {@code EventSource} retries only a refusal. */

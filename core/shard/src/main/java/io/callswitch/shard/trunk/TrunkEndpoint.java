@@ -31,7 +31,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One switch node's connections to trunks: takes their signals, carries directives, and detects a trunk's absence. If
@@ -62,6 +61,7 @@ public final class TrunkEndpoint {
     private final Lanes lanes;
     private final Owners owners;
     private final Outbox<TrunkMessage.Builder> outbox;
+    private final TrunkLinks links;
     private final CycleEndTask announceTask;
 
     /** The trunks that have sent a message or have had a directive, until they time out. */
@@ -88,7 +88,6 @@ public final class TrunkEndpoint {
         this.replication = replication;
         this.network = environment.network();
         this.cluster = cluster;
-
         this.settings = settings;
         this.lanes = lanes;
         this.owners = owners;
@@ -97,6 +96,7 @@ public final class TrunkEndpoint {
                 environment.scheduler(),
                 TrunkMessage::newBuilder,
                 (peerId, message) -> network.send(peerId, CHANNEL, message.build()));
+        this.links = new TrunkLinks(environment, replication, outbox);
         this.signals = new TrunkSignals(
                 environment.scheduler(),
                 owners::handleAttempt,
@@ -136,7 +136,7 @@ public final class TrunkEndpoint {
         if (trunk == null || !trunk.isLinked() || !network.isWritable(trunk.peerId)) {
             return false;
         }
-        TrunkMessage.Builder message = prepareMessage(trunk, directive.encoded());
+        TrunkMessage.Builder message = links.prepareMessage(trunk, directive.encoded());
         batches.addDirective(message, directive, sender);
         message.addDirectives(directive.encoded());
         return true;
@@ -151,9 +151,10 @@ public final class TrunkEndpoint {
         }
         if (trunk.relayNodeId != null && !trunk.isLinked()) {
             relayedDirectiveCount++;
-            relayMessage(trunk.relayNodeId, trunk, TrunkMessage.newBuilder().addDirectives(directive));
+            links.relayMessage(
+                    trunk.relayNodeId, trunk, TrunkMessage.newBuilder().addDirectives(directive));
         } else {
-            sendOverLink(trunk, directive);
+            links.sendOverLink(trunk, directive);
         }
         return true;
     }
@@ -165,9 +166,10 @@ public final class TrunkEndpoint {
                 .setTimeMicros(replication.getClusterTimeMicros())
                 .build();
         if (trunk.isLinked()) {
-            sendOverLink(trunk, request);
+            links.sendOverLink(trunk, request);
         } else if (trunk.isReachable()) {
-            relayMessage(trunk.relayNodeId, trunk, TrunkMessage.newBuilder().addProgressRequests(request));
+            links.relayMessage(
+                    trunk.relayNodeId, trunk, TrunkMessage.newBuilder().addProgressRequests(request));
         }
     }
 
@@ -211,28 +213,6 @@ public final class TrunkEndpoint {
                 .map(trunk -> trunk.progress)
                 .filter(Objects::nonNull)
                 .toList();
-    }
-
-    /** Returns the message to which the caller adds {@code directive}. */
-    private TrunkMessage.Builder prepareMessage(Trunk trunk, ByteString directive) {
-        TrunkMessage.Builder message = outbox.obtainBuilder(trunk.peerId, directive.size());
-        if (!message.hasDirectiveContext()) {
-            message.setDirectiveContext(
-                    trunk.createDirectiveContext(replication.getClusterTimeMicros(), scheduler.getMonotonicMicros()));
-        }
-        return message;
-    }
-
-    private void sendOverLink(Trunk trunk, ByteString directive) {
-        if (network.isWritable(trunk.peerId)) {
-            prepareMessage(trunk, directive).addDirectives(directive).setDirectiveAcksOptional(false);
-        }
-    }
-
-    private void sendOverLink(Trunk trunk, ProgressRequest request) {
-        if (network.isWritable(trunk.peerId)) {
-            outbox.obtainBuilder(trunk.peerId, request.getSerializedSize()).addProgressRequests(request);
-        }
     }
 
     /** Tells every trunk, at the end of the cycle, which shards this node serves. */
@@ -280,15 +260,9 @@ public final class TrunkEndpoint {
     private void requestHeartbeat(Trunk trunk) {
         for (ClusterNode node : cluster.getNodes()) {
             if (node.getRolesList().contains(Role.SWITCH)) {
-                relayMessage(node.getId(), trunk, TrunkMessage.newBuilder().setHeartbeatRequested(true));
+                links.relayMessage(
+                        node.getId(), trunk, TrunkMessage.newBuilder().setHeartbeatRequested(true));
             }
-        }
-    }
-
-    private void relayMessage(@Nullable String receiverId, Trunk trunk, TrunkMessage.Builder message) {
-        if (receiverId != null && !receiverId.equals(nodeId) && network.isWritable(receiverId)) {
-            network.send(
-                    receiverId, CHANNEL, message.setRelayedTrunk(trunk.name).build());
         }
     }
 
@@ -297,12 +271,12 @@ public final class TrunkEndpoint {
         if (trunk == null) {
             return;
         }
-        message.getDirectivesList().forEach(directive -> sendOverLink(trunk, directive));
-        message.getProgressRequestsList().forEach(request -> sendOverLink(trunk, request));
+        message.getDirectivesList().forEach(directive -> links.sendOverLink(trunk, directive));
+        message.getProgressRequestsList().forEach(request -> links.sendOverLink(trunk, request));
         message.getProgressReportsList().forEach(report -> handleReport(trunk, report));
         message.getDirectiveAcksList().forEach(ack -> owners.handleAck(trunk.name, ack));
         if (message.getHeartbeatRequested() && trunk.isLinked() && trunk.heartbeat != null) {
-            relayMessage(senderId, trunk, TrunkMessage.newBuilder().setHeartbeat(trunk.heartbeat));
+            links.relayMessage(senderId, trunk, TrunkMessage.newBuilder().setHeartbeat(trunk.heartbeat));
         }
         if (message.hasHeartbeat() && !trunk.isLinked()) {
             trunk.recordMessage(message.getHeartbeat().getInstanceId(), scheduler.getMonotonicMicros());
@@ -333,7 +307,7 @@ public final class TrunkEndpoint {
             if (nodeId.equals(ownerId)) {
                 owners.handleAck(trunk.name, ack);
             } else {
-                relayMessage(ownerId, trunk, TrunkMessage.newBuilder().addDirectiveAcks(ack));
+                links.relayMessage(ownerId, trunk, TrunkMessage.newBuilder().addDirectiveAcks(ack));
             }
         }
         if (message.hasHeartbeat()) {
@@ -344,7 +318,8 @@ public final class TrunkEndpoint {
     private void handleReport(Trunk trunk, ProgressReport report) {
         ProgressRequest request = report.getRequest();
         if (!request.getNodeId().equals(nodeId)) {
-            relayMessage(request.getNodeId(), trunk, TrunkMessage.newBuilder().addProgressReports(report));
+            links.relayMessage(
+                    request.getNodeId(), trunk, TrunkMessage.newBuilder().addProgressReports(report));
             return;
         }
         trunk.roundTripMicros = replication.getClusterTimeMicros() - request.getTimeMicros();
