@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The role of a voter or learner that knows the leader of its term, and copies that leader's log.
  *
- * <p><b>Log matching.</b> An append is taken only if the log holds its {@code previous_index} with {@code previous_term}. One leader
+ * <p><b>Log matching.</b> An append is taken only if the log holds its {@code previousIndex} with {@code previousTerm}. One leader
  * creates at most one entry for an index and a term, so by induction the two logs are then equal through the append's last entry.
  * The commit index is raised only that far, because later local entries may be an earlier leader's. An acknowledgment names only
  * {@code syncedIndex}, so what the leader counts survives a power loss.

@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * runningJoins}, in {@code proposedTransactions} or in {@code unacknowledgedDecisions}, and it moves between them within one
  * task. A new owner has applied every entry of earlier epochs that can still commit, so {@code state} gives it their decisions. A
  * deposed owner knows nothing of later epochs, and does not answer for them. If a recovery may have lost the decision, the answer
- * is {@code in_doubt}, which {@link ShardReconciler} resolves from the feed. A decision is forgotten only after the participant
+ * is {@link InDoubt}, which {@link ShardReconciler} resolves from the feed. A decision is forgotten only after the participant
  * has reported that its call is closed, when there is no lock left to release.
  *
  * <p><b>The join names the last sequence of both sources.</b> The decision's entry itself supersedes the addressed call, and is
