@@ -69,6 +69,23 @@ gain of that rule is shown only in simulated tests.
 
 Learners now sync every 20 ms instead of after each entry, since no commit waits for them. The gain of that alone was not measured.
 
+## The whole switch at 250,000 events/s
+
+**The rate holds, but the p99 misses 200 ms.** The machines were 24 switch nodes of 3 cores, three sequencers of 6, ten gateways of 8 and ten generators of 8.
+They had 404,000 calls, 5,000 cross-node transfers/s and 300 consumers. Each row is one run of 25-45 s, with 0 violations on 46-50 server cores.
+
+| Change from the previous row | Worst group's p99, ms | Observation |
+| --- | --- | --- |
+| Fixed heaps, and an `overload_delay` of 10 s | 2,329 | With growing heaps, the rate had fallen to 50,000 for 16 s. The generators' heaps are the likely cause. |
+| A switch node and then the feed's leader are killed | 1,057 | On the eight fast generators, the first kill was not visible, and the longest latency was 0.51 s. |
+| No faults, the default `overload_delay`, two other generators | 3,101 | In these three runs, one or two slow generators could not keep up with their unfiltered streams. |
+| **Two faster generators, and CUBIC** | **252** | The p50 was 46 and the maximum 421. Consumers by queue and by agent had 184 and 177. |
+| A follower relays to three gateways instead of two | 315 | Reverted. One gateway lost 0.75 cores to steal time, so the run is inconclusive. |
+
+The usual second has a p99 of 70-110 ms, and every few seconds a part of the relay tree has 150-350. No server had a safepoint over 20 ms, and no sequencer's or gateway's
+core thread stalled for 70 ms. In the last run, one follower's traffic paused three times for 80-115 ms, as did that of the gateways below it. The cause was not found.
+A gateway has a single source, so it inherits every such pause above it.
+
 ## What remains
 
 Replays of 400,000 live calls are too heavy for a gateway of 4 cores at 250,000 events/s. With a size cap of 2 GB, its consumers were up to 3 s late during

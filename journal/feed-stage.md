@@ -61,4 +61,4 @@ The wait grows back to half a round at nine nodes, whose arrivals are farther ap
 ## Acknowledgments on a quiet feed
 
 With 300 consumers and 10 events/s, the gateways synced 300 times a second, for acknowledgments in batches of 20 ms. A subscription that
-acknowledges rarely now waits for a multiple of 100 ms. The gain was not measured on real processes.
+acknowledges rarely now waits for a multiple of 100 ms. A later run of `quiet`, which included other changes, had 104 syncs a second.
