@@ -42,3 +42,8 @@ About a third overlap a write of the event store, the history or a snapshot.
 
 On a saturated 8-core machine, rounds of 6 ms gave a p99 of 29, 30, 74 and 64 ms, where 3 ms gave 26, 44, 83 and 1,074. An interval that grows under
 saturation is untried.
+
+## The cost at a restart
+
+`cluster-crash` at scale 0.5 saturates 8 cores. Commands recovered in 33 s with neither the longer log nor the lower thresholds, in 30 s with the log alone,
+in 36 s with the thresholds alone, and in 29 s with both. The noise hides any cost there. It was not measured on a machine with idle cores.
