@@ -280,6 +280,7 @@ tests:
         values: 2500000x20
       - series: 'callswitch_certificate_expiry_timestamp_seconds{instance="healthy", listener="peer"}'
         values: 2700000x20
+      - {series: 'callswitch_certificate_expiry_timestamp_seconds{instance="plain", listener="peer"}', values: 0x20}
       - {series: 'callswitch_invalid_credential_files{instance="failing"}', values: 1x20}
       - {series: 'callswitch_invalid_credential_files{instance="healthy"}', values: 0x14 1}
     alert_rule_test:

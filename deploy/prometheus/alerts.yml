@@ -146,7 +146,7 @@ groups:
           summary: "{{ $labels.instance }} uses over 80% of its file descriptors."
           description: Raise LimitNOFILE, or add gateways.
       - alert: CallswitchCertificateExpiring
-        expr: callswitch_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: (callswitch_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.listener }} certificate of {{ $labels.instance }} expires within 30 days."

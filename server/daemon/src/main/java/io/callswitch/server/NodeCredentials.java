@@ -52,10 +52,10 @@ final class NodeCredentials implements AutoCloseable {
         metrics.register(
                 Metrics.Type.GAUGE,
                 "certificate_expiry_timestamp_seconds",
-                "When the certificate that a listener uses, or its authority, expires.",
+                "When the certificate that a listener uses, or its authority, expires; 0 without TLS.",
                 List.of("listener"),
-                samples -> identitiesByListener.forEach((listener, identity) ->
-                        samples.add((double) identity.get().expiry().getEpochSecond(), listener)));
+                samples -> List.of("http", "peer")
+                        .forEach(listener -> samples.add((double) getExpirySeconds(listener), listener)));
         metrics.registerGauge(
                 "invalid_credential_files",
                 "Changed configurations and certificates that the node cannot load.",
@@ -65,6 +65,11 @@ final class NodeCredentials implements AutoCloseable {
     @Override
     public void close() {
         reloader.close();
+    }
+
+    private long getExpirySeconds(String listener) {
+        Supplier<TlsIdentity> identity = identitiesByListener.get(listener);
+        return identity == null ? 0 : identity.get().expiry().getEpochSecond();
     }
 
     private void watchIdentity(String listener, @Nullable TlsFiles files, ClientAuth clientAuth) {
