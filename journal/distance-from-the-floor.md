@@ -3,7 +3,7 @@
 ## The problem
 
 The target is 0.6 times synced Kafka's p99 on at most twice its CPU. A skeleton that does only the two synced commits and the fan-out, the
-floor, reaches a p99 of 7.5 ms on 1.1 cores. **The target is missed: the p99 is 0.80 times Kafka's, on 2.6 times its CPU.**
+floor, reaches a p99 of 7.5 ms on 1.1 cores. **The target is missed: the p99 is 0.69 times Kafka's, on 2.4 times its CPU.**
 
 ## Steps
 
@@ -15,6 +15,10 @@ floor, reaches a p99 of 7.5 ms on 1.1 cores. **The target is missed: the p99 is 
 | `a7aa20d`: 3 ms rounds, syncs on the event loop, one feed entry a round, direct writes | 20, 19, 17 | 4.8, 4.9, 4.6 | | 22; 1.7 |
 | `5b8af02`: the feed's commit shortcut, the warm-up in `bench` | 18, 20, 17 | 4.7, 4.7, 4.1 | 38, 23, 14; 8.0, 8.1, 7.2 | 32, 21, 18; 1.6, 1.6, 1.5 |
 | `410574f`: initial heaps of 2 GiB and 1 GiB | 13.3, 13.6, 12.9 | 4.2, 4.2, 4.2 | 15, 16, 17; 7.5, 7.5, 7.4 | 17, 18, 14; 1.6, 1.7, 1.5 |
+| `0fc7c0d`: staged actions, fewer snapshots, cheaper matching; two runs | 11.7, 11.2 | 3.6, 3.4 | | 20; 1.6 |
+| `e5d30fd`: creations sent to their owners, lower compile thresholds; 20 s | 12.6, 12.2, 12.7 | 3.7, 3.7, 3.7 | 30, 55, 19; 7.8, 7.7, 7.8 | 19, 18, 15; 1.5, 1.5, 1.3 |
+
+The last row's switch core threads took 67 µs an event, against 59 in the row before. Those builds did not run on one machine, so a regression between them is possible.
 
 The first step was slower than 0.1.0. Its events are 657 bytes instead of 580, with longer offsets and ids; the shares of the fixes and of the
 structure were not separated. The third row's first two rounds had a busy host.
@@ -36,10 +40,14 @@ Microseconds of CPU per event, in the third run of `5b8af02`, whose total equals
 | Collector, metrics and the rest | 9 | |
 
 Nearly all of the CPU gain came from fewer rounds, syncs and hand-offs. Removing copies and objects one at a time gained little, so the wrong guess was
-that a flat path can be reached by local changes. One entry per round for all shards that share their replicas is the largest design not yet tried.
+that a flat path can be reached by local changes. 
 
 Much of the tail is the collector: after each of ZGC's phases, the first call of each compiled method runs a barrier. Larger heaps made that
 rarer, at the cost of 10.2 GiB of RSS instead of 4.1. Less allocation would do the same without that cost.
+
+In `e5d30fd`, the total is 147 µs, of which switch core threads take 67, delivery 37, gateways' core threads 21, compilers 10, the event store 4 and the history index 2.4.
+Two of the designs above turned out small: 6 shards instead of 192 save at most 9 µs (`round-stalls.md`), and the feed's second copy costs 0.7 (`feed-stage.md`). Transfers are 3.5% of
+the actions and take one more round, so they set the p99. Removing that round needs a change of the join protocol, which is the largest design not yet tried.
 
 ## Other workloads
 
