@@ -18,7 +18,8 @@ floor, reaches a p99 of 7.5 ms on 1.1 cores. **The target is missed: the p99 is 
 | `0fc7c0d`: staged actions, fewer snapshots, cheaper matching; two runs | 11.7, 11.2 | 3.6, 3.4 | | 20; 1.6 |
 | `e5d30fd`: creations sent to their owners, lower compile thresholds; 20 s | 12.6, 12.2, 12.7 | 3.7, 3.7, 3.7 | 30, 55, 19; 7.8, 7.7, 7.8 | 19, 18, 15; 1.5, 1.5, 1.3 |
 
-The last row's switch core threads took 67 µs an event, against 59 in the row before. Those builds did not run on one machine, so a regression between them is possible.
+The last row's switch core threads took 67 µs an event, against 59 in the row before. That looked like a regression, but the host explains it. On one machine, `0fc7c0d` took
+4.0, 4.0 and 4.3 cores, and `69ce4e6` took 3.6, 4.0 and 3.0. Their p99s were 12.5, 12.2 and 28.5 ms against 15.6, 51.5 and 11.0; the host withheld CPU time during the two highest.
 
 The first step was slower than 0.1.0. Its events are 657 bytes instead of 580, with longer offsets and ids; the shares of the fixes and of the
 structure were not separated. The third row's first two rounds had a busy host.
