@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.callswitch</groupId>
   <artifactId>callswitch-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A clustered phone switch that delivers every call event in order, exactly once.</description>
 
@@ -27,6 +27,7 @@
     <module>server/daemon</module>
     <module>sdk/java</module>
     <module>sdk/java-shaded</module>
+    <module>tools/expected-failure</module>
     <module>tools/testkit</module>
     <module>tools/phones</module>
     <module>tools/checker</module>
@@ -196,6 +197,22 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>expected-failure</id>
+      <activation>
+        <file>
+          <exists>src/test/java</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.callswitch</groupId>
+          <artifactId>callswitch-expected-failure</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <profile>
       <id>protobuf</id>
       <activation>

@@ -3,3 +3,4 @@ export { type ClusterOptions, ROOT_DIRECTORY, startCluster, type TestCluster, ty
 export { listenOnFreePort, reservePorts } from "./ports.js";
 export { repeatUntilStopped, waitUntil } from "./polling.js";
 export { countPartitionsByInstance } from "./partitions.js";
+export { requireFailure, testExpectedFailure } from "./expected-failure.js";

@@ -49,6 +49,11 @@ public final class PeerFormats {
         return Math.max(activeFormat, localRelease.minFormat());
     }
 
+    /** Returns whether this process may send and propose the additions of format 3. */
+    public boolean canWriteFormat3() {
+        return getWriteFormat() >= 3;
+    }
+
     /** Takes a committed active format, and disconnects the peers that lack it. */
     public void raiseActiveFormat(int format) {
         activeFormat = Math.max(activeFormat, format);

@@ -5,8 +5,8 @@ package io.callswitch.runtime;
  * that passes between processes: messages, log entries, snapshots and copied segments.
  */
 public record Release(String version, int minFormat, int maxFormat) {
-    public static final String CURRENT_VERSION = "0.2.0";
-    public static final Release CURRENT = new Release(CURRENT_VERSION, 2, 2);
+    public static final String CURRENT_VERSION = "0.3.0";
+    public static final Release CURRENT = new Release(CURRENT_VERSION, 2, 3);
 
     public boolean supportsFormat(int format) {
         return minFormat <= format && format <= maxFormat;
