@@ -1,5 +1,7 @@
 package io.callswitch.shard;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.callswitch.shard.TestCluster.SECOND;
 import static io.callswitch.shard.TestCluster.createSignal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -114,4 +116,22 @@ class SignalTest {
         assertThat(cluster.getCall(returned.getCallId()).getSequence()).isEqualTo(2);
         assertThat(cluster.getCounter("shard_forwarded_signals")).isEqualTo(1);
     }
+
+@ParameterizedTest
+@CsvSource({"false,false", "false,true", "true,false", "true,true"})
+void findsFormerLegOfConferenceId(boolean dialedInConference, boolean leavesFirst) {
+String conferenceId = cluster.sendCommand(call.getCallId(), cluster.createJoin(Command.Type.CONFERENCE, cluster.createCallIn(3))).awaitValue().getConferenceId();
+String dialedLegId = cluster.sendCommand(conferenceId, cluster.createCommand(Command.Type.DIAL).setTo("200")).awaitValue().getLegId();
+String legId = dialedInConference ? dialedLegId : call.getLegId();
+if (leavesFirst) { cluster.sendCommand(conferenceId, cluster.createCommand(Command.Type.LEAVE_CONFERENCE).setLegId(legId)).awaitValue(); }
+Signal hangup = createSignal(call, 1, Signal.Type.HANGUP).toBuilder().setCallId(conferenceId).setLegId(legId).build();
+
+cluster.sendSignal(hangup).awaitValue();
+cluster.sendCommand(conferenceId, cluster.createJoin(Command.Type.CONFERENCE, cluster.createCallIn(3))).awaitValue();
+cluster.sendSignal(hangup).awaitValue();
+cluster.runFor(SECOND);
+
+assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP)).extracting(Event::getLegId).containsExactly(legId);
+assertThat(cluster.sendSignal(hangup.toBuilder().setLegId(cluster.createCallIn(0).getLegId()).build()).awaitError()).isEqualTo(ErrorCode.INVALID_STATE);
+}
 }

@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.protocol.CallIds;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.SignalResult;
 import io.callswitch.calls.Transition;
@@ -50,7 +51,9 @@ final class SignalHandler {
 
     void handleSignal(RequestTask task) {
         WireCall call = proposer.resolveTarget(task.getRequest());
-        String nextCallId = null;
+        String formerLegCallId = call == null ? null : locateFormerConferenceLeg(task.getRequest(), call);
+if (formerLegCallId != null) { node.incrementCounter(Name.FORWARDED_SIGNALS); forwardSignal(task, formerLegCallId); return; }
+String nextCallId = null;
         if (call != null) {
             nextCallId = applySignal(task, call);
             if (nextCallId == null) {
@@ -86,7 +89,19 @@ final class SignalHandler {
         List.copyOf(heldSignalsByLeg.keySet()).forEach(legId -> resumeSignals(legId, Long.MAX_VALUE));
     }
 
-    /** Follows the leg from its newest applied call through the joins and splits that are in flight. */
+    /**
+ * Returns a call that knows the signal's leg, if {@code request} names a conference whose {@code newestCall} lacks it. That call has no record of the legs that left or hung up before it began.
+ */
+private @Nullable String locateFormerConferenceLeg(ShardRequest request, WireCall newestCall) {
+String legId = request.getSignal().getLegId();
+if (!request.addressesConference() || newestCall.findLeg(legId) != null) { return null; }
+String movedCallId = proposer.getAppliedState().getLegLocations().findCallId(legId);
+if (movedCallId != null || !proposer.getAppliedState().isLocal(legId)) { return movedCallId; }
+WireCall creatingCall = proposer.findCall(CallIds.parseCallNumber(legId));
+return creatingCall != null && creatingCall.getConferenceId().equals(request.getTargetId()) ? creatingCall.getCallId() : null;
+}
+
+/** Follows the leg from its newest applied call through the joins and splits that are in flight. */
     private void forwardSignal(RequestTask task, String firstCallId) {
         String callId = firstCallId;
         while (callId != null) {
