@@ -66,7 +66,7 @@ public final class NodeBudget {
         return disk.isExhausted();
     }
 
-    /** Recomputes the status. While that refuses anything, the owner of each replica's shard is told. */
+    /** Recomputes the status. While that refuses anything, the owner of each replica's shard is told. A replica that takes no entries tells none: its usage can neither grow nor fall, so its refusal would never end. */
     public void updateStatus(Collection<ShardReplica> replicas, JoinChannel channel) {
         BudgetStatus.Builder computed = BudgetStatus.newBuilder();
         backlogBytes = replicas.stream()
@@ -83,8 +83,7 @@ public final class NodeBudget {
         status = computed.build();
         if (status.getSerializedSize() > 0) {
             status = status.toBuilder().setNodeId(nodeId).build();
-            replicas.forEach(
-                    replica -> channel.sendToOwner(new Budget(replica.getState().getShard(), status)));
+            replicas.stream().filter(ShardReplica::isFollowingLog).forEach( replica -> channel.sendToOwner(new Budget(replica.getState().getShard(), status)));
         }
     }
 

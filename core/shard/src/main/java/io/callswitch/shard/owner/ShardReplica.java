@@ -48,7 +48,10 @@ public final class ShardReplica implements StateMachine {
         return state;
     }
 
-    /** Runs once a tick. */
+    /** Returns false while the disk is full or stalled, which the other replicas tolerate like a crash. */
+boolean isFollowingLog() { return canAcceptEntries() && log.isCaughtUp(); }
+
+/** Runs once a tick. */
     public void checkTimeout(long nowMicros) {
         deferredEntries.checkTimeout(nowMicros);
     }
