@@ -22,6 +22,23 @@ public final class Directives {
         }
     }
 
+    /** Returns the directives of {@link #collectAll} without their content. */
+    public static List<LegDirective> listUnencoded(WireCall call) {
+        var directives = new ArrayList<LegDirective>();
+        for (WireLeg leg : call.getLegs()) {
+            if (!leg.hasTrunk(Trunks.MANUAL)) {
+                directives.add(new LegDirective(
+                        leg.getTrunk(),
+                        leg.getLegId(),
+                        call.getNumber(),
+                        call.getDirectiveVersion(),
+                        /* release= */ false,
+                        ByteString.EMPTY));
+            }
+        }
+        return directives;
+    }
+
     /** The same as {@link #collectAll} for one leg, if {@code call} has it. */
     public static void collectOne(WireCall call, String legId, List<LegDirective> directives) {
         WireLeg leg = call.findLeg(legId);

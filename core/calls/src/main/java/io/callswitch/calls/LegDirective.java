@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Directive;
 
-/** An encoded {@link Directive}, with its trunk and the fields that its acknowledgment is checked against. */
+/** An encoded {@link Directive}, with its trunk and the fields that its acknowledgment is checked against. {@code encoded} is empty if the sender must derive it from the state. */
 public record LegDirective(
         String trunk, String legId, long callNumber, long version, boolean release, ByteString encoded) {
+    private static final int MAX_RETAINED_BYTES = 512;
+
     public static LegDirective encodeDirective(String trunk, Directive directive) {
         return new LegDirective(
                 trunk,
@@ -15,5 +17,14 @@ public record LegDirective(
                 directive.getVersion(),
                 directive.getState() == Directive.State.RELEASE,
                 directive.toByteString());
+    }
+
+    /** Returns the form that waits for an acknowledgment. A call's directives together can be far larger than its state. */
+    public LegDirective dropLargeContent() {
+        return encoded.size() <= MAX_RETAINED_BYTES ? this : dropContent();
+    }
+
+    public LegDirective dropContent() {
+        return new LegDirective(trunk, legId, callNumber, version, release, ByteString.EMPTY);
     }
 }

@@ -184,6 +184,7 @@ public final class ShardHost implements StateMachine.Factory {
         updateServing();
         node.budget().updateStatus(replicas.values(), node.joins());
         long nowMicros = node.scheduler().getMonotonicMicros();
+        node.trunks().renewDirectiveCapacity();
         owners.values().forEach(owner -> owner.checkTimeouts(nowMicros));
         node.trunks().checkTimeouts();
         replicas.values().forEach(replica -> replica.checkTimeout(nowMicros));

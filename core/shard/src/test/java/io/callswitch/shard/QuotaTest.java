@@ -192,23 +192,25 @@ class QuotaTest {
     }
 
     @Test
-void ignoresStaleBacklogOfFollowerWithExhaustedDisk() {
-cluster.feed.available = false;
-sendUpdates(35, 10_000);
-cluster.runFor(2 * SECOND);
-var disk = cluster.getMachine("switch-1").getDisk();
-disk.setCapacityBytes(disk.getUsedBytes() + (long) getGauge("switch-1", "disk_reserve_bytes") / 4);
-cluster.runFor(SECOND);
-cluster.feed.available = true;
-cluster.runFor(10 * SECOND);
+    void ignoresStaleBacklogOfFollowerWithExhaustedDisk() {
+        cluster.feed.available = false;
+        sendUpdates(35, 10_000);
+        cluster.runFor(2 * SECOND);
+        var disk = cluster.getMachine("switch-1").getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes() + (long) getGauge("switch-1", "disk_reserve_bytes") / 4);
+        cluster.runFor(SECOND);
+        cluster.feed.available = true;
+        cluster.runFor(10 * SECOND);
 
-for (int index = 0; index < 40; index++) { cluster.createCall(GATEWAY, cluster.createOriginate()).awaitResult(); }
-disk.setCapacityBytes(disk.getTotalBytes());
+        for (int index = 0; index < 40; index++) {
+            cluster.createCall(GATEWAY, cluster.createOriginate()).awaitResult();
+        }
+        disk.setCapacityBytes(disk.getTotalBytes());
 
-assertThat(cluster.getOwnerState(0).getCalls().getActiveCalls()).hasSizeGreaterThan(1);
-}
+        assertThat(cluster.getOwnerState(0).getCalls().getActiveCalls()).hasSizeGreaterThan(1);
+    }
 
-/** Of the replicas of shard 3, only its follower switch-0 also has shard 0. */
+    /** Of the replicas of shard 3, only its follower switch-0 also has shard 0. */
     @Test
     void chargesGrowthToItsWriterAndHonorsBudgetOfFollower() {
         String remoteCallId = cluster.createCallIn(3).getCallId();

@@ -1,7 +1,5 @@
 package io.callswitch.shard;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.callswitch.shard.TestCluster.SECOND;
 import static io.callswitch.shard.TestCluster.createSignal;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +18,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SignalTest {
     private final TestCluster cluster = new TestCluster(1, TestCluster.SHORT_RETENTION);
@@ -117,21 +117,42 @@ class SignalTest {
         assertThat(cluster.getCounter("shard_forwarded_signals")).isEqualTo(1);
     }
 
-@ParameterizedTest
-@CsvSource({"false,false", "false,true", "true,false", "true,true"})
-void findsFormerLegOfConferenceId(boolean dialedInConference, boolean leavesFirst) {
-String conferenceId = cluster.sendCommand(call.getCallId(), cluster.createJoin(Command.Type.CONFERENCE, cluster.createCallIn(3))).awaitValue().getConferenceId();
-String dialedLegId = cluster.sendCommand(conferenceId, cluster.createCommand(Command.Type.DIAL).setTo("200")).awaitValue().getLegId();
-String legId = dialedInConference ? dialedLegId : call.getLegId();
-if (leavesFirst) { cluster.sendCommand(conferenceId, cluster.createCommand(Command.Type.LEAVE_CONFERENCE).setLegId(legId)).awaitValue(); }
-Signal hangup = createSignal(call, 1, Signal.Type.HANGUP).toBuilder().setCallId(conferenceId).setLegId(legId).build();
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void findsFormerLegOfConferenceId(boolean dialedInConference, boolean leavesFirst) {
+        String conferenceId = cluster.sendCommand(
+                        call.getCallId(), cluster.createJoin(Command.Type.CONFERENCE, cluster.createCallIn(3)))
+                .awaitValue()
+                .getConferenceId();
+        String dialedLegId = cluster.sendCommand(
+                        conferenceId, cluster.createCommand(Command.Type.DIAL).setTo("200"))
+                .awaitValue()
+                .getLegId();
+        String legId = dialedInConference ? dialedLegId : call.getLegId();
+        if (leavesFirst) {
+            cluster.sendCommand(
+                            conferenceId,
+                            cluster.createCommand(Command.Type.LEAVE_CONFERENCE).setLegId(legId))
+                    .awaitValue();
+        }
+        Signal hangup = createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
+                .setCallId(conferenceId)
+                .setLegId(legId)
+                .build();
 
-cluster.sendSignal(hangup).awaitValue();
-cluster.sendCommand(conferenceId, cluster.createJoin(Command.Type.CONFERENCE, cluster.createCallIn(3))).awaitValue();
-cluster.sendSignal(hangup).awaitValue();
-cluster.runFor(SECOND);
+        cluster.sendSignal(hangup).awaitValue();
+        cluster.sendCommand(conferenceId, cluster.createJoin(Command.Type.CONFERENCE, cluster.createCallIn(3)))
+                .awaitValue();
+        cluster.sendSignal(hangup).awaitValue();
+        cluster.runFor(SECOND);
 
-assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP)).extracting(Event::getLegId).containsExactly(legId);
-assertThat(cluster.sendSignal(hangup.toBuilder().setLegId(cluster.createCallIn(0).getLegId()).build()).awaitError()).isEqualTo(ErrorCode.INVALID_STATE);
-}
+        assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getLegId)
+                .containsExactly(legId);
+        assertThat(cluster.sendSignal(hangup.toBuilder()
+                                .setLegId(cluster.createCallIn(0).getLegId())
+                                .build())
+                        .awaitError())
+                .isEqualTo(ErrorCode.INVALID_STATE);
+    }
 }

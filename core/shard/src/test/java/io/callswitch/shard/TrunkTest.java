@@ -127,7 +127,8 @@ class TrunkTest {
         cluster.runFor(7 * SECOND);
 
         assertThat(trunk.directives).extracting(Directive::getState).containsExactly(Directive.State.RELEASE);
-        assertThat(cluster.getOwnerState(shard).getReleases().listDirectives()).isEmpty();
+        assertThat(cluster.getOwnerState(shard).getReleases().streamDirectives())
+                .isEmpty();
     }
 
     @Test

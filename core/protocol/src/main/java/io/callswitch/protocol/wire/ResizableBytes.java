@@ -7,6 +7,9 @@ import java.util.zip.CRC32C;
 public class ResizableBytes {
     private static final int SPARE_BYTES = 64;
 
+    /** A patch that leaves more spare capacity than this plus a quarter of the content shrinks the array. */
+    private static final int MAX_SPARE_BYTES = 320;
+
     byte[] bytes;
     int size;
 
@@ -77,6 +80,9 @@ public class ResizableBytes {
         int position = patch.position;
         while (position < patch.limit) {
             position = applyEdit(patch.bytes, position);
+        }
+        if (bytes.length - size > MAX_SPARE_BYTES + size / 4) {
+            bytes = Arrays.copyOf(bytes, size + SPARE_BYTES);
         }
     }
 

@@ -83,7 +83,10 @@ public final class NodeBudget {
         status = computed.build();
         if (status.getSerializedSize() > 0) {
             status = status.toBuilder().setNodeId(nodeId).build();
-            replicas.stream().filter(ShardReplica::isFollowingLog).forEach( replica -> channel.sendToOwner(new Budget(replica.getState().getShard(), status)));
+            replicas.stream()
+                    .filter(ShardReplica::isFollowingLog)
+                    .forEach(replica ->
+                            channel.sendToOwner(new Budget(replica.getState().getShard(), status)));
         }
     }
 

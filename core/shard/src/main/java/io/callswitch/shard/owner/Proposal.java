@@ -14,6 +14,7 @@ final class Proposal {
     final long timeMicros;
     final List<ChangedCall> changes;
     final List<LegDirective> directives;
+    final long retainedBytes;
     long logIndex;
 
     @Nullable
@@ -27,6 +28,7 @@ final class Proposal {
         this.timeMicros = timeMicros;
         this.changes = transition.changes();
         this.directives = transition.directives();
+        this.retainedBytes = InFlightBudget.estimateBytes(transition);
     }
 
     void addCallback(Callback callback) {

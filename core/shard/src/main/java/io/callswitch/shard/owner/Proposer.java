@@ -47,6 +47,7 @@ final class Proposer implements CallContext {
     private final ShardState state;
     private final long epoch;
     private final ProposalQueue proposals;
+    private final InFlightBudget inFlightBudget = new InFlightBudget();
     private final LegLiveness liveness;
     private final LongArrayList releasedLegKeys = new LongArrayList();
     private final List<TransactionId> finishedTransactions = new ArrayList<>();
@@ -136,7 +137,7 @@ final class Proposer implements CallContext {
     }
 
     boolean canPropose() {
-        return canProposeRepair() && !isRecovering();
+        return canProposeRepair() && !isRecovering() && inFlightBudget.hasCapacity();
     }
 
     boolean canProposeRepair() {
@@ -144,7 +145,13 @@ final class Proposer implements CallContext {
     }
 
     void requestResumeCallback() {
-        node.runEffect(log::requestResumeCallback);
+        if (inFlightBudget.hasCapacity()) {
+            node.runEffect(log::requestResumeCallback);
+        }
+    }
+
+    InFlightBudget getInFlightBudget() {
+        return inFlightBudget;
     }
 
     @Nullable
@@ -195,9 +202,11 @@ final class Proposer implements CallContext {
         sendLinearizableFailure(attempt, failure);
     }
 
-    /** Sends a reply that was derived from the proposed state and has no entry of its own. */
-    void sendLinearizableReply(Attempt attempt, Supplier<Reply> reply) {
+    /** Sends a reply that was derived from the proposed state and has no entry of its own. Until then it holds {@code retainedBytes}. */
+    void sendLinearizableReply(Attempt attempt, long retainedBytes, Supplier<Reply> reply) {
+        inFlightBudget.reserveBytes(retainedBytes);
         confirmLeadership(confirmed -> {
+            inFlightBudget.releaseBytes(retainedBytes);
             if (confirmed) {
                 attempt.sendReply(reply.get());
             } else {
@@ -207,7 +216,7 @@ final class Proposer implements CallContext {
     }
 
     void sendLinearizableFailure(Attempt attempt, Problem problem) {
-        sendLinearizableReply(attempt, () -> new Reply.Failed(problem));
+        sendLinearizableReply(attempt, /* retainedBytes= */ 0, () -> new Reply.Failed(problem));
     }
 
     /** Like {@link ReplicatedLog#confirmLeadership}. {@code callback} may run in a lane. */
@@ -272,6 +281,7 @@ final class Proposer implements CallContext {
                 getClockMicros(), transition, outcome, joinStep, clock.addPendingChanges(control), takeBookkeeping());
         var proposal = new Proposal(entry, getNowMicros(), transition);
         proposals.addProposal(proposal);
+        inFlightBudget.reserveBytes(proposal.retainedBytes);
         WireWriter output = node.lanes().getEntryBuffer();
         entry.writePayload(output);
         ByteString payload = node.lanes().defersEffects()

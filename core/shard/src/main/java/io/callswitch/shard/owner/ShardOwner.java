@@ -78,6 +78,9 @@ public final class ShardOwner {
         timers = new CallTimers(node, proposer, tasks, locks, releaseWaits);
         trunkLegs = new TrunkLegs(node, proposer, tasks, locks);
         legProbes = new LegProbes(node, proposer);
+        proposer.getInFlightBudget()
+                .setResumeListener(
+                        () -> node.runEffect(() -> node.scheduler().runAtCycleEnd(this::resumeTimersAndTasks)));
         publisher = new ShardPublisher(
                 node.scheduler(),
                 node.feed(),
@@ -250,6 +253,7 @@ public final class ShardOwner {
             node.runEffect(() -> trunkLegs.sendNewDirectives(proposal.directives));
         }
         proposal.runCallbacks(true);
+        proposer.getInFlightBudget().releaseBytes(proposal.retainedBytes);
     }
 
     private void onControlApplied(Control control) {
@@ -260,6 +264,12 @@ public final class ShardOwner {
     }
 
     void resumeProposals() {
+        tasks.requestRun();
+    }
+
+    /** Timers come first, because a full task queue would leave them no capacity at any tick. */
+    private void resumeTimersAndTasks() {
+        timers.fireDueTimers();
         tasks.requestRun();
     }
 
@@ -297,6 +307,7 @@ public final class ShardOwner {
             // The indexes are read later, once the call's proposed entries are applied.
             proposer.sendLinearizableReply(
                     task,
+                    call.getSizeBytes(),
                     () -> new Reply.Read(
                             read.setLastEventIndex(state.getBacklog().getLastEventIndex())
                                     .setPublishedIndex(state.getBacklog().getPublishedIndex())

@@ -49,9 +49,11 @@ public final class ShardReplica implements StateMachine {
     }
 
     /** Returns false while the disk is full or stalled, which the other replicas tolerate like a crash. */
-boolean isFollowingLog() { return canAcceptEntries() && log.isCaughtUp(); }
+    boolean isFollowingLog() {
+        return canAcceptEntries() && log.isCaughtUp();
+    }
 
-/** Runs once a tick. */
+    /** Runs once a tick. */
     public void checkTimeout(long nowMicros) {
         deferredEntries.checkTimeout(nowMicros);
     }

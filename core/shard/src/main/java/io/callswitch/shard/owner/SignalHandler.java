@@ -1,11 +1,11 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.protocol.CallIds;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.SignalResult;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Signal;
@@ -52,8 +52,12 @@ final class SignalHandler {
     void handleSignal(RequestTask task) {
         WireCall call = proposer.resolveTarget(task.getRequest());
         String formerLegCallId = call == null ? null : locateFormerConferenceLeg(task.getRequest(), call);
-if (formerLegCallId != null) { node.incrementCounter(Name.FORWARDED_SIGNALS); forwardSignal(task, formerLegCallId); return; }
-String nextCallId = null;
+        if (formerLegCallId != null) {
+            node.incrementCounter(Name.FORWARDED_SIGNALS);
+            forwardSignal(task, formerLegCallId);
+            return;
+        }
+        String nextCallId = null;
         if (call != null) {
             nextCallId = applySignal(task, call);
             if (nextCallId == null) {
@@ -90,18 +94,24 @@ String nextCallId = null;
     }
 
     /**
- * Returns a call that knows the signal's leg, if {@code request} names a conference whose {@code newestCall} lacks it. That call has no record of the legs that left or hung up before it began.
- */
-private @Nullable String locateFormerConferenceLeg(ShardRequest request, WireCall newestCall) {
-String legId = request.getSignal().getLegId();
-if (!request.addressesConference() || newestCall.findLeg(legId) != null) { return null; }
-String movedCallId = proposer.getAppliedState().getLegLocations().findCallId(legId);
-if (movedCallId != null || !proposer.getAppliedState().isLocal(legId)) { return movedCallId; }
-WireCall creatingCall = proposer.findCall(CallIds.parseCallNumber(legId));
-return creatingCall != null && creatingCall.getConferenceId().equals(request.getTargetId()) ? creatingCall.getCallId() : null;
-}
+     * Returns a call that knows the signal's leg, if {@code request} names a conference whose {@code newestCall} lacks it. That call has no record of the legs that left or hung up before it began.
+     */
+    private @Nullable String locateFormerConferenceLeg(ShardRequest request, WireCall newestCall) {
+        String legId = request.getSignal().getLegId();
+        if (!request.addressesConference() || newestCall.findLeg(legId) != null) {
+            return null;
+        }
+        String movedCallId = proposer.getAppliedState().getLegLocations().findCallId(legId);
+        if (movedCallId != null || !proposer.getAppliedState().isLocal(legId)) {
+            return movedCallId;
+        }
+        WireCall creatingCall = proposer.findCall(CallIds.parseCallNumber(legId));
+        return creatingCall != null && creatingCall.getConferenceId().equals(request.getTargetId())
+                ? creatingCall.getCallId()
+                : null;
+    }
 
-/** Follows the leg from its newest applied call through the joins and splits that are in flight. */
+    /** Follows the leg from its newest applied call through the joins and splits that are in flight. */
     private void forwardSignal(RequestTask task, String firstCallId) {
         String callId = firstCallId;
         while (callId != null) {

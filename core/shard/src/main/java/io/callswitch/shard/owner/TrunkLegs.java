@@ -14,10 +14,14 @@ import io.callswitch.shard.trunk.DirectiveBatches;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Synchronizes the trunks with a shard's applied legs: sends directives until acknowledged, and ends lost legs. */
 public final class TrunkLegs implements DirectiveBatches.Sender {
@@ -33,6 +37,9 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
 
     /** The newest directive of each leg that waits for an acknowledgment of its own, least recently sent first. */
     private final LinkedHashMap<String, SentDirective> directivesByLeg = new LinkedHashMap<>();
+
+    /** The keys of {@link #directivesByLeg} whose directives are due, but wait for their trunk's capacity. */
+    private final Map<String, SequencedSet<String>> queuedLegIdsByTrunk = new LinkedHashMap<>();
 
     /** The calls whose older directives this owner has not repeated yet. */
     private final LongArrayList inheritedCallNumbers = new LongArrayList();
@@ -51,11 +58,8 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
 
     /** Sends the directive of every live leg, and every unacknowledged release, to the trunks that match. */
     public void reconcileLegs(Predicate<String> trunkFilter) {
-        var directives = new ArrayList<LegDirective>();
-        state.getCalls().getActiveCalls().forEach(call -> Directives.collectAll(call.wrapState(), directives));
-        directives.addAll(state.getReleases().listDirectives());
-        directives.removeIf(directive -> !trunkFilter.test(directive.trunk()));
-        sendDirectives(directives);
+        state.getCalls().getActiveCalls().forEach(call -> sendAllDirectives(call.wrapState(), trunkFilter));
+        sendReleases(trunkFilter);
     }
 
     /**
@@ -66,13 +70,13 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         long recentClockMicros = state.getClockMicros() - node.settings().resendMicros();
         for (CallRecord call : state.getCalls().getActiveCalls()) {
             if (call.getDirectiveClockMicros() >= recentClockMicros) {
-                sendAllDirectives(call.wrapState());
+                sendAllDirectives(call.wrapState(), _ -> true);
             } else {
                 inheritedCallNumbers.add(call.getNumber());
             }
         }
         inheritedCallsPerTick = Math.ceilDiv(inheritedCallNumbers.size(), TAKEOVER_TICK_COUNT);
-        sendDirectives(state.getReleases().listDirectives());
+        sendReleases(_ -> true);
     }
 
     public void handleAck(String trunk, DirectiveAck ack) {
@@ -124,7 +128,9 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
     /** Asks the trunks about the legs of a call that a lost join may have moved. */
     void reconcileAfterLostJoin(WireCall call) {
         joinsLost = true;
-        sendAllDirectives(call);
+        var directives = new ArrayList<LegDirective>();
+        Directives.collectAll(call, directives);
+        directives.forEach(this::sendDirective);
     }
 
     /** Sends the directives of an applied entry. After a loss, only a leg's own acknowledgment shows what its trunk has seen. */
@@ -152,14 +158,7 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
             return;
         }
         node.incrementCounter(Name.DIRECTIVE_RESENDS);
-        if (directive.release()) {
-            sendDirective(directive);
-        } else {
-            var current = new ArrayList<LegDirective>(1);
-            Directives.collectOne(
-                    state.getCalls().getCall(directive.callNumber()).wrapState(), directive.legId(), current);
-            sendDirectives(current);
-        }
+        sendDirective(directive.dropContent());
     }
 
     private boolean isNeeded(LegDirective directive) {
@@ -172,18 +171,31 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         return joinsLost || state.getGenerations().wasRecovered();
     }
 
-    private void sendDirectives(List<LegDirective> directives) {
-        for (int index = 0; index < directives.size(); index++) {
-            sendDirective(directives.get(index));
+    private void sendReleases(Predicate<String> trunkFilter) {
+        state.getReleases()
+                .streamDirectives()
+                .filter(release -> trunkFilter.test(release.trunk()))
+                .forEach(this::sendDirective);
+    }
+
+    private void sendQueuedDirectives(String trunk, SequencedSet<String> legIds) {
+        while (!legIds.isEmpty()
+                && (node.trunks().canSendDirective(trunk) || !node.trunks().isReachable(trunk))) {
+            SentDirective queued = directivesByLeg.get(legIds.removeFirst());
+            if (queued != null && isNeeded(queued.directive())) {
+                sendDirective(queued.directive());
+            }
         }
     }
 
     /** Runs once a tick. */
     void resendDirectives(long nowMicros) {
+        queuedLegIdsByTrunk.forEach(this::sendQueuedDirectives);
+        queuedLegIdsByTrunk.values().removeIf(SequencedSet::isEmpty);
         for (int count = 0; count < inheritedCallsPerTick && !inheritedCallNumbers.isEmpty(); count++) {
             long number = inheritedCallNumbers.popLong();
             if (state.getCalls().isActive(number)) {
-                sendAllDirectives(state.getCalls().getCall(number).wrapState());
+                sendAllDirectives(state.getCalls().getCall(number).wrapState(), _ -> true);
             }
         }
         while (!directivesByLeg.isEmpty()
@@ -206,24 +218,55 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
                         || ack.getConfirmedSignalSequence() > leg.getLastSignalSequence());
     }
 
-    private void sendAllDirectives(WireCall call) {
-        var directives = new ArrayList<LegDirective>();
-        Directives.collectAll(call, directives);
-        sendDirectives(directives);
+    private void sendAllDirectives(WireCall call, Predicate<String> trunkFilter) {
+        for (LegDirective directive : Directives.listUnencoded(call)) {
+            if (trunkFilter.test(directive.trunk())) {
+                sendDirective(directive);
+            }
+        }
     }
 
     private void sendDirective(LegDirective directive) {
         if (proposer.isRecovering()) {
             return;
         }
-        if (!node.trunks().sendDirective(directive.trunk(), directive.encoded())) {
-            directivesByLeg.remove(directive.legId());
-            return;
+        String trunk = directive.trunk();
+        directivesByLeg.remove(directive.legId());
+        if (!node.trunks().isReachable(trunk)) {
+            node.trunks().requestReconciliation(trunk);
+        } else if (!node.trunks().canSendDirective(trunk)) {
+            queuedLegIdsByTrunk
+                    .computeIfAbsent(trunk, _ -> new LinkedHashSet<>())
+                    .add(directive.legId());
+            scheduleResend(directive);
+        } else {
+            LegDirective complete = directive.encoded().isEmpty() ? encodeCurrentDirective(directive) : directive;
+            if (complete != null) {
+                node.trunks().sendDirective(trunk, complete.encoded());
+                scheduleResend(complete);
+            }
         }
+    }
+
+    private void scheduleResend(LegDirective directive) {
         directivesByLeg.putLast(
                 directive.legId(),
                 new SentDirective(
-                        directive, node.getMonotonicMicros() + node.settings().resendMicros()));
+                        directive.dropLargeContent(),
+                        node.getMonotonicMicros() + node.settings().resendMicros()));
+    }
+
+    /** Returns null if the applied state no longer has the leg or the release of {@code directive}. */
+    private @Nullable LegDirective encodeCurrentDirective(LegDirective directive) {
+        if (!isNeeded(directive)) {
+            return null;
+        }
+        if (directive.release()) {
+            return state.getReleases().getDirective(directive.legId());
+        }
+        var current = new ArrayList<LegDirective>(1);
+        Directives.collectOne(state.getCalls().getCall(directive.callNumber()).wrapState(), directive.legId(), current);
+        return current.isEmpty() ? null : current.getFirst();
     }
 
     private void endLegs(long callNumber, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros) {

@@ -32,7 +32,7 @@ public final class ShardState {
     private final CreationTable creations;
     private final Long2ObjectMap<Lock> locks = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
-    private final PendingReleases releases = new PendingReleases();
+    private final PendingReleases releases = new PendingReleases(calls);
     private final TrunkProgressTable trunkProgress = new TrunkProgressTable();
     private final ShardGenerations generations = new ShardGenerations();
     private Backlog backlog = new Backlog(0);
@@ -192,8 +192,14 @@ public final class ShardState {
         if (outcome != null) {
             addOutcome(outcome);
         }
-        applyCallChanges(entry, outcome == null ? 0 : outcome.applicationKey());
-        if (entry.hasReleaseFields() && releases.applyEntry(entry)) {
+        int applicationKey = outcome == null ? 0 : outcome.applicationKey();
+        CallRecord releasingCall = entry.hasReleaseFields() && entry.getChangeCount() > 0
+                ? calls.findActiveCall(entry.getChange(0).number())
+                : null;
+        applyCallChanges(entry, applicationKey);
+        if (entry.hasReleaseFields()
+                && releases.applyEntry(
+                        entry, releasingCall == null ? applicationKey : releasingCall.getApplicationKey())) {
             oldestRecordMicros = Math.min(oldestRecordMicros, getClockMicros());
         }
         List<TransactionId> finishedTransactions = entry.getFinishedTransactions();

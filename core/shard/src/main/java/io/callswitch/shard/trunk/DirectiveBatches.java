@@ -35,7 +35,8 @@ public final class DirectiveBatches {
                     lastNumber, new Batch(directive.trunk(), scheduler.getMonotonicMicros() + timeoutMicros));
         }
         Batch batch = batchesByNumber.get(message.getDirectiveBatch());
-        (directive.release() ? batch.releases : batch.updates).add(new SentDirective(directive, sender));
+        (directive.release() ? batch.releases : batch.updates)
+                .add(new SentDirective(directive.dropLargeContent(), sender));
     }
 
     void handleAck(String trunk, long number) {

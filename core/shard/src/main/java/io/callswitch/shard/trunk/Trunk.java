@@ -45,6 +45,9 @@ final class Trunk {
     /** The round trip of the last progress request, whose report waits behind the trunk's signals. */
     long roundTripMicros;
 
+    /** The size of the directives that {@link TrunkEndpoint#sendDirective} has sent in this tick. */
+    long sentDirectiveBytes;
+
     long instanceId;
 
     /** The monotonic time after which no directive can have reached a process before {@link #instanceId}. */

@@ -47,6 +47,9 @@ public final class TrunkEndpoint {
 
     private static final long PROGRESS_INTERVAL_MICROS = 200_000;
 
+    /** A link's writability changes only after a cycle, in which owners could otherwise encode the directives of all legs. */
+    private static final long MAX_DIRECTIVE_BYTES_PER_TICK = 4 << 20;
+
     /** A ringing phone may have been answered during a partition, so its call waits for this many trunk timeouts. */
     private static final int UNANSWERED_TIMEOUT_COUNT = 3;
 
@@ -142,13 +145,23 @@ public final class TrunkEndpoint {
         return true;
     }
 
-    /** Sends an encoded directive, which may be lost. Returns false if the trunk is unreachable, and so is reconciled on its return. */
-    public boolean sendDirective(String trunkName, ByteString directive) {
+    /** Makes all owners repeat their directives once the unreachable trunk returns. */
+    public void requestReconciliation(String trunkName) {
+        getTrunk(trunkName).heartbeat = null;
+    }
+
+    /** Returns whether {@link #sendDirective} has capacity in this tick. */
+    public boolean canSendDirective(String trunkName) {
         Trunk trunk = getTrunk(trunkName);
-        if (!trunk.isReachable()) {
-            trunk.heartbeat = null;
-            return false;
-        }
+        return trunk.sentDirectiveBytes < MAX_DIRECTIVE_BYTES_PER_TICK
+                && network.isWritable(
+                        trunk.relayNodeId != null && !trunk.isLinked() ? trunk.relayNodeId : trunk.peerId);
+    }
+
+    /** Sends an encoded directive, which may be lost. */
+    public void sendDirective(String trunkName, ByteString directive) {
+        Trunk trunk = getTrunk(trunkName);
+        trunk.sentDirectiveBytes += directive.size();
         if (trunk.relayNodeId != null && !trunk.isLinked()) {
             relayedDirectiveCount++;
             links.relayMessage(
@@ -156,7 +169,6 @@ public final class TrunkEndpoint {
         } else {
             links.sendOverLink(trunk, directive);
         }
-        return true;
     }
 
     /** Asks the trunk for a report, which {@link Owners#handleProgress} receives unless a message is lost. */
@@ -218,6 +230,11 @@ public final class TrunkEndpoint {
     /** Tells every trunk, at the end of the cycle, which shards this node serves. */
     public void announceOwnership() {
         announceTask.requestRun();
+    }
+
+    /** Runs once a tick, before the owners send their queued directives. */
+    public void renewDirectiveCapacity() {
+        trunks.values().forEach(trunk -> trunk.sentDirectiveBytes = 0);
     }
 
     /** Runs once a tick. Inactivity is counted in ticks while online, so that this node's own pause or isolation ends no leg. */

@@ -1,0 +1,47 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.Transition;
+
+/**
+ * Bounds what one owner's entries and reads in flight cost beyond the log, whose limits count only payloads. A small command to
+ * a large call copies its state, and may encode a directive for each leg.
+ */
+final class InFlightBudget {
+    private static final long MAX_BYTES = 2 << 20;
+
+    private long usedBytes;
+    private Runnable resumeListener = () -> {};
+
+    /** Returns the size of the states and directives that the entry of {@code transition} retains. */
+    static long estimateBytes(Transition transition) {
+        long bytes = 0;
+        for (int index = 0; index < transition.changes().size(); index++) {
+            bytes += transition.changes().get(index).call().getSizeBytes();
+        }
+        for (int index = 0; index < transition.directives().size(); index++) {
+            bytes += transition.directives().get(index).encoded().size();
+        }
+        return bytes;
+    }
+
+    /** {@code listener} runs, possibly in a lane, each time that {@link #hasCapacity} becomes true. */
+    void setResumeListener(Runnable listener) {
+        resumeListener = listener;
+    }
+
+    boolean hasCapacity() {
+        return usedBytes < MAX_BYTES;
+    }
+
+    void reserveBytes(long bytes) {
+        usedBytes += bytes;
+    }
+
+    void releaseBytes(long bytes) {
+        boolean wasFull = !hasCapacity();
+        usedBytes -= bytes;
+        if (wasFull && hasCapacity()) {
+            resumeListener.run();
+        }
+    }
+}
