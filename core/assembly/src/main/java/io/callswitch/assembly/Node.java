@@ -46,6 +46,7 @@ public final class Node {
     /** Recovers the data directory and starts the node. {@code deliverySchedulers} run a gateway's fan-out. */
     public Node(
             Environment host,
+            String clusterId,
             Collection<Role> roles,
             ClusterSettings settingSeeds,
             NodeSettings settings,
@@ -54,6 +55,7 @@ public final class Node {
         environment = new Environment(host.nodeId(), host.scheduler(), network, host.disk(), host.metrics());
         this.settings = settings;
         Storage storage = WalStorage.open(environment, settings.storage());
+        DirectoryOwner.claimDirectory(storage, clusterId, host.nodeId());
         firstStartOfCluster = storage.getRecoveredPosition().bootCount() == Genesis.BOOT_COUNT;
         var diskBudget = new DiskBudget(environment);
         replication = new RaftReplication(environment, storage, settings.replication());

@@ -54,6 +54,7 @@ final class TestCluster {
     final TrunkClient trunk;
     final Map<String, ClusterSettings> seedsByNodeId;
     final DeliveredEvents delivered = new DeliveredEvents();
+    String clusterId = "test";
     private final NodeSettings settings;
     private final Map<String, ClusterNode> members = new LinkedHashMap<>();
     private final Map<String, Node> nodes = new HashMap<>();
@@ -152,6 +153,7 @@ final class TestCluster {
                 nodeId,
                 machine.start(environment -> new Node(
                         environment,
+                        clusterId,
                         roles,
                         seedsByNodeId.getOrDefault(nodeId, ClusterSettings.DEFAULTS),
                         settings,

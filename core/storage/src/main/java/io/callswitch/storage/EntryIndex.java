@@ -3,6 +3,7 @@ package io.callswitch.storage;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,10 @@ final class EntryIndex {
     @Nullable
     EntryRecord findPinnedRecord(long index) {
         return pinnedRecords.get(index);
+    }
+
+    List<Long> getPinnedIndexes() {
+        return List.copyOf(pinnedRecords.keySet());
     }
 
     void addEntry(long term, long location, int recordBytes) {

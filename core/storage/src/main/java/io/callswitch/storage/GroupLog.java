@@ -115,6 +115,11 @@ final class GroupLog implements GroupStore {
     }
 
     @Override
+    public List<Long> getConfigurationIndexes() {
+        return entries.getPinnedIndexes();
+    }
+
+    @Override
     public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         List<RequestedEntry> requested = new ArrayList<>();
         List<EntryPointer> uncached = new ArrayList<>();

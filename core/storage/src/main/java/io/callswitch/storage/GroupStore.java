@@ -48,6 +48,9 @@ public interface GroupStore {
     @Nullable
     EntryRecord findCachedRecord(long index);
 
+    /** Returns the indexes of the configuration entries after the snapshot, ascending. */
+    List<Long> getConfigurationIndexes();
+
     /** Returns a copy of {@link #findCachedRecord}. */
     default @Nullable LogEntry getCachedEntry(long index) {
         EntryRecord entry = findCachedRecord(index);

@@ -11,8 +11,14 @@ import java.util.function.IntConsumer;
  * changes, in the order in which they were made.
  */
 public interface Storage {
+    /** The value that names the directory's cluster and node. It is the only one that {@link #quarantine} keeps. */
+    String OWNER_KEY = "storage/owner";
+
     /** Returns the random, non-zero id of this data directory. An empty or corrupt directory gets a new one. */
     long getStorageId();
+
+    /** Takes a new storage id with the next batch, and keeps the data. Valid after {@link #activate}. */
+    void replaceStorageId();
 
     /** Returns the position that recovery found on disk, before this process wrote anything. */
     Position getRecoveredPosition();

@@ -16,6 +16,9 @@ import java.util.stream.Collectors;
 
 /** The {@link Storage} of one data directory. {@code docs/contributors/storage.md} describes its files. */
 public final class WalStorage implements Storage {
+    /** Overrides the id in the directory's identity, which every batch's checksum includes. */
+    private static final String STORAGE_ID_KEY = "storage/id";
+
     private final Scheduler scheduler;
     private final Disk disk;
     private final Worker segmentWorker;
@@ -26,6 +29,7 @@ public final class WalStorage implements Storage {
     private final SegmentReclaimer reclaimer;
     private Position recoveredPosition = new Position(0, 0);
     private State state = State.RECOVERED;
+    private long storageId;
     private long quarantineCount;
 
     private WalStorage(Scheduler scheduler, Disk disk, StorageSettings settings) {
@@ -84,7 +88,14 @@ public final class WalStorage implements Storage {
 
     @Override
     public long getStorageId() {
-        return writer.getStorageId();
+        return storageId;
+    }
+
+    @Override
+    public void replaceStorageId() {
+        writer.checkActive();
+        storageId = drawStorageId();
+        putValue(STORAGE_ID_KEY, ByteString.copyFromUtf8(Long.toString(storageId)));
     }
 
     @Override
@@ -115,7 +126,9 @@ public final class WalStorage implements Storage {
         quarantineCount++;
         long newStorageId = drawStorageId();
         segmentWorker.submit(() -> replaceDirectory(reason, newStorageId), recovered -> {
+            ByteString owner = getValues().getOrDefault(OWNER_KEY, ByteString.EMPTY);
             restoreState(recovered);
+            putValue(OWNER_KEY, owner);
             callback.run();
         });
     }
@@ -210,6 +223,8 @@ public final class WalStorage implements Storage {
                 .forEach(group -> openGroupLog(group.getMetadata().getGroupId()).restoreState(group));
         metadata.restoreValues(recovered.valueChanges());
         writer.restorePosition(recovered.storageId(), recovered.position());
+        ByteString replacedId = getValues().get(STORAGE_ID_KEY);
+        storageId = replacedId == null ? recovered.storageId() : Long.parseLong(replacedId.toStringUtf8());
         recoveredPosition = recovered.position();
         state = State.RECOVERED;
     }

@@ -85,10 +85,6 @@ final class WalWriter {
         requestBatch();
     }
 
-    long getStorageId() {
-        return storageId;
-    }
-
     long getBootCount() {
         return bootCount;
     }

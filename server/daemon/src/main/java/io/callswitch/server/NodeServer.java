@@ -110,7 +110,12 @@ final class NodeServer implements AutoCloseable {
             cluster.seeds().forEach((nodeId, address) -> network.addPeer(nodeId, address.toString()));
             var roles = NodeRole.toRoles(config.roles());
             return new Node(
-                    environment, roles, config.getSettingSeeds(), config.internal(), List.copyOf(deliverySchedulers));
+                    environment,
+                    cluster.id(),
+                    roles,
+                    config.getSettingSeeds(),
+                    config.internal(),
+                    List.copyOf(deliverySchedulers));
         });
     }
 

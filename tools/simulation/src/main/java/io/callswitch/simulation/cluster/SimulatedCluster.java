@@ -165,7 +165,8 @@ public final class SimulatedCluster {
         List<Scheduler> deliverySchedulers = roles.contains(Role.GATEWAY)
                 ? List.of(process.createScheduler(), process.createScheduler())
                 : List.of();
-        var node = new Node(process.getEnvironment(), roles, settings.cluster(), settings.node(), deliverySchedulers);
+        var node = new Node(
+                process.getEnvironment(), "simulation", roles, settings.cluster(), settings.node(), deliverySchedulers);
         Feed feed = node.getFeed();
         if (feed != null) {
             feed.addListener(history);
