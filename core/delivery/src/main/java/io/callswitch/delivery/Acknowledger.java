@@ -40,7 +40,7 @@ final class Acknowledger {
 
     /** The errors that one of the merged acknowledgments, or only their sum, may have caused. */
     private static final Set<ErrorCode> SPLITTING_ERRORS =
-            EnumSet.of(ErrorCode.INVALID_REQUEST, ErrorCode.REQUEST_TOO_LARGE, ErrorCode.OVERLOADED);
+            EnumSet.of(ErrorCode.INVALID_REQUEST, ErrorCode.CURSOR_EXPIRED, ErrorCode.REQUEST_TOO_LARGE, ErrorCode.OVERLOADED);
 
     private final LoopContext context;
     private final LiveFanOut fanOut;

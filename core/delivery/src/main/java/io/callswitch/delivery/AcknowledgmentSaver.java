@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import io.callswitch.feed.Feed;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.EventMatcher;
@@ -29,6 +30,9 @@ final class AcknowledgmentSaver {
     private final long consumerEpoch;
     private final Consumer<Result<Subscription>> callback;
     private final Map<String, Long> sequences = new LinkedHashMap<>();
+    private final LongList requestedOffsets = new LongArrayList(1);
+
+    /** The highest of {@link #requestedOffsets} in the feed's current numbering. */
     private long throughOffset;
 
     AcknowledgmentSaver(
@@ -46,19 +50,35 @@ final class AcknowledgmentSaver {
 
     void addAcknowledgment(Acknowledgment acknowledgment) {
         switch (acknowledgment) {
-            case Acknowledgment.ThroughOffset through -> throughOffset = Math.max(throughOffset, through.offset());
+            case Acknowledgment.ThroughOffset through -> requestedOffsets.add(through.offset());
             case Acknowledgment.OfCalls calls ->
                 calls.sequences().forEach((callId, sequence) -> sequences.merge(callId, sequence, Math::max));
         }
     }
 
     void start() {
+        feedClient.<Subscription>callFeed(
+                this::saveOrRead, sequences.isEmpty() ? this::advanceCursor : this::findOffsets, this::reportFailure);
+    }
+
+    /** Runs on the core thread. */
+    private void saveOrRead(Feed feed, Consumer<Result<Subscription>> onFinished) {
+        for (long offset : requestedOffsets) {
+            // The offset 0 is a keepalive.
+            if (offset == 0) {
+                continue;
+            }
+            if (feed.isOffsetLost(offset)) {
+                onFinished.accept(new Result.Failure<>(StreamOpener.createLostOffsetProblem(offset)));
+                return;
+            }
+            throughOffset = Math.max(throughOffset, feed.translateOffset(offset));
+        }
         if (sequences.isEmpty()) {
-            saveOffsets(throughOffset, LongList.of(), this::advanceCursor, this::reportFailure);
+            feed.getSubscriptions().acknowledge(key, consumerEpoch, throughOffset, LongList.of(), onFinished);
         } else {
             // The read also brings this replica up to the events that the consumer received from another one.
-            feedClient.<Subscription>callFeed(
-                    (feed, onRead) -> feed.getSubscriptions().get(key, onRead), this::findOffsets, this::reportFailure);
+            feed.getSubscriptions().get(key, onFinished);
         }
     }
 
@@ -135,7 +155,7 @@ final class AcknowledgmentSaver {
                 filter,
                 acked.cursor(),
                 matcher -> catchUp.addReader(new MatchSearch(
-                        key.application(), matcher, partition, acked, acked.getHighestOffset(), onFound, onFailure)),
+                        key.application(), matcher, partition, acked, acked.getHighestOffset(), () -> false, onFound, onFailure)),
                 onFailure);
     }
 

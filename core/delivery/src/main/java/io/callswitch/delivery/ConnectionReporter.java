@@ -1,5 +1,7 @@
 package io.callswitch.delivery;
 
+import io.callswitch.feed.SessionTimers;
+import io.callswitch.feed.proto.ConnectionState;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
@@ -16,13 +18,23 @@ final class ConnectionReporter {
     /** A consumer that changes gateways reconnects within this time, so no standby takes its partition. */
     private static final long RECONNECT_GRACE_MICROS = 300_000;
 
+    /** A balanced consumer that is alive acknowledges within this time. */
+    private static final long KEEPALIVE_GRACE_MICROS = 2_000_000;
+
+    /** A consumer has a backlog if it has not acknowledged the events that were sent this many reports ago. */
+    private static final int BACKLOG_SAMPLE_COUNT = 4;
+
     private final Scheduler core;
     private final Subscriptions subscriptions;
     private final Map<Long, Connection> connectionsByEpoch = new HashMap<>();
-    private final Map<Long, Long> missingSinceMicros = new HashMap<>();
+    private final SessionTimers sessionTimers = new SessionTimers();
 
     private static final class Connection {
         final EventStream stream;
+
+        /** The stream's last sent offset at the latest reports, oldest first. */
+        final long[] sentOffsets = new long[BACKLOG_SAMPLE_COUNT];
+
         ConnectionStatus sampledStatus = ConnectionStatus.getDefaultInstance();
 
         /** Null after a report with an unknown outcome. */
@@ -31,6 +43,15 @@ final class ConnectionReporter {
 
         Connection(EventStream stream) {
             this.stream = stream;
+        }
+
+        void sampleSentOffset() {
+            System.arraycopy(sentOffsets, 1, sentOffsets, 0, sentOffsets.length - 1);
+            sentOffsets[sentOffsets.length - 1] = stream.getLastSentOffset();
+        }
+
+        boolean hasBacklog(long cursor) {
+            return cursor < sentOffsets[0] || sampledStatus.getSocketBlocked();
         }
     }
 
@@ -45,28 +66,41 @@ final class ConnectionReporter {
 
     /** If the gateway closed the stream, its consumer has the session timeout to reconnect. */
     void removeStream(long consumerEpoch, boolean closedByConsumer) {
-        connectionsByEpoch.remove(consumerEpoch);
+        Connection connection = connectionsByEpoch.remove(consumerEpoch);
         SubscriptionKey key = subscriptions.getLocalConnections().get(consumerEpoch);
-        if (closedByConsumer && key != null) {
-            boolean released = !Objects.requireNonNull(subscriptions.findLocal(key))
-                    .holder()
-                    .successorId()
-                    .isEmpty();
-            core.schedule(released ? 0 : RECONNECT_GRACE_MICROS, () -> reportClosed(consumerEpoch));
+        if (!closedByConsumer || key == null) {
+            return;
+        }
+        Subscription partition = Objects.requireNonNull(subscriptions.findLocal(key));
+        ConnectionState state = Objects.requireNonNull(partition.holder().connection());
+        if (!partition.holder().successorId().isEmpty()) {
+            core.schedule(0, () -> reportClosed(consumerEpoch));
+        } else if (state.getBalanced() && connection != null && connection.hasBacklog(partition.ackedOffset())) {
+            // A proxy may have closed the connection, which a consumer with a backlog does not notice.
+            core.schedule(KEEPALIVE_GRACE_MICROS, () -> reportClosedUnlessAcknowledged(partition));
+        } else {
+            core.schedule(RECONNECT_GRACE_MICROS, () -> reportClosed(consumerEpoch));
+        }
+    }
+
+    private void reportClosedUnlessAcknowledged(Subscription previous) {
+        Subscription current = subscriptions.findLocal(previous.key());
+        if (current != null && current.holder().lastAckMicros() == previous.holder().lastAckMicros()) {
+            reportClosed(previous.consumerEpoch());
         }
     }
 
     /** Reports changed statuses, and ends the connections that have no stream, such as those of this node's previous process. */
     void reportChanges() {
         Map<Long, SubscriptionKey> replicated = subscriptions.getLocalConnections();
-        missingSinceMicros.keySet().retainAll(replicated.keySet());
+        sessionTimers.retainEpochs(replicated.keySet());
         long nowMicros = core.getMonotonicMicros();
         replicated.forEach((epoch, key) -> {
             Connection connection = connectionsByEpoch.get(epoch);
             if (connection != null) {
+                connection.sampleSentOffset();
                 reportStatus(key, epoch, connection);
-            } else if (nowMicros - missingSinceMicros.computeIfAbsent(epoch, _ -> nowMicros)
-                    >= Subscriptions.SESSION_TIMEOUT_MICROS) {
+            } else if (sessionTimers.checkTimeout(Objects.requireNonNull(subscriptions.findLocal(key)), nowMicros)) {
                 reportClosed(epoch);
             }
         });

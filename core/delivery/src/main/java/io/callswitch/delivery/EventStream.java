@@ -27,6 +27,7 @@ public final class EventStream {
 
     private volatile StreamState state = StreamState.OPENING;
     private volatile boolean socketBlocked;
+    private volatile long lastSentOffset;
     private volatile @Nullable PartitionGate gate;
     private Partition partition = Partition.ALL;
     private boolean closedByConsumer = true;
@@ -123,6 +124,11 @@ public final class EventStream {
 
     boolean hasSentEvent() {
         return hasSentEvent;
+    }
+
+    /** Returns 0 before the first event. Thread-safe. */
+    long getLastSentOffset() {
+        return lastSentOffset;
     }
 
     boolean isLive() {
@@ -324,7 +330,7 @@ public final class EventStream {
     void sendEvents(List<FeedEvent> events, long nowMicros) {
         if (!events.isEmpty()) {
             sink.sendEvents(events);
-            recordSend(events.size(), nowMicros);
+            recordSend(events, nowMicros);
         }
     }
 
@@ -332,10 +338,12 @@ public final class EventStream {
         PageEncoder encoder = sink.getEncoder();
         sink.sendEncodedEvents(
                 events, pages.stream().map(page -> page.encodeOnce(encoder)).toList());
-        recordSend(events.size(), nowMicros);
+        recordSend(events, nowMicros);
     }
 
-    private void recordSend(int eventCount, long nowMicros) {
+    private void recordSend(List<FeedEvent> events, long nowMicros) {
+        int eventCount = events.size();
+        lastSentOffset = events.getLast().getOffset();
         if (gate != null) {
             gate.scheduleAckRequest();
         }

@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import java.util.function.BooleanSupplier;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.protocol.Problem;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ final class MatchSearch implements BacklogReader {
     private final EventMatcher matcher;
     private final Partition partition;
     private final AckedOffsets acked;
+    private final BooleanSupplier isCancelled;
     private final LongConsumer onSuccess;
     private final Consumer<Problem> onFailure;
     private long position;
@@ -19,7 +21,7 @@ final class MatchSearch implements BacklogReader {
 
     /**
      * Searches after the cursor of {@code acked}. {@code onSuccess} receives the offset before the first such event, or
-     * {@code limitOffset} if there is none up to it.
+     * {@code limitOffset} if there is none up to it. Once {@code isCancelled} is true, the search ends with no result.
      */
     MatchSearch(
             String application,
@@ -27,6 +29,7 @@ final class MatchSearch implements BacklogReader {
             Partition partition,
             AckedOffsets acked,
             long limitOffset,
+            BooleanSupplier isCancelled,
             LongConsumer onSuccess,
             Consumer<Problem> onFailure) {
         this.application = application;
@@ -35,6 +38,7 @@ final class MatchSearch implements BacklogReader {
         this.acked = acked;
         this.position = acked.cursor();
         this.limitOffset = limitOffset;
+        this.isCancelled = isCancelled;
         this.onSuccess = onSuccess;
         this.onFailure = onFailure;
     }
@@ -56,6 +60,9 @@ final class MatchSearch implements BacklogReader {
 
     @Override
     public boolean continueReading() {
+        if (isCancelled.getAsBoolean()) {
+            return false;
+        }
         if (position < limitOffset) {
             return true;
         }

@@ -32,7 +32,10 @@ final class Standbys {
     private final Scheduler core;
     private final Subscriptions subscriptions;
     private final Map<EventStream, Standby> standbys = new LinkedHashMap<>();
+    private final Map<EventStream, ResetWatcher> resetWatchers = new LinkedHashMap<>();
     private boolean pollScheduled;
+
+    private record ResetWatcher(SubscriptionKey key, Runnable onReset) {}
 
     Standbys(Scheduler core, Subscriptions subscriptions) {
         this.core = core;
@@ -51,7 +54,21 @@ final class Standbys {
         return true;
     }
 
+    /** Runs {@code onReset} at each seek or deletion of the subscription of {@code key}, until {@code stream} ends. */
+    void watchCursorResets(EventStream stream, SubscriptionKey key, Runnable onReset) {
+        resetWatchers.put(stream, new ResetWatcher(key.withoutPartition(), onReset));
+    }
+
+    void reportCursorReset(SubscriptionKey key) {
+        for (ResetWatcher watcher : resetWatchers.values()) {
+            if (watcher.key().equals(key)) {
+                watcher.onReset().run();
+            }
+        }
+    }
+
     void removeStream(EventStream stream) {
+        resetWatchers.remove(stream);
         standbys.remove(stream);
     }
 

@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import io.callswitch.feed.subscription.Assignments;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.Subscription;
@@ -28,6 +29,15 @@ final class StreamOpener {
     private final StreamRequest request;
     private final StreamSink sink;
 
+    /** Whether a seek or a deletion has overridden the offset of a standby's request. Confined to the core thread. */
+    private boolean offsetOverridden;
+
+    /** The last scan, which a check after the connect need not repeat. */
+    private @Nullable UnmatchedRange unmatchedRange;
+
+    /** No event in ({@code afterOffset}, {@code throughOffset}] matches {@code filter} in {@code partition}. */
+    private record UnmatchedRange(Filter filter, Partition partition, long afterOffset, long throughOffset) {}
+
     /** The offsets that a stream may start after, and the requested one in the feed's current numbering. */
     private record Bounds(long floorOffset, long endOffset, OptionalLong requestedOffset) {}
 
@@ -42,6 +52,12 @@ final class StreamOpener {
         this.stream = stream;
         this.request = request;
         this.sink = sink;
+    }
+
+    static Problem createLostOffsetProblem(long offset) {
+        return new Problem(
+                ErrorCode.CURSOR_EXPIRED,
+                "The offset %d has expired: it is of another cluster, or a recovery has lost events around it.".formatted(offset));
     }
 
     void start() {
@@ -94,6 +110,7 @@ final class StreamOpener {
         }
         LongConsumer onScanned = unmatchedThrough -> {
             if (unmatchedThrough == cursor) {
+                unmatchedRange = new UnmatchedRange(subscription.filter(), Partition.of(subscription), afterOffset, cursor);
                 acceptOffset(durable, view, cursor);
             } else {
                 loop.getContext().metrics().cursorConflicts.increment();
@@ -103,11 +120,12 @@ final class StreamOpener {
                                 .formatted(afterOffset, cursor, unmatchedThrough + 1)));
             }
         };
-        var processed = new AckedOffsets(afterOffset, LongList.of(), /* expired= */ false);
+        long scanOffset = findScanOffset(subscription, afterOffset);
+        var processed = new AckedOffsets(scanOffset, LongList.of(), /* expired= */ false);
         feedClient.createMatcher(
                 durable.application(),
                 subscription.filter(),
-                afterOffset,
+                scanOffset,
                 matcher -> loop.getCatchUp()
                         .addReader(new MatchSearch(
                                 durable.application(),
@@ -115,19 +133,46 @@ final class StreamOpener {
                                 Partition.of(subscription),
                                 processed,
                                 cursor,
+                                stream::isClosed,
                                 onScanned,
                                 this::refuseStream)),
                 this::refuseStream);
     }
 
+    private long findScanOffset(Subscription subscription, long afterOffset) {
+        UnmatchedRange range = unmatchedRange;
+        return range != null
+                        && range.afterOffset() == afterOffset
+                        && range.filter().equals(subscription.filter())
+                        && range.partition().equals(Partition.of(subscription))
+                ? Math.min(range.throughOffset(), subscription.ackedOffset())
+                : afterOffset;
+    }
+
+    private static @Nullable Problem findResumeRefusal(ConsumerIdentity consumer, Subscription subscription) {
+        return Assignments.isResumeSuperseded(
+                        consumer.instanceId(), consumer.resumedEpoch(), subscription.holder().instanceId(), subscription.consumerEpoch())
+                ? new Problem(
+                        ErrorCode.CONSUMER_SUPERSEDED,
+                        "Another consumer, a seek or a deletion took subscription '%s' from consumer_epoch %d."
+                                .formatted(subscription.key().name(), consumer.resumedEpoch()))
+                : null;
+    }
+
     private static @Nullable Problem findRefusal(StreamRequest.Durable durable, Subscription subscription) {
         Problem invalidKey = subscription.partitioning().validateKey(durable.key());
         ConsumerIdentity consumer = durable.consumer();
+        Problem resumeRefusal = findResumeRefusal(consumer, subscription);
+        if (resumeRefusal != null) {
+            return resumeRefusal;
+        }
         if (invalidKey != null) {
             return invalidKey;
         }
         if (consumer.balanced()
                 && !consumer.standby()
+                // If a recovery has lost the resumed connection, the offset may be lost too, and is checked first.
+                && consumer.resumedEpoch() <= subscription.consumerEpoch()
                 && !consumer.instanceId().equals(subscription.holder().instanceId())) {
             return new Problem(
                     ErrorCode.CONSUMER_SUPERSEDED,
@@ -200,7 +245,7 @@ final class StreamOpener {
         return new Bounds(
                 feed.getFloorOffset(),
                 feed.getEndOffset(),
-                request.afterOffset().stream().map(feed::translateOffset).findFirst());
+                offsetOverridden ? OptionalLong.empty() : request.afterOffset().stream().map(feed::translateOffset).findFirst());
     }
 
     private void readBounds(Feed feed, Consumer<Result<Bounds>> callback) {
@@ -213,15 +258,25 @@ final class StreamOpener {
 
     private void waitForPartition(
             Feed feed, StreamRequest.Durable durable, Consumer<Result<SubscriptionView>> callback) {
-        Consumer<Result<Subscription>> onFree = result ->
-                callback.accept(result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), false)));
+        Consumer<Result<Subscription>> onFree = result -> callback.accept(
+                result instanceof Result.Success<Subscription> && hasLostOffset(feed)
+                        ? new Result.Failure<>(createLostOffsetProblem(request.afterOffset().orElseThrow()))
+                        : result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), false)));
         feed.getSubscriptions().get(durable.key(), result -> {
-            if (result instanceof Result.Failure<Subscription> || stream.isClosed()) {
+            if (result instanceof Result.Failure<Subscription> || stream.isClosed() || hasLostOffset(feed)) {
                 onFree.accept(result);
-            } else if (registry.getStandbys().waitForPartition(stream, durable, onFree)) {
+                return;
+            }
+            registry.getStandbys().watchCursorResets(stream, durable.key(), () -> offsetOverridden = true);
+            if (registry.getStandbys().waitForPartition(stream, durable, onFree)) {
                 stream.getScheduler().execute(stream::startStandby);
             }
         });
+    }
+
+    /** A lost offset is below every cursor, although no other consumer has processed the events between them. */
+    private boolean hasLostOffset(Feed feed) {
+        return !offsetOverridden && request.afterOffset().stream().anyMatch(feed::isOffsetLost);
     }
 
     /** A standby that loses the race for a free partition waits again. */
@@ -240,7 +295,7 @@ final class StreamOpener {
 
     private void connectOrRead(Feed feed, StreamRequest.Durable durable, Consumer<Result<SubscriptionView>> callback) {
         Subscription local = feed.getSubscriptions().findLocal(durable.key());
-        if (local != null && isOffsetValidLocally(feed, local)) {
+        if (local != null && isOffsetValidLocally(feed, local) && findResumeRefusal(durable.consumer(), local) == null) {
             connectAtEpoch(feed, durable, local.consumerEpoch(), callback);
             return;
         }

@@ -124,6 +124,9 @@ final class StreamRegistry implements FeedListener {
 
     @Override
     public void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {
+        if (cause != Cause.CONNECT) {
+            standbys.reportCursorReset(key);
+        }
         for (Registration registration : removeRegistrations(
                 key, candidate -> candidate.isNamedBy(key) && candidate.consumerEpoch() < consumerEpoch)) {
             reporter.removeStream(registration.consumerEpoch(), /* closedByConsumer= */ false);

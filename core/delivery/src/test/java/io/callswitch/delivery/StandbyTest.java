@@ -56,6 +56,45 @@ class StandbyTest {
     }
 
     @Test
+    void startsAWaitingStandbyAtTheCursorOfABackwardSeek() {
+        node.createSubscription(ALL);
+        RecordingSink active = node.connectConsumer();
+        node.publishEvents("sales", 3);
+        node.acknowledge(new Acknowledgment.ThroughOffset(active.consumerEpoch, 2));
+        var identity = new ConsumerIdentity("", 0, "", /* standby= */ true, /* balanced= */ false);
+        RecordingSink standby = node.openStream(new StreamRequest.Durable(KEY, identity), OptionalLong.of(2));
+
+        node.runOnCore(() -> node.feed.seek(KEY, 0, _ -> {}));
+        node.simulation.runFor(SECOND_MICROS);
+
+        assertThat(standby.offsets).containsExactly(1L, 2L, 3L);
+    }
+
+    @Test
+    void keepsThePartitionOfAnAcknowledgingConsumerWhoseGatewayDrains() {
+        node.createSubscription(ALL);
+        RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
+
+        node.runOnCore(() -> node.gateway.setDraining(true));
+        node.runUntil(active::hasEnded);
+        node.runOnCore(() -> node.gateway.setDraining(false));
+
+        assertTakeoverAfterLastAcknowledgment(active);
+    }
+
+    @Test
+    void keepsThePartitionOfAnAcknowledgingConsumerWithABacklogWhoseProxyDisconnects() {
+        node.createSubscription(ALL);
+        RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
+        node.publishEvents("sales", 3);
+        node.simulation.runFor(3 * SECOND_MICROS);
+
+        active.disconnect();
+
+        assertTakeoverAfterLastAcknowledgment(active);
+    }
+
+    @Test
     void ignoresTheLateDisconnectOfASupersededConsumer() {
         node.createSubscription(ALL);
         long supersededEpoch = node.connectConsumer().consumerEpoch;
@@ -136,6 +175,18 @@ class StandbyTest {
         assertThat(node.feed.findLocal(KEY).holder().connection()).isNotNull();
         node.simulation.runFor(3 * SECOND_MICROS);
         assertThat(node.feed.findLocal(KEY).holder().connection()).isNull();
+    }
+
+    private void assertTakeoverAfterLastAcknowledgment(RecordingSink active) {
+        RecordingSink standby = connectBalanced("standby", 0, /* standby= */ true);
+        for (int count = 0; count < 15; count++) {
+            node.simulation.runFor(SECOND_MICROS);
+            node.acknowledge(new Acknowledgment.ThroughOffset(active.consumerEpoch, 0));
+        }
+        assertThat(standby.ready).isFalse();
+
+        node.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS + SECOND_MICROS);
+        assertThat(standby.ready).isTrue();
     }
 
     private List<RecordingSink> startInstance(String instanceId, int partitionCount) {

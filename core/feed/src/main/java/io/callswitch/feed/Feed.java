@@ -31,6 +31,11 @@ public interface Feed {
         return offset;
     }
 
+    /** Returns whether {@code offset} is of another cluster, or is from before a recovery and has no {@link #translateOffset translation}. */
+    default boolean isOffsetLost(long offset) {
+        return false;
+    }
+
     /** Reads the feed's end offset linearizably. This replica has applied that offset when the callback runs. */
     void readEndOffset(Consumer<Result<Long>> callback);
 

@@ -135,6 +135,11 @@ public final class FeedReplica implements Feed {
     }
 
     @Override
+    public boolean isOffsetLost(long offset) {
+        return getOffsets().toStored(translateOffset(offset)) < 0;
+    }
+
+    @Override
     public void readEndOffset(Consumer<Result<Long>> callback) {
         subscriptions.readLinearizably(this::getEndOffset, callback);
     }

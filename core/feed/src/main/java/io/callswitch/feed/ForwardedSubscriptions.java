@@ -45,7 +45,7 @@ final class ForwardedSubscriptions implements Subscriptions {
     private final OperationForwarder forwarder;
     private final EventStore store;
     private final Availability availability;
-    private final Map<String, Long> unreachableSinceMicros = new HashMap<>();
+    private final Map<String, SessionTimers> timersByFailedGateway = new HashMap<>();
 
     ForwardedSubscriptions(
             Environment environment,
@@ -151,6 +151,9 @@ final class ForwardedSubscriptions implements Subscriptions {
                 consumer,
                 environment.nodeId(),
                 state.get().getSubscriptionTable().getConsumerEpoch(key));
+        if (environment.network().getFormats().canWriteFormat3()) {
+            connect.setResumedEpoch(consumer.resumedEpoch());
+        }
         submitUnlessCancelled(createOperation(key).setConnect(connect).build(), isClosed, callback);
     }
 
@@ -177,20 +180,20 @@ final class ForwardedSubscriptions implements Subscriptions {
         }
     }
 
-    /** Ends the connections of each gateway for which {@code hasFailed} was true at every call during the session timeout. */
+    /** Ends each connection for whose gateway {@code hasFailed} was true at every call during its session timeout. */
     void disconnectFailedGateways(Predicate<String> hasFailed) {
         ConnectionIndex connections = state.get().getSubscriptionTable().getConnections();
         List<String> failedIds =
                 connections.getGatewayIds().stream().filter(hasFailed).toList();
-        unreachableSinceMicros.keySet().retainAll(failedIds);
+        timersByFailedGateway.keySet().retainAll(failedIds);
         long nowMicros = environment.scheduler().getMonotonicMicros();
         for (String gatewayId : failedIds) {
-            if (nowMicros - unreachableSinceMicros.computeIfAbsent(gatewayId, _ -> nowMicros)
-                    >= SESSION_TIMEOUT_MICROS) {
-                connections
-                        .getConnections(gatewayId)
-                        .forEach((epoch, key) -> reportConnection(key, epoch, null, _ -> {}));
-            }
+            SessionTimers timers = timersByFailedGateway.computeIfAbsent(gatewayId, _ -> new SessionTimers());
+            connections.getConnections(gatewayId).forEach((epoch, key) -> {
+                if (timers.checkTimeout(Objects.requireNonNull(findLocal(key)), nowMicros)) {
+                    reportConnection(key, epoch, null, _ -> {});
+                }
+            });
         }
     }
 
@@ -212,7 +215,14 @@ final class ForwardedSubscriptions implements Subscriptions {
         for (long offset : sortedOffsets) {
             acknowledgment.addOffsets(offset);
         }
-        submit(createOperation(key).setAcknowledge(acknowledgment), callback);
+        submit(createOperation(key).setAcknowledge(acknowledgment), result -> {
+            // The table takes an offset from before a renumbering for a repeat, and ignores it.
+            long lowestOffset = throughOffset > 0 || sortedOffsets.length == 0 ? throughOffset : sortedOffsets[0];
+            boolean ignored = lowestOffset > 0 && state.get().getOffsets().toStored(lowestOffset) < 0;
+            callback.accept(ignored && result instanceof Result.Success<Subscription>
+                    ? Result.ofError(ErrorCode.OUTCOME_UNKNOWN, "A recovery renumbered offset " + lowestOffset + " during its acknowledgment. Send it again.")
+                    : result);
+        });
     }
 
     @Override

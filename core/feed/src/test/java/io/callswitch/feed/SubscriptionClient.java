@@ -35,8 +35,11 @@ record SubscriptionClient(FeedCluster cluster, String nodeId, SubscriptionKey ke
     }
 
     Consumer<Consumer<Result<Subscription>>> connect(String instanceId, long attempt) {
-        return callback ->
-                getSubscriptions().connect(key, new ConsumerIdentity(instanceId, attempt), () -> false, callback);
+        return connect(new ConsumerIdentity(instanceId, attempt));
+    }
+
+    Consumer<Consumer<Result<Subscription>>> connect(ConsumerIdentity consumer) {
+        return callback -> getSubscriptions().connect(key, consumer, () -> false, callback);
     }
 
     Consumer<Consumer<Result<Subscription>>> acknowledge(long epoch, long throughOffset, long... offsets) {

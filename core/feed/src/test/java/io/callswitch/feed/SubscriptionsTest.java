@@ -39,6 +39,33 @@ class SubscriptionsTest {
     }
 
     @Test
+    void keepsTheConnectionOfAFailedGatewayWhileItsBalancedConsumerAcknowledges() {
+        cluster.awaitValue(learner.put());
+        var consumer = new ConsumerIdentity("first", 1, "", /* standby= */ true, /* balanced= */ true);
+        long epoch = cluster.awaitValue(learner.connect(consumer)).consumerEpoch();
+        cluster.getMachine(learner.nodeId()).crash();
+        for (int count = 0; count < 15; count++) {
+            assertThat(cluster.awaitValue(voter.acknowledge(epoch, 0)).holder().connection()).isNotNull();
+            cluster.simulation.runFor(1_000_000);
+        }
+
+        cluster.simulation.runFor(2 * Subscriptions.SESSION_TIMEOUT_MICROS);
+        assertThat(cluster.awaitValue(voter.get()).holder().connection()).isNull();
+    }
+
+    @Test
+    void refusesToResumeAConnectionOfADeletedSubscription() {
+        cluster.getMachine(voter.nodeId()).getProcess().getEnvironment().network().getFormats().raiseActiveFormat(3);
+        cluster.awaitValue(voter.put());
+        long epoch = cluster.awaitValue(voter.connect("first", 1)).consumerEpoch();
+        cluster.awaitValue(voter.delete());
+        cluster.awaitValue(voter.put());
+
+        var consumer = new ConsumerIdentity("first", 2, "", /* standby= */ false, /* balanced= */ false, epoch);
+        assertThat(cluster.awaitResult(voter.connect(consumer))).extracting("problem.code").isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
+    }
+
+    @Test
     void sendsAcknowledgmentsOfOneIntervalInOneBatch() {
         var feeds = new FeedCluster(1, FeedCluster.SMALL_SETTINGS);
         var first = new SubscriptionClient(feeds, "gateway-4", new SubscriptionKey("billing", "first"));

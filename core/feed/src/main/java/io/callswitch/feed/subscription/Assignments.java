@@ -11,17 +11,26 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The rules by which consumers take and lose a partition. A refused change throws a {@link ProblemException}. */
-final class Assignments {
+public final class Assignments {
     private static final int MAX_SUPERSEDED_INSTANCE_COUNT = 4;
 
     private Assignments() {}
+
+    /**
+     * Returns whether a connection, a seek or a deletion has taken a partition from {@code instanceId} since {@code resumedEpoch}. A new
+     * subscription has {@code currentEpoch} 0. Any other value below {@code resumedEpoch} means that a recovery has lost that connection.
+     */
+    public static boolean isResumeSuperseded(String instanceId, long resumedEpoch, String holderId, long currentEpoch) {
+        return resumedEpoch > 0 && !instanceId.equals(holderId) && (currentEpoch == 0 || currentEpoch >= resumedEpoch);
+    }
 
     /** Attempt numbers order the connections of one instance exactly. Otherwise the gateway's epoch must be current. */
     static SubscriptionState.Builder connect(SubscriptionState current, Operation.Connect connect) {
         boolean superseded = connect.getConnection().getBalanced()
                 ? !current.getInstanceId().equals(connect.getInstanceId())
                 : current.getSupersededInstanceIdsList().contains(connect.getInstanceId());
-        if (superseded && !connect.getStandby()) {
+        if ((superseded && !connect.getStandby())
+                || isResumeSuperseded(connect.getInstanceId(), connect.getResumedEpoch(), current.getInstanceId(), current.getConsumerEpoch())) {
             throw new ProblemException(
                     ErrorCode.CONSUMER_SUPERSEDED,
                     "Another consumer or a seek took subscription '" + current.getName() + "' from instance_id '"

@@ -38,6 +38,9 @@ public final class GatewayRoutes {
     private static final List<String> SUBSCRIPTION_PARAMETERS = Stream.concat(
                     STREAM_PARAMETERS.stream(), Stream.of("partition", "standby", "balance"))
             .toList();
+    /** A header, because a gateway of release 0.2.0 refuses an unknown query parameter during a rolling upgrade. */
+    private static final String RESUME_HEADER = "Callswitch-Resume-Epoch";
+
     private static final long MIN_HEARTBEAT_MILLIS = 100;
     private static final long MAX_HEARTBEAT_MILLIS = 60_000;
     private static final int MAX_INSTANCE_ID_LENGTH = 128;
@@ -88,12 +91,18 @@ public final class GatewayRoutes {
         }
         int partition = (int) Inputs.parseQueryInteger(exchange, "partition", 0, Partitioning.MAX_COUNT - 1)
                 .orElse(SubscriptionKey.NO_PARTITION);
+        boolean standby = parseChoice(exchange, "standby", "false", "true");
+        String resumeHeader = exchange.getHeader(RESUME_HEADER);
+        if (resumeHeader != null && (instanceId.isEmpty() || standby)) {
+            throw Inputs.createInvalidRequest(RESUME_HEADER + " requires an \"instance_id\", and excludes \"standby\".");
+        }
         var consumer = new ConsumerIdentity(
                 instanceId,
                 attempt,
                 exchange.getClientAddress(),
-                parseChoice(exchange, "standby", "false", "true"),
-                balanced);
+                standby,
+                balanced,
+                resumeHeader == null ? 0 : Inputs.parseInteger(RESUME_HEADER, resumeHeader, 1, Long.MAX_VALUE));
         openStream(
                 exchange,
                 new StreamRequest.Durable(SubscriptionRoutes.parseKey(exchange).withPartition(partition), consumer));
