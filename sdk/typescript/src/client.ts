@@ -261,7 +261,10 @@ export class CallswitchClient {
     const path = formatResourcePath("subscriptions", name);
     return this.#startConsumer(`${path}/events`, createDispatcher, options, {
       sendAcknowledgment: (acknowledgment, requestOptions) =>
-        this.sendRequest("POST", `${path}/acks`, acknowledgment, { ...requestOptions, idempotent: true }),
+        this.#requests.sendHttp(this.#gateways, "POST", `${path}/acks`, acknowledgment, {
+          ...requestOptions,
+          isAcknowledgment: true,
+        }),
       getSubscription: () => this.getSubscription(name),
     });
   }

@@ -97,7 +97,7 @@ test("resumes from a heartbeat after a closing message, and stops on cursor_expi
   );
 });
 
-test("a parallel consumer resumes before its first unhandled event, and repeats no later one", async (context) => {
+test("a parallel consumer resumes after its received events, and repeats none", async (context) => {
   const latch = new Latch();
   const { client, requests } = await startMockNode(context, (response, request): void => {
     const events = listOffsets(startStream(response, request), 4 * requests.length).map((offset) =>
@@ -121,7 +121,7 @@ test("a parallel consumer resumes before its first unhandled event, and repeats 
   await consumer.stop();
 
   assert.deepEqual([offsetWhileBlocked, consumer.processedOffset], [1, 8]);
-  assert.equal(requests[1]?.url.searchParams.get("after_offset"), "1");
+  assert.equal(requests[1]?.url.searchParams.get("after_offset"), "4");
   assert.deepEqual(offsets, listOffsets(0, 8));
 });
 

@@ -1,5 +1,6 @@
 import type { CallEvent } from "../generated/schemas.js";
 import type { Dispatcher, DispatcherListener } from "./dispatcher.js";
+import type { HandlerLease } from "./handler-lease.js";
 
 /** Handles one batch at a time, in offset order. The next batch fills while a handler runs. */
 export class BatchDispatcher implements Dispatcher {
@@ -12,7 +13,7 @@ export class BatchDispatcher implements Dispatcher {
 
   constructor(
     private readonly handler: (events: CallEvent[]) => unknown,
-    private readonly stopSignal: AbortSignal,
+    private readonly lease: HandlerLease,
     private readonly listener: DispatcherListener,
     private readonly maxSize = 500,
     private readonly maxDelayMs = 0,
@@ -44,7 +45,7 @@ export class BatchDispatcher implements Dispatcher {
 
   #startBatch(): void {
     const [first] = this.#pending;
-    if (!first || this.#running || this.stopSignal.aborted) return;
+    if (!first || this.#running || this.lease.isStopped) return;
     if (this.maxDelayMs > 0 && this.#pending.length < this.maxSize && first.offset > this.#flushOffset) {
       this.#flushTimer ??= setTimeout(() => this.flushThrough(first.offset), this.maxDelayMs);
       return;
@@ -61,6 +62,10 @@ export class BatchDispatcher implements Dispatcher {
   }
 
   async #handleBatch(): Promise<void> {
+    while (!this.lease.tryStartHandler()) {
+      if (this.lease.isStopped) return;
+      await this.lease.waitForRetry();
+    }
     const size = Math.min(this.#pending.length, this.maxSize);
     await this.handler(this.#pending.slice(0, size));
     this.lastHandledOffset = this.#pending.splice(0, size).at(-1)!.offset;

@@ -1,9 +1,10 @@
 import type { CallEvent } from "../generated/schemas.js";
+import type { HandlerLease } from "./handler-lease.js";
 import type { PartitionContext } from "./options.js";
 
 export type DispatcherFactory = (
   context: PartitionContext,
-  stopSignal: AbortSignal,
+  lease: HandlerLease,
   listener: DispatcherListener,
 ) => Dispatcher;
 
@@ -13,7 +14,7 @@ export interface DispatcherListener {
   onProgress: () => void;
 }
 
-/** Runs a handler on events. It starts no handler once its consumer is stopping. */
+/** Runs a handler on events. It starts a handler only if its lease allows it. */
 export interface Dispatcher {
   /** The lowest offset that was added and is not handled. */
   readonly firstPendingOffset: number | undefined;

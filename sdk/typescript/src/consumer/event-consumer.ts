@@ -25,17 +25,17 @@ export interface ConsumerSource extends StreamSource {
 export function createEventDispatchers(handler: EventHandler, options: ConsumerOptions): DispatcherFactory {
   if ("manualAck" in options) throw new TypeError("manualAck requires consumeSubscriptionBatches");
   const { concurrency = 1 } = options;
-  return (_context, stopSignal, { onFailure }) =>
+  return (_context, lease, { onFailure }) =>
     concurrency === 1
-      ? new SerialDispatcher(handler, stopSignal, onFailure)
-      : new ParallelDispatcher(handler, stopSignal, onFailure, concurrency);
+      ? new SerialDispatcher(handler, lease, onFailure)
+      : new ParallelDispatcher(handler, lease, onFailure, concurrency);
 }
 
 export function createBatchDispatchers(handler: BatchHandler, options: BatchOptions): DispatcherFactory {
-  return (context, stopSignal, listener) =>
+  return (context, lease, listener) =>
     new BatchDispatcher(
       (events) => handler(events, context),
-      stopSignal,
+      lease,
       listener,
       options.maxBatchSize,
       options.maxBatchDelayMs,
@@ -63,7 +63,7 @@ export class EventConsumer {
     private readonly options: BatchOptions,
   ) {
     validateOptions(options);
-    const instance = { id: generateUuid(), attemptCount: 0 };
+    const instance = { id: generateUuid(), attemptCount: 0, hasConnected: false };
     this.#done = this.#consumePartition({
       partition: options.partition,
       isShared: options.standby ?? false,
@@ -127,6 +127,7 @@ export class EventConsumer {
     try {
       await stream.done;
     } catch (error) {
+      if (this.#isStopping && stream.hasFailedLastAck) throw error;
       if (assignment.isShared && stream.fatalErrorCode === "consumer_superseded") return;
       // The last acknowledgment before a release has failed, so the next consumer repeats those events.
       if (stream.fatalErrorCode && !this.#isStopping && (error as CallswitchError).retryable) return;

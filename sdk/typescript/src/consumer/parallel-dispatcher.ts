@@ -1,5 +1,6 @@
 import type { CallEvent } from "../generated/schemas.js";
 import type { Dispatcher } from "./dispatcher.js";
+import type { HandlerLease } from "./handler-lease.js";
 import type { EventHandler } from "./options.js";
 
 /** Reading pauses when this many events, handled or not, follow the first unhandled one. */
@@ -33,7 +34,7 @@ export class ParallelDispatcher implements Dispatcher {
 
   constructor(
     private readonly handler: EventHandler,
-    private readonly stopSignal: AbortSignal,
+    private readonly lease: HandlerLease,
     private readonly onFailure: (error: unknown) => void,
     private readonly concurrency: number,
   ) {}
@@ -77,7 +78,7 @@ export class ParallelDispatcher implements Dispatcher {
   }
 
   #startReadyTasks(): void {
-    while (this.#runningCount < this.concurrency && this.#readyTasks.length > 0 && !this.stopSignal.aborted) {
+    while (this.#runningCount < this.concurrency && this.#readyTasks.length > 0 && !this.lease.isStopped) {
       void this.#runTask(this.#readyTasks.shift()!);
     }
   }
@@ -85,8 +86,11 @@ export class ParallelDispatcher implements Dispatcher {
   async #runTask(task: Task): Promise<void> {
     this.#runningCount++;
     try {
-      await this.handler(task.event);
-      this.#finishTask(task);
+      while (!this.lease.isStopped && !this.lease.tryStartHandler()) await this.lease.waitForRetry();
+      if (!this.lease.isStopped) {
+        await this.handler(task.event);
+        this.#finishTask(task);
+      }
     } catch (error) {
       this.onFailure(error);
     }

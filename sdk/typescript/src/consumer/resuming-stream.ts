@@ -7,6 +7,7 @@ import { openEventStream, openWebSocketStream, type StreamReader } from "../tran
 import { AttemptController, getBackoffMs, waitForDelay } from "../transport/timers.js";
 
 const MAX_BACKOFF_MS = 1000;
+const MAX_TIMEOUT_DOUBLINGS = 8;
 const DEFAULT_IDLE_TIMEOUT_MS = 5000;
 /** With these, several short attempts fit into a failover of 3 s through a load balancer. */
 const SINGLE_URL_HEARTBEAT_MS = 500;
@@ -26,7 +27,7 @@ export interface Assignment {
   partition: number | undefined;
   /** Whether the stream waits for its partition, and releases it to other instances. */
   isShared: boolean;
-  instance: { readonly id: string; attemptCount: number };
+  instance: { readonly id: string; attemptCount: number; hasConnected: boolean };
 }
 
 export interface Connection {
@@ -37,14 +38,15 @@ export interface Connection {
 }
 
 export interface StreamSink {
-  /** Returns the offset through which every event is handled, where a new connection starts. */
-  getResumeOffset(): number | undefined;
-  /** The stream reads no more until the promise resolves. */
+  /** The connection is read no further until the promise resolves. */
   onEvents(events: CallEvent[]): Promise<void>;
   /** Returns the offset to start after. The stream then reconnects, so that the gateway validates it. */
   loadOffset?: (connection: Connection) => Promise<number>;
   onStandby(): void;
-  onConnected(connection: Connection): void;
+  /** The gateway saved the connection after `requestTimeMs`. */
+  onConnected(connection: Connection, requestTimeMs: number): void;
+  /** Called at the end of every attempt, including those that `onDisconnected` does not report. */
+  onConnectionEnded(): void;
   onAckRequested(throughOffset: number): void;
   onReleaseRequested(): void;
   onDisconnected(error: CallswitchError): void;
@@ -57,11 +59,16 @@ export class ResumingStream {
 
   #failureCount = 0;
   #retryHintMs = 0;
-  #hasConnected = false;
+  #openTimeoutCount = 0;
+  #hasValidatedOffset = false;
+  #requestTimeMs = 0;
+  /** The connection that holds the partition while the gateway validates a loaded offset for the next one. */
+  #retainedAttempt: AttemptController | undefined;
   /** The gateway to which another one has moved this stream. */
   #assignedUrl: string | undefined;
   #isMoving = false;
-  #holdsPartition = false;
+  /** The epoch of the last `ready` message. */
+  #consumerEpoch = 0;
   readonly #usesShortTimeouts: boolean;
   readonly #timeoutMs: number;
 
@@ -79,7 +86,11 @@ export class ResumingStream {
 
   /** Once a connection has validated the URL, any error from a proxy is temporary, such as a 404 during its reload. */
   isTemporary(failure: CallswitchError): boolean {
-    return failure.retryable || (this.#hasConnected && failure.code === "invalid_response");
+    return failure.retryable || (this.assignment.instance.hasConnected && failure.code === "invalid_response");
+  }
+
+  get hasRetainedConnection(): boolean {
+    return this.#retainedAttempt !== undefined;
   }
 
   /** Resolves when `stopSignal` aborts, and rejects on a failure that a new connection cannot fix. */
@@ -90,9 +101,11 @@ export class ResumingStream {
       const attempt = new AttemptController(stopSignal);
       const failure = await this.#readConnection(url, attempt).catch((error) => convertFailure(url, error));
       const timedOut = attempt.signal.aborted;
-      attempt.detachFromParent();
-      attempt.abort();
+      if (failure) attempt.close();
+      else this.#retainedAttempt = attempt;
+      if (timedOut && this.receivedOffset !== undefined && !this.#isShortAttempt()) this.#openTimeoutCount++;
       this.connection = undefined;
+      this.sink.onConnectionEnded();
       if (stopSignal.aborted) return;
       if (!failure) continue;
       if (!this.isTemporary(failure)) throw failure;
@@ -112,6 +125,11 @@ export class ResumingStream {
     }
   }
 
+  #closeRetainedConnection(): void {
+    this.#retainedAttempt?.close();
+    this.#retainedAttempt = undefined;
+  }
+
   #isShortAttempt(): boolean {
     return this.#usesShortTimeouts && this.#failureCount > 0 && this.#failureCount <= SHORT_ATTEMPT_COUNT;
   }
@@ -119,7 +137,10 @@ export class ResumingStream {
   /** Resolves if the next connection should start after a loaded offset. */
   async #readConnection(url: string, attempt: AttemptController): Promise<undefined> {
     const idleTimeoutMs = this.#usesShortTimeouts ? SINGLE_URL_IDLE_TIMEOUT_MS : this.#timeoutMs;
-    const reconnectTimeoutMs = this.#isShortAttempt() ? SHORT_ATTEMPT_TIMEOUT_MS : this.#timeoutMs;
+    // A gateway sends nothing while it scans from a stored offset to the cursor, so a fixed timeout might never suffice.
+    const openTimeoutMs =
+      this.#timeoutMs * (this.#hasValidatedOffset ? 1 : 2 ** Math.min(this.#openTimeoutCount, MAX_TIMEOUT_DOUBLINGS));
+    const reconnectTimeoutMs = this.#isShortAttempt() ? SHORT_ATTEMPT_TIMEOUT_MS : openTimeoutMs;
     const path = await attempt.runWithTimeout(this.#timeoutMs, () => this.source.getPath());
     const readMessages = await attempt.runWithTimeout(
       this.#failureCount === 0 ? idleTimeoutMs : reconnectTimeoutMs,
@@ -139,19 +160,23 @@ export class ResumingStream {
 
   async #openConnection(url: string, signal: AbortSignal): Promise<StreamReader> {
     const { partition, isShared, instance } = this.assignment;
+    this.#requestTimeMs = performance.now();
+    // Resuming after the received events lets the gateway translate or refuse their offsets after a recovery.
     const createAttemptUrl = () =>
       appendQuery(url, {
-        after_offset: this.sink.getResumeOffset() ?? this.receivedOffset,
+        after_offset: this.receivedOffset,
         heartbeat_ms: this.#usesShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
         movable: this.source.gateways.hasSingleUrl ? undefined : "true",
         instance_id: instance.id,
         attempt: ++instance.attemptCount,
         partition,
-        ...(isShared && { balance: "true", standby: String(!this.#holdsPartition) }),
+        ...(isShared && { balance: "true", standby: String(this.#consumerEpoch === 0) }),
       });
     // After a failed upgrade, the same request by HTTP gets the gateway's error.
     const reader = this.source.usesWebSocket ? await openWebSocketStream(createAttemptUrl(), signal) : undefined;
-    return reader ?? openEventStream(createAttemptUrl(), this.source.headers, signal);
+    const headers = { ...this.source.headers };
+    if (this.#consumerEpoch > 0) headers["callswitch-resume-epoch"] = String(this.#consumerEpoch);
+    return reader ?? openEventStream(createAttemptUrl(), headers, signal);
   }
 
   async #handleMessages(url: string, messages: string[]): Promise<void> {
@@ -160,7 +185,6 @@ export class ResumingStream {
     for (const json of messages) {
       const message = parseJson(json) as CallEvent | ControlMessage;
       if ("offset" in message) {
-        // A new connection repeats the events that were received but not yet handled.
         if (offset === undefined || message.offset > offset) {
           events.push(message);
           offset = message.offset;
@@ -168,16 +192,18 @@ export class ResumingStream {
       } else if (message.type === "heartbeat") {
         offset = Math.max(offset ?? 0, message.scanned_offset);
       } else if (message.type === "ready") {
-        this.#holdsPartition = true;
+        this.#consumerEpoch = message.consumer_epoch;
         this.#failureCount = 0;
-        this.#hasConnected = true;
+        this.assignment.instance.hasConnected = true;
+        this.#closeRetainedConnection();
         this.connection = { url, consumerEpoch: message.consumer_epoch, afterOffset: message.after_offset };
         if (this.sink.loadOffset && this.receivedOffset === undefined) return;
+        this.#hasValidatedOffset = true;
         offset = this.receivedOffset ??= message.after_offset;
-        this.sink.onConnected(this.connection);
+        this.sink.onConnected(this.connection, this.#requestTimeMs);
       } else if (message.type === "standby") {
         this.#failureCount = 0;
-        this.#hasConnected = true;
+        this.assignment.instance.hasConnected = true;
         this.sink.onStandby();
       } else if (message.type === "ack_request") {
         offset = Math.max(offset ?? 0, message.through_offset);

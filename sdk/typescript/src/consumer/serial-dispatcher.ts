@@ -1,5 +1,6 @@
 import type { CallEvent } from "../generated/schemas.js";
 import type { Dispatcher } from "./dispatcher.js";
+import type { HandlerLease } from "./handler-lease.js";
 import type { EventHandler } from "./options.js";
 
 /** Handles one event at a time, in offset order. */
@@ -8,7 +9,7 @@ export class SerialDispatcher implements Dispatcher {
 
   constructor(
     private readonly handler: EventHandler,
-    private readonly stopSignal: AbortSignal,
+    private readonly lease: HandlerLease,
     private readonly onFailure: (error: unknown) => void,
   ) {}
 
@@ -16,7 +17,10 @@ export class SerialDispatcher implements Dispatcher {
     try {
       for (const event of events) {
         this.firstPendingOffset = event.offset;
-        if (this.stopSignal.aborted) return;
+        while (!this.lease.tryStartHandler()) {
+          if (this.lease.isStopped) return;
+          await this.lease.waitForRetry();
+        }
         const result = this.handler(event);
         if (typeof result === "object") await Promise.resolve(result);
       }

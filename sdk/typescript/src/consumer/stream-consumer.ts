@@ -2,6 +2,7 @@ import { CallswitchError, requireIntegers } from "../errors.js";
 import { waitForDelay } from "../transport/timers.js";
 import { Acknowledger, type AcknowledgmentSender } from "./acknowledger.js";
 import type { Dispatcher, DispatcherFactory } from "./dispatcher.js";
+import { HandlerLease } from "./handler-lease.js";
 import type { BatchOptions, PartitionContext } from "./options.js";
 import {
   type Assignment,
@@ -17,6 +18,8 @@ const KEEPALIVE_INTERVAL_MS = 1000;
 const PROGRESS_POLL_MS = 5;
 /** How long a stop waits for manual acknowledgments. */
 const MANUAL_ACK_TIMEOUT_MS = 2000;
+/** How long a stop waits for the epoch of a connection that is opening. */
+const STOP_RECONNECT_TIMEOUT_MS = 10_000;
 
 /** Consumes one stream, or one partition until it is released. */
 export class StreamConsumer implements PartitionContext {
@@ -24,16 +27,22 @@ export class StreamConsumer implements PartitionContext {
   readonly done: Promise<void>;
   /** The code of the gateway's error that ended the stream. A handler's exception has none. */
   fatalErrorCode: string | undefined;
+  /** Whether the only failure is that of the acknowledgment of handled events at the stop. */
+  hasFailedLastAck = false;
   readonly #stopController = new AbortController();
+  readonly #lease = new HandlerLease(this.#stopController.signal);
   readonly #closeController = new AbortController();
   #ackDelayController = new AbortController();
+  #keepaliveDelayController = new AbortController();
   readonly #stream: ResumingStream;
   readonly #dispatcher: Dispatcher;
   readonly #sendAcknowledgment: AcknowledgmentSender | undefined;
   #dispatching = Promise.resolve();
   /** Every matching event up to here was passed to the dispatcher. */
   #dispatchedOffset: number | undefined;
+  #lastEventOffset = 0;
   #isAssigned = false;
+  #hasStreamFailed = false;
   #consumerEpoch = 0;
   #manualAckOffset = 0;
   #requestedOffset = 0;
@@ -52,8 +61,14 @@ export class StreamConsumer implements PartitionContext {
     const { sendAcknowledgment } = source;
     this.#sendAcknowledgment =
       sendAcknowledgment &&
-      ((acknowledgment, requestOptions) =>
-        sendAcknowledgment({ ...acknowledgment, partition: assignment.partition }, requestOptions));
+      (async (acknowledgment, requestOptions) => {
+        const { connection } = this.#stream;
+        const sendTimeMs = performance.now();
+        this.#lease.limitFrom(sendTimeMs);
+        const state = await sendAcknowledgment({ ...acknowledgment, partition: assignment.partition }, requestOptions);
+        if (connection && connection === this.#stream.connection) this.#renewLease(sendTimeMs);
+        return state;
+      });
     this.#dispatchedOffset = options.afterOffset;
     this.#stream = new ResumingStream(
       source,
@@ -62,7 +77,7 @@ export class StreamConsumer implements PartitionContext {
       options.idleTimeoutMs,
       options.afterOffset,
     );
-    this.#dispatcher = createDispatcher(this, this.#stopController.signal, {
+    this.#dispatcher = createDispatcher(this, this.#lease, {
       onFailure: this.#stopWithFailure,
       onProgress: this.#handleProgress,
     });
@@ -87,8 +102,13 @@ export class StreamConsumer implements PartitionContext {
   stop(): void {
     this.#stopController.abort();
     this.#ackDelayController.abort();
-    // A shared partition stays connected until its last acknowledgment, so that its next consumer repeats nothing.
-    if (!this.assignment.isShared || this.#consumerEpoch === 0) this.#closeController.abort();
+    // A partition stays connected until its last acknowledgment, so that its next consumer repeats nothing.
+    if (!this.#sendAcknowledgment || this.#consumerEpoch === 0) this.#closeStream();
+  }
+
+  #closeStream(): void {
+    this.#closeController.abort();
+    this.#keepaliveDelayController.abort();
   }
 
   /** The offset through which the application has finished every event. */
@@ -104,7 +124,6 @@ export class StreamConsumer implements PartitionContext {
   #createSink(onReady: () => void): StreamSink {
     const { loadOffset } = this.options;
     return {
-      getResumeOffset: () => this.processedOffset,
       loadOffset:
         loadOffset &&
         (async ({ consumerEpoch, afterOffset }) => {
@@ -122,11 +141,18 @@ export class StreamConsumer implements PartitionContext {
         if (this.#stopController.signal.aborted)
           return waitForDelay(KEEPALIVE_INTERVAL_MS, this.#closeController.signal);
         this.#dispatchedOffset = this.#stream.receivedOffset;
+        this.#lastEventOffset = events.at(-1)?.offset ?? this.#lastEventOffset;
         await (this.#dispatching = this.#dispatcher.addEvents(events));
         this.#handleProgress();
       },
       onStandby: onReady,
-      onConnected: (connection) => {
+      onConnectionEnded: () => {
+        if (this.#sendAcknowledgment) this.#lease.revoke();
+      },
+      onConnected: (connection, requestTimeMs) => {
+        this.#renewLease(requestTimeMs);
+        // The request of a standby that has waited is too old for a lease.
+        this.#keepaliveDelayController.abort();
         this.#handleConnection(connection);
         onReady();
       },
@@ -150,6 +176,11 @@ export class StreamConsumer implements PartitionContext {
     this.#callListener(this.options.onConnected, connection);
   }
 
+  /** A consumer that is not shared has no session timeout, so its lease ends only while an acknowledgment is unconfirmed. */
+  #renewLease(sendTimeMs: number): void {
+    this.#lease.renewFrom(this.assignment.isShared ? sendTimeMs : Infinity);
+  }
+
   readonly #handleProgress = (): void => {
     if (this.#requestedOffset > 0) this.#ackDelayController.abort();
   };
@@ -168,19 +199,48 @@ export class StreamConsumer implements PartitionContext {
     const send = this.#sendAcknowledgment;
     const acknowledger = send && new Acknowledger(send);
     const reading = Promise.all([
-      this.#stream.readEvents(this.#closeController.signal).catch(this.#stopWithGatewayError),
+      this.#stream.readEvents(this.#closeController.signal).catch((error: unknown) => {
+        this.#hasStreamFailed = true;
+        // Once the consumer is stopping, only its last acknowledgment can fail it.
+        if (!this.#stopController.signal.aborted) this.#stopWithGatewayError(error);
+      }),
       send && this.assignment.isShared && this.#sendKeepalives(send),
     ]);
     await (acknowledger ? this.#acknowledgeUntilStopped(acknowledger) : reading);
     await this.#dispatching;
     await this.#dispatcher.waitForHandlers();
     if (!this.#failure && this.#awaitsManualAck) await this.#waitForManualAck();
-    // An epoch stays valid after a disconnect, so the last acknowledgment needs no stream.
-    if (acknowledger) await this.#saveProgress(acknowledger).catch(this.#stopWithGatewayError);
-    this.#closeController.abort();
+    if (acknowledger) {
+      await this.#saveLastProgress(acknowledger).catch((error: unknown) => {
+        const hasUnsavedEvents =
+          Math.min(this.#finishedOffset, this.#lastEventOffset) > acknowledger.savedOffset ||
+          this.#dispatcher.getHandledSequences().size > 0;
+        this.hasFailedLastAck = !this.#failure && hasUnsavedEvents;
+        this.#stopWithGatewayError(error);
+      });
+    }
+    this.#closeStream();
     await reading;
     if (this.#isAssigned) await this.options.onReleased?.(this);
     if (this.#failure) throw this.#failure.error;
+  }
+
+  /** An epoch stays valid after a disconnect, but this consumer's own next connection replaces it before `ready` arrives. */
+  async #saveLastProgress(acknowledger: Acknowledger): Promise<void> {
+    const deadlineMs = performance.now() + STOP_RECONNECT_TIMEOUT_MS;
+    const canWait = () => !this.#hasStreamFailed && performance.now() < deadlineMs;
+    for (;;) {
+      const consumerEpoch = this.#consumerEpoch;
+      try {
+        return await this.#saveProgress(acknowledger);
+      } catch (error) {
+        if (!(error instanceof CallswitchError && error.code === "consumer_superseded" && canWait())) throw error;
+        while (consumerEpoch === this.#consumerEpoch && !this.#stream.connection && canWait()) {
+          await waitForDelay(PROGRESS_POLL_MS, this.#closeController.signal);
+        }
+        if (consumerEpoch === this.#consumerEpoch) throw error;
+      }
+    }
   }
 
   async #waitForManualAck(): Promise<void> {
@@ -215,24 +275,26 @@ export class StreamConsumer implements PartitionContext {
   async #sendKeepalives(send: AcknowledgmentSender): Promise<void> {
     const { signal } = this.#closeController;
     while (!signal.aborted) {
+      this.#keepaliveDelayController = new AbortController();
       await this.#sendWhileConnected(async () => {
         const state = await send({ consumer_epoch: this.#consumerEpoch, offset: 0 }, { signal });
-        if (state.release_requested) this.stop();
+        // A standby may take a partition with no recorded connection at any time.
+        if (state.release_requested || state.connected === false) this.stop();
       }, signal);
-      await waitForDelay(KEEPALIVE_INTERVAL_MS, signal);
+      await waitForDelay(KEEPALIVE_INTERVAL_MS, this.#keepaliveDelayController.signal);
     }
   }
 
-  /** Returns whether `send` succeeded. A cursor that passed the after_offset of a connecting stream would cause cursor_conflict. */
+  /** Returns whether `send` succeeded. */
   async #sendWhileConnected(send: () => Promise<void>, signal: AbortSignal): Promise<boolean> {
     const { connection } = this.#stream;
-    if (!connection) return false;
+    if (!connection && !this.#stream.hasRetainedConnection) return false;
     try {
       await send();
       return true;
     } catch (error) {
       // This consumer's own next connection also supersedes the acknowledgment's epoch.
-      if (signal.aborted || connection !== this.#stream.connection) return false;
+      if (signal.aborted || !connection || connection !== this.#stream.connection) return false;
       if (error instanceof CallswitchError && this.#stream.isTemporary(error)) this.#reportRetry(error);
       else this.#stopWithGatewayError(error);
       return false;

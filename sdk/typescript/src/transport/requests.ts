@@ -100,7 +100,7 @@ export class Requests {
       signal,
     } = options ?? {};
     requireIntegers(1, { timeoutMs, attemptTimeoutMs });
-    if (this.#pendingRequests.size >= MAX_PENDING_REQUESTS) {
+    if (this.#pendingRequests.size >= MAX_PENDING_REQUESTS && !options?.isAcknowledgment) {
       throw new CallswitchError("overloaded", "refused", `The client has ${MAX_PENDING_REQUESTS} pending requests`);
     }
     const controller = new AbortController();

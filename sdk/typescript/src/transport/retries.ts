@@ -25,6 +25,8 @@ export interface Route {
 export interface RoutingOptions {
   route?: Route;
   singleAttempt?: boolean;
+  /** Exempts the request from the limit on pending requests. A partition has at most two pending acknowledgments. */
+  isAcknowledgment?: boolean;
 }
 
 export interface RetryPolicy extends RequestOptions, RoutingOptions {

@@ -56,7 +56,8 @@ export class AttemptController {
     this.#parent.removeEventListener("abort", this.#forwardAbort);
   }
 
-  abort(): void {
+  close(): void {
+    this.detachFromParent();
     this.#controller.abort();
   }
 }

@@ -6,6 +6,7 @@ import { CallswitchClient, type ClientOptions, type ErrorCode, type Outcome } fr
 
 export interface RecordedRequest {
   url: URL;
+  headers: IncomingMessage["headers"];
   body: Record<string, unknown> | undefined;
 }
 
@@ -18,6 +19,7 @@ export async function startMockNode(context: TestContext, respond: Responder, op
     const json = await text(message);
     const request = {
       url: new URL(message.url!, url),
+      headers: message.headers,
       body: json ? (JSON.parse(json) as Record<string, unknown>) : undefined,
     };
     requests.push(request);
