@@ -36,7 +36,8 @@ class RenumberedOffsetsTest {
         Subscription _ = cluster.waitForValue(callback -> cluster.getFeed("gateway-1")
                 .getSubscriptions()
                 .put(KEY, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
-        consumerEpoch = TestStream.openStream(cluster, new StreamRequest.Durable(KEY, "", 0), OptionalLong.empty()).consumerEpoch;
+        consumerEpoch = TestStream.openStream(cluster, new StreamRequest.Durable(KEY, "", 0), OptionalLong.empty())
+                .consumerEpoch;
         traffic.runActions(20);
         cluster.simulation.runFor(SECOND);
         seedOffset = cluster.getFeed("gateway-3").getEndOffset();
@@ -59,10 +60,22 @@ class RenumberedOffsetsTest {
     @Test
     void refusesAStandbyWithALostOffset() {
         TestStream _ = TestStream.openStream(cluster, new StreamRequest.Durable(KEY, "", 0), OptionalLong.empty());
-        var standby = new StreamRequest.Durable(KEY, new ConsumerIdentity("", 0, "", /* standby= */ true, /* balanced= */ false));
+        var standby = new StreamRequest.Durable(
+                KEY, new ConsumerIdentity("", 0, "", /* standby= */ true, /* balanced= */ false));
 
-        assertThat(TestStream.openStream(cluster, standby, OptionalLong.of(seedOffset)).errors).isEmpty();
+        assertThat(TestStream.openStream(cluster, standby, OptionalLong.of(seedOffset)).errors)
+                .isEmpty();
         assertThat(TestStream.openStream(cluster, standby, OptionalLong.of(seedOffset + 1)).errors)
                 .containsExactly(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    private Result<Subscription> acknowledgeOffset(long offset) {
+        DeliveryLoop loop = cluster.getNode("gateway-1").getGateway().getLoops().getFirst();
+        List<Result<Subscription>> results = new ArrayList<>();
+        loop.getScheduler()
+                .execute(() ->
+                        loop.acknowledge(KEY, new Acknowledgment.ThroughOffset(consumerEpoch, offset), results::add));
+        cluster.simulation.runUntil(() -> !results.isEmpty(), 10 * SECOND);
+        return results.getFirst();
     }
 }

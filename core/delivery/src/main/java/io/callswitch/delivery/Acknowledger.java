@@ -39,8 +39,8 @@ final class Acknowledger {
     private static final int CALL_OVERHEAD_BYTES = 128;
 
     /** The errors that one of the merged acknowledgments, or only their sum, may have caused. */
-    private static final Set<ErrorCode> SPLITTING_ERRORS =
-            EnumSet.of(ErrorCode.INVALID_REQUEST, ErrorCode.CURSOR_EXPIRED, ErrorCode.REQUEST_TOO_LARGE, ErrorCode.OVERLOADED);
+    private static final Set<ErrorCode> SPLITTING_ERRORS = EnumSet.of(
+            ErrorCode.INVALID_REQUEST, ErrorCode.CURSOR_EXPIRED, ErrorCode.REQUEST_TOO_LARGE, ErrorCode.OVERLOADED);
 
     private final LoopContext context;
     private final LiveFanOut fanOut;

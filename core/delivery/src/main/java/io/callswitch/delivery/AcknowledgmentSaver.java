@@ -1,11 +1,11 @@
 package io.callswitch.delivery;
 
-import io.callswitch.feed.Feed;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.delivery.filter.Filters;
+import io.callswitch.feed.Feed;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
@@ -155,7 +155,14 @@ final class AcknowledgmentSaver {
                 filter,
                 acked.cursor(),
                 matcher -> catchUp.addReader(new MatchSearch(
-                        key.application(), matcher, partition, acked, acked.getHighestOffset(), () -> false, onFound, onFailure)),
+                        key.application(),
+                        matcher,
+                        partition,
+                        acked,
+                        acked.getHighestOffset(),
+                        () -> false,
+                        onFound,
+                        onFailure)),
                 onFailure);
     }
 

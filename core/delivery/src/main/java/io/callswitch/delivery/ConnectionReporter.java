@@ -1,10 +1,10 @@
 package io.callswitch.delivery;
 
 import io.callswitch.feed.SessionTimers;
-import io.callswitch.feed.proto.ConnectionState;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.proto.ConnectionState;
 import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
@@ -85,7 +85,8 @@ final class ConnectionReporter {
 
     private void reportClosedUnlessAcknowledged(Subscription previous) {
         Subscription current = subscriptions.findLocal(previous.key());
-        if (current != null && current.holder().lastAckMicros() == previous.holder().lastAckMicros()) {
+        if (current != null
+                && current.holder().lastAckMicros() == previous.holder().lastAckMicros()) {
             reportClosed(previous.consumerEpoch());
         }
     }

@@ -1,8 +1,8 @@
 package io.callswitch.delivery;
 
-import java.util.function.BooleanSupplier;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.protocol.Problem;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package io.callswitch.delivery;
 
-import io.callswitch.feed.subscription.Assignments;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.subscription.Assignments;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
@@ -57,7 +57,8 @@ final class StreamOpener {
     static Problem createLostOffsetProblem(long offset) {
         return new Problem(
                 ErrorCode.CURSOR_EXPIRED,
-                "The offset %d has expired: it is of another cluster, or a recovery has lost events around it.".formatted(offset));
+                "The offset %d has expired: it is of another cluster, or a recovery has lost events around it."
+                        .formatted(offset));
     }
 
     void start() {
@@ -110,7 +111,8 @@ final class StreamOpener {
         }
         LongConsumer onScanned = unmatchedThrough -> {
             if (unmatchedThrough == cursor) {
-                unmatchedRange = new UnmatchedRange(subscription.filter(), Partition.of(subscription), afterOffset, cursor);
+                unmatchedRange =
+                        new UnmatchedRange(subscription.filter(), Partition.of(subscription), afterOffset, cursor);
                 acceptOffset(durable, view, cursor);
             } else {
                 loop.getContext().metrics().cursorConflicts.increment();
@@ -151,7 +153,10 @@ final class StreamOpener {
 
     private static @Nullable Problem findResumeRefusal(ConsumerIdentity consumer, Subscription subscription) {
         return Assignments.isResumeSuperseded(
-                        consumer.instanceId(), consumer.resumedEpoch(), subscription.holder().instanceId(), subscription.consumerEpoch())
+                        consumer.instanceId(),
+                        consumer.resumedEpoch(),
+                        subscription.holder().instanceId(),
+                        subscription.consumerEpoch())
                 ? new Problem(
                         ErrorCode.CONSUMER_SUPERSEDED,
                         "Another consumer, a seek or a deletion took subscription '%s' from consumer_epoch %d."
@@ -245,7 +250,11 @@ final class StreamOpener {
         return new Bounds(
                 feed.getFloorOffset(),
                 feed.getEndOffset(),
-                offsetOverridden ? OptionalLong.empty() : request.afterOffset().stream().map(feed::translateOffset).findFirst());
+                offsetOverridden
+                        ? OptionalLong.empty()
+                        : request.afterOffset().stream()
+                                .map(feed::translateOffset)
+                                .findFirst());
     }
 
     private void readBounds(Feed feed, Consumer<Result<Bounds>> callback) {
@@ -260,7 +269,8 @@ final class StreamOpener {
             Feed feed, StreamRequest.Durable durable, Consumer<Result<SubscriptionView>> callback) {
         Consumer<Result<Subscription>> onFree = result -> callback.accept(
                 result instanceof Result.Success<Subscription> && hasLostOffset(feed)
-                        ? new Result.Failure<>(createLostOffsetProblem(request.afterOffset().orElseThrow()))
+                        ? new Result.Failure<>(
+                                createLostOffsetProblem(request.afterOffset().orElseThrow()))
                         : result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), false)));
         feed.getSubscriptions().get(durable.key(), result -> {
             if (result instanceof Result.Failure<Subscription> || stream.isClosed() || hasLostOffset(feed)) {
@@ -295,7 +305,9 @@ final class StreamOpener {
 
     private void connectOrRead(Feed feed, StreamRequest.Durable durable, Consumer<Result<SubscriptionView>> callback) {
         Subscription local = feed.getSubscriptions().findLocal(durable.key());
-        if (local != null && isOffsetValidLocally(feed, local) && findResumeRefusal(durable.consumer(), local) == null) {
+        if (local != null
+                && isOffsetValidLocally(feed, local)
+                && findResumeRefusal(durable.consumer(), local) == null) {
             connectAtEpoch(feed, durable, local.consumerEpoch(), callback);
             return;
         }

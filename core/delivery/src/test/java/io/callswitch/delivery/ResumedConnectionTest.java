@@ -52,11 +52,14 @@ class ResumedConnectionTest {
     }
 
     private void assertFirstInstanceIsSuperseded() {
-        assertThat(connectInstance("first", firstEpoch).refusal).extracting("code").isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
+        assertThat(connectInstance("first", firstEpoch).refusal)
+                .extracting("code")
+                .isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
     }
 
     private RecordingSink connectInstance(String instanceId, long resumedEpoch) {
-        var consumer = new ConsumerIdentity(instanceId, ++attemptCount, "", /* standby= */ false, /* balanced= */ false, resumedEpoch);
+        var consumer = new ConsumerIdentity(
+                instanceId, ++attemptCount, "", /* standby= */ false, /* balanced= */ false, resumedEpoch);
         return node.openStream(new StreamRequest.Durable(KEY, consumer), OptionalLong.of(3));
     }
 }

@@ -10,7 +10,8 @@ package io.callswitch.feed;
  * @param balanced whether the instance shares the subscription evenly with others. Without {@code standby}, it can only resume a partition that it holds.
  * @param resumedEpoch the epoch of the instance's connection that this one continues, or 0
  */
-public record ConsumerIdentity(String instanceId, long attempt, String address, boolean standby, boolean balanced, long resumedEpoch) {
+public record ConsumerIdentity(
+        String instanceId, long attempt, String address, boolean standby, boolean balanced, long resumedEpoch) {
     public ConsumerIdentity(String instanceId, long attempt, String address, boolean standby, boolean balanced) {
         this(instanceId, attempt, address, standby, balanced, /* resumedEpoch= */ 0);
     }

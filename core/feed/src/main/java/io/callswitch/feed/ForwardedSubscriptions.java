@@ -219,9 +219,13 @@ final class ForwardedSubscriptions implements Subscriptions {
             // The table takes an offset from before a renumbering for a repeat, and ignores it.
             long lowestOffset = throughOffset > 0 || sortedOffsets.length == 0 ? throughOffset : sortedOffsets[0];
             boolean ignored = lowestOffset > 0 && state.get().getOffsets().toStored(lowestOffset) < 0;
-            callback.accept(ignored && result instanceof Result.Success<Subscription>
-                    ? Result.ofError(ErrorCode.OUTCOME_UNKNOWN, "A recovery renumbered offset " + lowestOffset + " during its acknowledgment. Send it again.")
-                    : result);
+            callback.accept(
+                    ignored && result instanceof Result.Success<Subscription>
+                            ? Result.ofError(
+                                    ErrorCode.OUTCOME_UNKNOWN,
+                                    "A recovery renumbered offset " + lowestOffset
+                                            + " during its acknowledgment. Send it again.")
+                            : result);
         });
     }
 

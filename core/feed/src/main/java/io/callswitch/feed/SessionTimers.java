@@ -17,7 +17,9 @@ public final class SessionTimers {
     /** Returns whether the session timeout has passed since the first call for the epoch of {@code partition}, or since its timer restarted. */
     public boolean checkTimeout(Subscription partition, long nowMicros) {
         ConnectionState connection = partition.holder().connection();
-        long lastAckMicros = connection != null && connection.getBalanced() ? partition.holder().lastAckMicros() : 0;
+        long lastAckMicros = connection != null && connection.getBalanced()
+                ? partition.holder().lastAckMicros()
+                : 0;
         Timer timer = timersByEpoch.get(partition.consumerEpoch());
         if (timer == null || timer.lastAckMicros() != lastAckMicros) {
             timersByEpoch.put(partition.consumerEpoch(), new Timer(lastAckMicros, nowMicros));

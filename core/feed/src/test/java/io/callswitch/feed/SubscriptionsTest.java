@@ -45,7 +45,8 @@ class SubscriptionsTest {
         long epoch = cluster.awaitValue(learner.connect(consumer)).consumerEpoch();
         cluster.getMachine(learner.nodeId()).crash();
         for (int count = 0; count < 15; count++) {
-            assertThat(cluster.awaitValue(voter.acknowledge(epoch, 0)).holder().connection()).isNotNull();
+            assertThat(cluster.awaitValue(voter.acknowledge(epoch, 0)).holder().connection())
+                    .isNotNull();
             cluster.simulation.runFor(1_000_000);
         }
 
@@ -55,14 +56,21 @@ class SubscriptionsTest {
 
     @Test
     void refusesToResumeAConnectionOfADeletedSubscription() {
-        cluster.getMachine(voter.nodeId()).getProcess().getEnvironment().network().getFormats().raiseActiveFormat(3);
+        cluster.getMachine(voter.nodeId())
+                .getProcess()
+                .getEnvironment()
+                .network()
+                .getFormats()
+                .raiseActiveFormat(3);
         cluster.awaitValue(voter.put());
         long epoch = cluster.awaitValue(voter.connect("first", 1)).consumerEpoch();
         cluster.awaitValue(voter.delete());
         cluster.awaitValue(voter.put());
 
         var consumer = new ConsumerIdentity("first", 2, "", /* standby= */ false, /* balanced= */ false, epoch);
-        assertThat(cluster.awaitResult(voter.connect(consumer))).extracting("problem.code").isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
+        assertThat(cluster.awaitResult(voter.connect(consumer)))
+                .extracting("problem.code")
+                .isEqualTo(ErrorCode.CONSUMER_SUPERSEDED);
     }
 
     @Test

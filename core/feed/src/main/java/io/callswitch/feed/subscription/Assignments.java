@@ -30,7 +30,11 @@ public final class Assignments {
                 ? !current.getInstanceId().equals(connect.getInstanceId())
                 : current.getSupersededInstanceIdsList().contains(connect.getInstanceId());
         if ((superseded && !connect.getStandby())
-                || isResumeSuperseded(connect.getInstanceId(), connect.getResumedEpoch(), current.getInstanceId(), current.getConsumerEpoch())) {
+                || isResumeSuperseded(
+                        connect.getInstanceId(),
+                        connect.getResumedEpoch(),
+                        current.getInstanceId(),
+                        current.getConsumerEpoch())) {
             throw new ProblemException(
                     ErrorCode.CONSUMER_SUPERSEDED,
                     "Another consumer or a seek took subscription '" + current.getName() + "' from instance_id '"

@@ -94,7 +94,8 @@ public final class GatewayRoutes {
         boolean standby = parseChoice(exchange, "standby", "false", "true");
         String resumeHeader = exchange.getHeader(RESUME_HEADER);
         if (resumeHeader != null && (instanceId.isEmpty() || standby)) {
-            throw Inputs.createInvalidRequest(RESUME_HEADER + " requires an \"instance_id\", and excludes \"standby\".");
+            throw Inputs.createInvalidRequest(
+                    RESUME_HEADER + " requires an \"instance_id\", and excludes \"standby\".");
         }
         var consumer = new ConsumerIdentity(
                 instanceId,

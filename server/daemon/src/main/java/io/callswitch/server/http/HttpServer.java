@@ -121,7 +121,8 @@ public final class HttpServer {
                 ? CorsConfigBuilder.forAnyOrigin()
                 : CorsConfigBuilder.forOrigins(origins.toArray(String[]::new));
         return builder.allowedRequestMethods(HttpMethod.GET, HttpMethod.POST, HttpMethod.PUT, HttpMethod.DELETE)
-                .allowedRequestHeaders("authorization", "content-type", "idempotency-key", "last-event-id", "callswitch-resume-epoch")
+                .allowedRequestHeaders(
+                        "authorization", "content-type", "idempotency-key", "last-event-id", "callswitch-resume-epoch")
                 .maxAge(Duration.ofHours(1).toSeconds())
                 .build();
     }
