@@ -14,6 +14,8 @@ import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
@@ -34,6 +36,7 @@ public final class FeedReplica implements Feed {
 
     private final Environment environment;
     private final Replication replication;
+    private final ClusterView cluster;
     private final FeedListeners listeners = new FeedListeners();
     private final EventStore store;
     private final FeedSpace space;
@@ -53,12 +56,14 @@ public final class FeedReplica implements Feed {
             boolean servesSnapshots) {
         this.environment = environment;
         this.replication = replication;
+        this.cluster = cluster;
         store = new EventStore(environment, settings, diskBudget, servesSnapshots, this::updateStatus);
         space = new FeedSpace(replication, cluster, diskBudget, store, this::sendMessage);
         copier = new EventCopier(
                 environment,
                 store,
                 this::getPeerIds,
+                cluster::hasCurrentSettings,
                 replication::isReachable,
                 nodeId -> nodeId.equals(replication.getLeaderId(Groups.FEED)),
                 this::sendMessage);
@@ -233,9 +238,10 @@ public final class FeedReplica implements Feed {
                                 senderId,
                                 FeedMessage.newBuilder().setCopyReply(reply).build()));
             case COPY_REPLY -> copier.handleReply(senderId, message.getCopyReply());
-            case SPACE_REPORT ->
-                runIfLeader(_ -> space.handleReport(
-                        senderId, message.getSpaceReport(), getOffsets().toStored(getFloorOffset())));
+            case SPACE_REPORT -> {
+                space.handleReport(senderId, message.getSpaceReport());
+                runIfLeader(_ -> space.sendLimit(senderId, getOffsets().toStored(getFloorOffset())));
+            }
             case SPACE_LIMIT -> {
                 if (message.getGeneration() == getOffsets().getGeneration().number()) {
                     space.handleLimit(message.getSpaceLimit(), getOffsets().toStored(getEndOffset()));
@@ -254,7 +260,7 @@ public final class FeedReplica implements Feed {
             }
             availability.update(
                     log.isCaughtUp() && !getOffsets().needsBase(log.getTerm()) && machine.canAcceptEntries(),
-                    store.isComplete());
+                    store.isComplete() && !store.lacksOldestEvents());
             machine.onProposalsResumed();
             copier.copyMissingEvents();
         }
@@ -271,14 +277,19 @@ public final class FeedReplica implements Feed {
         return machine.getState().getBatchCount(environment.nodeId());
     }
 
-    /** Includes the leader, which may have joined the group after the snapshot that this replica has installed. */
+    /** Returns every node that may hold events. The log's members are too few after an old snapshot or a recovery. */
     private List<String> getPeerIds() {
         ReplicatedLog log = machine.getLog();
         return log == null
                 ? List.of()
-                : Stream.concat(
+                : Stream.of(
                                 log.getMembers().stream().map(ReplicatedLog.MemberStatus::nodeId),
-                                Optional.ofNullable(replication.getLeaderId(Groups.FEED)).stream())
+                                Optional.ofNullable(replication.getLeaderId(Groups.FEED)).stream(),
+                                cluster.getNodes().stream()
+                                        .filter(node -> node.getRolesList().contains(Role.GATEWAY)
+                                                || node.getRolesList().contains(Role.SEQUENCER))
+                                        .map(ClusterNode::getId))
+                        .flatMap(nodeIds -> nodeIds)
                         .filter(nodeId -> !nodeId.equals(environment.nodeId()))
                         .distinct()
                         .toList();

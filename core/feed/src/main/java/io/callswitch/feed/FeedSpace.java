@@ -61,9 +61,9 @@ final class FeedSpace {
     }
 
     void onTick(ReplicatedLog log) {
-        sendReportIfDue();
+        sendReportIfDue(log);
         majorityLow = false;
-        if (log.isLeader()) {
+        if (log.isLeader() || (leaderId == null && budget.isExhausted())) {
             evaluateVoters(log);
         }
         store.setSpaceLimits(computeMaxStoredBytes(), budget.isLow());
@@ -73,24 +73,28 @@ final class FeedSpace {
         }
     }
 
-    /** Runs on the leader. {@code storedFloorOffset} is the committed retention floor, as an offset of the store. */
-    void handleReport(String senderId, SpaceReport report, long storedFloorOffset) {
+    void handleReport(String senderId, SpaceReport report) {
         reportsByNodeId.put(senderId, report);
+    }
+
+    /** Runs on the leader. {@code storedFloorOffset} is the committed retention floor, as an offset of the store. */
+    void sendLimit(String senderId, long storedFloorOffset) {
         var limit =
                 SpaceLimit.newBuilder().setMajorityDiskBytes(majorityDiskBytes).setFloorOffset(storedFloorOffset);
         sendMessage.accept(
                 senderId, FeedMessage.newBuilder().setSpaceLimit(limit).build());
     }
 
-    /** An exhausted replica appends no entry, so this message is how it learns what it may delete. */
+    /** The leader's floor tells a restarted replica what it must hold, and an exhausted one, which appends no entry, what it may delete. */
     void handleLimit(SpaceLimit limit, long storedEndOffset) {
         majorityDiskBytes = limit.getMajorityDiskBytes();
+        store.requireEventsAfter(limit.getFloorOffset());
         if (budget.isExhausted()) {
             store.removeThrough(Math.min(limit.getFloorOffset(), storedEndOffset));
         }
     }
 
-    private void sendReportIfDue() {
+    private void sendReportIfDue(ReplicatedLog log) {
         String currentLeaderId = replication.getLeaderId(Groups.FEED);
         if (!Objects.equals(currentLeaderId, leaderId)) {
             leaderId = currentLeaderId;
@@ -102,12 +106,19 @@ final class FeedSpace {
                 .setTotalBytes(budget.getTotalBytes())
                 .setLow(budget.isLow())
                 .build();
-        if (currentLeaderId != null && (++ticksSinceReport >= TICKS_PER_REPORT || !report.equals(sentReport))) {
+        if (++ticksSinceReport >= TICKS_PER_REPORT || !report.equals(sentReport)) {
             ticksSinceReport = 0;
             sentReport = report;
-            sendMessage.accept(
-                    currentLeaderId,
-                    FeedMessage.newBuilder().setSpaceReport(report).build());
+            // Exhausted voters elect no leader, so each replica has to derive the size cap itself.
+            List<String> receiverIds = currentLeaderId == null
+                    ? log.getMembers().stream()
+                            .map(ReplicatedLog.MemberStatus::nodeId)
+                            .toList()
+                    : List.of(currentLeaderId);
+            for (String nodeId : receiverIds) {
+                sendMessage.accept(
+                        nodeId, FeedMessage.newBuilder().setSpaceReport(report).build());
+            }
         }
     }
 
@@ -117,15 +128,22 @@ final class FeedSpace {
                 .map(ReplicatedLog.MemberStatus::nodeId)
                 .toList();
         int minorityCount = (voterIds.size() - 1) / 2;
-        majorityDiskBytes = voterIds.stream()
-                .mapToLong(id -> getReport(id).getTotalBytes())
-                .sorted()
-                .toArray()[minorityCount];
+        // A change of members passes through other sets of voters, and what expires meanwhile is gone for good.
+        majorityDiskBytes = Math.max(findMajorityDiskBytes(voterIds), findMajorityDiskBytes(log.getDesiredVoterIds()));
         long unusableCount = voterIds.stream()
                 .filter(id -> getReport(id).getLow() || !replication.isReachable(id))
                 .count();
         majorityLow = unusableCount > minorityCount
                 && voterIds.stream().anyMatch(id -> getReport(id).getLow());
+    }
+
+    private long findMajorityDiskBytes(List<String> nodeIds) {
+        return nodeIds.stream()
+                .mapToLong(id -> getReport(id).getTotalBytes())
+                .sorted()
+                .skip((nodeIds.size() - 1) / 2)
+                .findFirst()
+                .orElse(Quantity.UNLIMITED);
     }
 
     private SpaceReport getReport(String nodeId) {

@@ -242,6 +242,12 @@ final class FeedStateMachine implements StateMachine {
         }
     }
 
+    /** The log's bounds count compressed bytes, which can be a thousandth of the events' size. */
+    @Override
+    public boolean canApplyEntry() {
+        return store.canCacheEvents();
+    }
+
     @Override
     public boolean isReadyForPromotion() {
         return store.isComplete();

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.proto.CopyRequest;
 import io.callswitch.feed.proto.FeedMessage;
+import io.callswitch.testkit.MessageInterceptor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,6 +48,29 @@ class CatchUpTest {
                 .isEqualTo(segmentBytes < 1 << 20);
         assertThat(roundTripCount).isBetween(1, requests.size() / 3);
         assertThat(sourceIds).doesNotContain(cluster.getLeaderId());
+    }
+
+    @Test
+    void replayPausesWhileTheStoreCannotWriteItsEvents() {
+        long trailingLogMicros = 30_000_000;
+        var settings = new FeedSettings(4096, 256, 2048, 2048, 100, 5_000_000, 800_000, 1, 16, trailingLogMicros);
+        var cluster = new FeedCluster(1, settings);
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(3 * trailingLogMicros);
+        long compactedOffset = cluster.appliedEvents.size();
+        cluster.publishRandomActions(3000);
+        cluster.getMachine("gateway-4").crash();
+        var disk = cluster.getMachine("gateway-4").getDisk();
+        disk.delete("events/" + disk.listDirectory("events").get(1));
+        MessageInterceptor copyBlocker = envelope -> !(envelope.message() instanceof FeedMessage);
+        cluster.simulation.getNetwork().addInterceptor(copyBlocker);
+
+        cluster.nodes.startNodes();
+        cluster.simulation.runFor(3_000_000);
+        assertThat(cluster.getFeed("gateway-4").getEndOffset()).isBetween(1L, compactedOffset + 500);
+
+        cluster.simulation.getNetwork().removeInterceptor(copyBlocker);
+        cluster.assertRetainedEvents("gateway-4");
     }
 
     private void recordMessage(String senderId, FeedMessage message) {

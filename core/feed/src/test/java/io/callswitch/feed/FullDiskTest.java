@@ -7,6 +7,8 @@ import io.callswitch.testkit.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FullDiskTest {
     private static final long DISK_BYTES = 2_000_000;
@@ -42,8 +44,9 @@ class FullDiskTest {
         assertThat(cluster.nodes.getActiveNodes()).hasSameSizeAs(nodeIds);
     }
 
-    @Test
-    void lowerCapFreesDisksThatAreTooFullToCommit() {
+    @ParameterizedTest
+    @CsvSource({"MAX_EVENT_STORAGE, 20000", "MAX_EVENT_DISK_PERCENT, 1"})
+    void lowerCapFreesDisksThatAreTooFullToCommit(ClusterSetting setting, long value) {
         publishCalls(10_000);
         nodeIds.forEach(nodeId -> setFreeBytes(nodeId, RESERVE_BYTES / 4));
         cluster.runUntil(
@@ -52,7 +55,7 @@ class FullDiskTest {
         cluster.nodes.startNodes();
         cluster.simulation.runFor(5_000_000);
 
-        cluster.view.setValue(ClusterSetting.MAX_EVENT_STORAGE, 20_000);
+        cluster.view.setValue(setting, value);
         cluster.publishRandomActions(100);
 
         assertThat(cluster.nodes.getActiveNodes()).hasSameSizeAs(nodeIds);

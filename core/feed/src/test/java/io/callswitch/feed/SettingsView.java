@@ -4,15 +4,26 @@ import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
 import java.util.List;
 
 /** A stub of the controller of a cluster with no shards. */
 final class SettingsView implements ClusterView {
     private ClusterSettings settings = ClusterSettings.DEFAULTS;
     private boolean current = true;
+    private List<ClusterNode> nodes = List.of();
 
     void setValue(ClusterSetting setting, long value) {
         settings = settings.withValue(setting, value);
+    }
+
+    void setGatewayIds(List<String> nodeIds) {
+        nodes = nodeIds.stream()
+                .map(id -> ClusterNode.newBuilder()
+                        .setId(id)
+                        .addRoles(Role.GATEWAY)
+                        .build())
+                .toList();
     }
 
     void setCurrent(boolean newCurrent) {
@@ -36,7 +47,7 @@ final class SettingsView implements ClusterView {
 
     @Override
     public List<ClusterNode> getNodes() {
-        return List.of();
+        return nodes;
     }
 
     @Override

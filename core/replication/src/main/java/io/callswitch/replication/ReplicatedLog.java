@@ -64,6 +64,9 @@ public interface ReplicatedLog {
     /** Returns the latest members. */
     List<MemberStatus> getMembers();
 
+    /** Returns the nodes that vote once the current change of members has ended. */
+    List<String> getDesiredVoterIds();
+
     /** Returns whether this replica is a voter or a desired learner, has caught up with a leader, and can sync. */
     boolean isCaughtUp();
 

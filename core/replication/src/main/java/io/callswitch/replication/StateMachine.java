@@ -11,6 +11,11 @@ public interface StateMachine {
      */
     void applyEntry(long index, long term, ByteString payload);
 
+    /** Returns whether there is room for the effects of another committed entry. While false, applying pauses. */
+    default boolean canApplyEntry() {
+        return true;
+    }
+
     /** Returns whether the next {@link #applyEntry} uses its payload after the call, and so needs a copy. */
     default boolean retainsPayloads() {
         return true;

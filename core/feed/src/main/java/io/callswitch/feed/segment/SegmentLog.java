@@ -29,6 +29,9 @@ public final class SegmentLog {
     private final FeedSettings settings;
     private long maxStoredBytes = Long.MAX_VALUE;
 
+    /** The last offset that this process has skipped because it had expired on a peer, or was lost on every replica. */
+    private long skippedOffset;
+
     public SegmentLog(Disk disk, FeedSettings settings, boolean servesSnapshots) {
         directory = new SegmentDirectory(disk);
         transfer = new SegmentTransfer(directory);
@@ -58,7 +61,8 @@ public final class SegmentLog {
     }
 
     public Status getStatus() {
-        long sizeFloorOffset = getFirstOffset() - 1;
+        // The absence of the oldest file is no reason to expire its events on other replicas.
+        long sizeFloorOffset = Math.min(getFirstOffset() - 1, Math.max(run.getFloorOffset(), skippedOffset));
         long storedBytes = run.getSegmentBytes() + checkpoints.getTotalBytes();
         long retainedBytes = storedBytes;
         for (SealedSegment segment : run.getSealedSegments().values()) {
@@ -75,8 +79,21 @@ public final class SegmentLog {
                 storedBytes,
                 maxStoredBytes,
                 sizeFloorOffset,
+                getRequiredFloorOffset(),
                 run.getDamageCount(),
                 planner.findDueOffset() > 0);
+    }
+
+    private long getRequiredFloorOffset() {
+        return getFirstOffset() - 1 > skippedOffset ? getFirstOffset() - 1 : 0;
+    }
+
+    /** Marks the events before the run as missing, so that they are copied, if any of them is above {@code floorOffset}. */
+    public void requireEventsAfter(long floorOffset) {
+        if (getRequiredFloorOffset() > floorOffset) {
+            LOGGER.warn("No segment file holds the retained offsets {} to {}", floorOffset + 1, getFirstOffset() - 1);
+            run.detachAllSegments();
+        }
     }
 
     /** Appends those events of {@code batches}, which ascend, that continue the stored ones. */
@@ -182,6 +199,7 @@ public final class SegmentLog {
         if (checkpoint.getFirstOffset() > getLastOffset() + 1) {
             checkpoints.installCopy(checkpoint.getFirstOffset(), checkpoint.getLiveCalls());
             run.restartAt(checkpoint.getFirstOffset(), Lineage.restoreLineage(checkpoint), directory::deleteSegment);
+            skippedOffset = checkpoint.getFirstOffset() - 1;
         }
     }
 
@@ -194,6 +212,7 @@ public final class SegmentLog {
                     getLastOffset() + 1,
                     firstOffset - 1);
             restartWithoutCalls(firstOffset);
+            skippedOffset = firstOffset - 1;
         }
     }
 
@@ -223,6 +242,7 @@ public final class SegmentLog {
 
     private void truncateAfter(long offset) {
         checkpoints.deleteFiles(checkpointOffset -> checkpointOffset > offset + 1);
+        skippedOffset = Math.min(skippedOffset, offset);
         run.setFloorOffset(Math.min(run.getFloorOffset(), offset));
         if (offset >= getLastOffset() && run.getDetachedOffset() == Long.MAX_VALUE) {
             return;
@@ -261,6 +281,7 @@ public final class SegmentLog {
      * The state of the run.
      *
      * @param sizeFloorOffset the last offset that must expire for the run to fit the size cap
+     * @param requiredFloorOffset the lowest retention floor that explains the absence of the events before the run
      */
     public record Status(
             long lastOffset,
@@ -270,6 +291,7 @@ public final class SegmentLog {
             long maxStoredBytes,
 
             long sizeFloorOffset,
+            long requiredFloorOffset,
             long damageCount,
             boolean checkpointDue) {}
 }

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -29,6 +30,7 @@ public final class EventCopier {
     private final Scheduler scheduler;
     private final EventStore store;
     private final Supplier<List<String>> peerIds;
+    private final BooleanSupplier knowsAllPeers;
     private final Predicate<String> isReachable;
     private final Predicate<String> isLeader;
     private final CopyWindow window;
@@ -50,17 +52,19 @@ public final class EventCopier {
     private long copiedCheckpointCount;
     private long abandonedGapCount;
 
-    /** Creates the copier. {@code peerIds} returns the other members of the feed. */
+    /** Creates the copier. {@code peerIds} returns the other nodes that may hold events: all of them if {@code knowsAllPeers}. */
     public EventCopier(
             Environment environment,
             EventStore store,
             Supplier<List<String>> peerIds,
+            BooleanSupplier knowsAllPeers,
             Predicate<String> isReachable,
             Predicate<String> isLeader,
             BiConsumer<String, FeedMessage> sendMessage) {
         scheduler = environment.scheduler();
         this.store = store;
         this.peerIds = peerIds;
+        this.knowsAllPeers = knowsAllPeers;
         this.isReachable = isReachable;
         this.isLeader = isLeader;
         window = new CopyWindow(scheduler, isReachable, sendMessage, this::changeSource);
@@ -87,7 +91,7 @@ public final class EventCopier {
         }
         List<String> peers = peerIds.get();
         List<String> reachablePeers = peers.stream().filter(isReachable).toList();
-        if (peersWithSameGap.containsAll(peers)) {
+        if (knowsAllPeers.getAsBoolean() && peersWithSameGap.containsAll(peers)) {
             busy = true;
             abandonedGapCount++;
             store.abandonGap(this::finishTransfer);

@@ -53,7 +53,7 @@ public final class EventStore {
     private final SegmentLog segments;
     private final CopySource copySource;
 
-    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, false);
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, false);
     private boolean opened;
     private long endOffset;
     private long floorOffset;
@@ -111,7 +111,29 @@ public final class EventStore {
 
     /** Returns whether the store is complete and its unwritten events are within their bound. */
     public boolean canAcceptEvents() {
-        return isComplete() && cache.getByteCount() <= 2L * settings.cacheBytes() + getWriteBytes();
+        return isComplete() && cache.getByteCount() <= getMaxCachedBytes();
+    }
+
+    /** Returns whether the cache has room for the events of entries that the log already holds, as in a replay. */
+    public boolean canCacheEvents() {
+        return cache.getByteCount() <= getMaxCachedBytes() + settings.cacheBytes();
+    }
+
+    private long getMaxCachedBytes() {
+        return 2L * settings.cacheBytes() + getWriteBytes();
+    }
+
+    /** Returns whether the oldest segment starts above the floor: a file is lost, or the log's replay has not reached the floor yet. */
+    public boolean lacksOldestEvents() {
+        return status.requiredFloorOffset() > floorOffset;
+    }
+
+    /** Starts to copy the oldest events if they are absent although the leader retains all after {@code leaderFloorOffset}. */
+    public void requireEventsAfter(long leaderFloorOffset) {
+        long offset = Math.max(floorOffset, leaderFloorOffset);
+        if (status.requiredFloorOffset() > offset && queuedTaskCount < MAX_QUEUED_TASKS) {
+            update(log -> log.requireEventsAfter(offset), () -> {});
+        }
     }
 
     public boolean isSyncedThrough(long offset) {
@@ -240,7 +262,10 @@ public final class EventStore {
     public void readCopy(CopyRequest request, Consumer<CopyReply> callback) {
         CopyReply emptyReply =
                 CopyReply.newBuilder().setRequestId(request.getRequestId()).build();
-        if (!opened || queuedTaskCount >= MAX_QUEUED_TASKS) {
+        if (!opened
+                || queuedTaskCount >= MAX_QUEUED_TASKS
+                // The first checkpoint would tell the requester that the absent events have expired.
+                || (lacksOldestEvents() && request.getAfterOffset() < status.requiredFloorOffset())) {
             callback.accept(emptyReply);
         } else if (hasGap() && contiguousOffset == request.getAfterOffset()) {
             callback.accept(emptyReply.toBuilder().setMissing(true).build());

@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 
 /** Passes a replica's committed entries to its state machine, a bounded amount per cycle. */
 final class Applier {
+    private static final long PAUSE_MICROS = 5_000;
+
     private final GroupContext group;
     private final RaftLog log;
     private final GroupStore store;
@@ -32,9 +34,10 @@ final class Applier {
         }
         int appliedBytes = 0;
         while (log.getAppliedIndex() < log.getCommitIndex()) {
-            if (appliedBytes >= maxBytesPerCycle) {
+            boolean paused = !group.getStateMachine().canApplyEntry();
+            if (paused || appliedBytes >= maxBytesPerCycle) {
                 waiting = true;
-                group.getNode().scheduler.schedule(0, this::resume);
+                group.getNode().scheduler.schedule(paused ? PAUSE_MICROS : 0, this::resume);
                 return;
             }
             EntryRecord entry = store.findCachedRecord(log.getAppliedIndex() + 1);
@@ -63,7 +66,11 @@ final class Applier {
         waiting = true;
         store.readEntries(firstIndex, maxBytesPerCycle, entries -> {
             if (firstIndex == log.getAppliedIndex() + 1 && !group.isClosed()) {
-                for (int i = 0; i < entries.size() && log.getAppliedIndex() < log.getCommitIndex(); i++) {
+                for (int i = 0;
+                        i < entries.size()
+                                && log.getAppliedIndex() < log.getCommitIndex()
+                                && group.getStateMachine().canApplyEntry();
+                        i++) {
                     applyEntry(EntryRecord.encode(group.getGroupId(), firstIndex + i, entries.get(i)));
                 }
             }

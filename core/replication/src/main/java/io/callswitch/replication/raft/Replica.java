@@ -395,6 +395,11 @@ final class Replica implements ReplicatedLog {
     }
 
     @Override
+    public List<String> getDesiredVoterIds() {
+        return log.getMembers().getConfiguration().getDesiredVotersList();
+    }
+
+    @Override
     public boolean isIsolated() {
         return role instanceof Leaderless && !log.getMembers().hasMajority(node::isReachable);
     }
