@@ -197,6 +197,15 @@ public final class CallswitchClient implements AutoCloseable {
     }
 
     private CompletableFuture<JsonNode> sendAction(@Nullable String callId, String kind, Map<String, Object> body) {
+        return routeAction(callId, kind, body)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        error instanceof CallswitchException failure
+                                        && body.get("request_id") instanceof String requestId
+                                ? failure.withRequestId(requestId)
+                                : error));
+    }
+
+    private CompletableFuture<JsonNode> routeAction(@Nullable String callId, String kind, Map<String, Object> body) {
         EndpointGroup nodes = callId == null
                 ? owners.routeCreation(String.valueOf(body.get("request_id")))
                 : owners.routeRequest(callId);

@@ -57,7 +57,7 @@ class EventConsumerTest extends ScriptedCluster {
 
     @ParameterizedTest
     @EnumSource
-    void resumesBeforeUnhandledEventsWithoutHandlingThemTwice(StreamTransport transport) throws Exception {
+    void resumesAfterUnhandledEventsWithoutHandlingThemTwice(StreamTransport transport) throws Exception {
         try (var client = configureClient().build()) {
             var consumer = configureStream(client).transport(transport).start(blockAtOffset(1));
             first.takeRequest()
@@ -69,10 +69,10 @@ class EventConsumerTest extends ScriptedCluster {
                             "{'type':'closing','code':'unavailable'}");
             Exchange resumed = second.takeRequest();
             handlerLatch.countDown();
-            resumed.startStream(0, 0).sendMessages(formatEvent(1), formatEvent(2), formatEvent(6));
+            resumed.startStream(0, 5).sendMessages(formatEvent(6));
             waitUntil(() -> consumer.getProcessedOffset() == 6);
 
-            assertThat(resumed.getParameter("after_offset")).containsExactly("0");
+            assertThat(resumed.getParameter("after_offset")).containsExactly("5");
             assertThat(handledOffsets).containsExactly(1L, 2L, 6L);
         }
     }

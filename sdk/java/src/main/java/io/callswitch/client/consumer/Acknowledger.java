@@ -28,10 +28,16 @@ final class Acknowledger {
     /** Keeps a request below the limit of 64 KiB. */
     private static final int MAX_CALLS_PER_REQUEST = 1000;
 
+    /** How long a stop waits for the epoch of a connection that is opening. */
+    private static final long STOP_RECONNECT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long RECONNECT_POLL_MILLIS = 5;
+
     private final EventLoop loop;
     private final ConsumerOptions options;
     private final Assignment assignment;
     private final ResumingStream stream;
+    private final HandlerLease lease;
     private final Owner owner;
     private final AckPacer ackPacer = new AckPacer();
     private final List<Future<?>> timers = new ArrayList<>(2);
@@ -53,16 +59,25 @@ final class Acknowledger {
 
         void onCursorSaved(long offset);
 
+        void onLeaseRenewed();
+
         void onReleaseRequested();
 
         void onFatalError(CallswitchException failure);
     }
 
-    Acknowledger(EventLoop loop, ConsumerOptions options, Assignment assignment, ResumingStream stream, Owner owner) {
+    Acknowledger(
+            EventLoop loop,
+            ConsumerOptions options,
+            Assignment assignment,
+            ResumingStream stream,
+            HandlerLease lease,
+            Owner owner) {
         this.loop = loop;
         this.options = options;
         this.assignment = assignment;
         this.stream = stream;
+        this.lease = lease;
         this.owner = owner;
     }
 
@@ -75,27 +90,47 @@ final class Acknowledger {
     }
 
     /** Saves the remaining progress. An epoch stays valid after a disconnect, so that needs no stream. */
-    CompletableFuture<?> stop() {
+    CompletableFuture<Void> stop() {
         timers.forEach(timer -> timer.cancel(false));
         timers.clear();
-        CompletableFuture<Boolean> saved = CompletableFuture.completedFuture(true);
-        if (options.subscriptionName() == null || stream.getConsumerEpoch() == 0) {
-            return saved;
-        }
-        if (owner.getFinishedOffset() > ackedOffset) {
-            saved = postFinishedOffset();
-        }
+        return options.subscriptionName() == null || stream.getConsumerEpoch() == 0
+                ? CompletableFuture.allOf()
+                : saveLastProgress(System.nanoTime() + STOP_RECONNECT_TIMEOUT_NANOS);
+    }
+
+    private CompletableFuture<Void> saveLastProgress(long deadlineNanos) {
+        long epoch = stream.getConsumerEpoch();
+        CompletableFuture<Void> saved =
+                owner.getFinishedOffset() > ackedOffset ? postFinishedOffset() : CompletableFuture.allOf();
         var sequences = List.copyOf(owner.getHandledSequences().entrySet());
         for (int start = 0; start < sequences.size(); start += MAX_CALLS_PER_REQUEST) {
             Map<String, Long> calls = sequences.stream()
                     .skip(start)
                     .limit(MAX_CALLS_PER_REQUEST)
                     .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-            saved = saved.thenCompose(previousSaved -> previousSaved
-                    ? postAck(createAck("calls", calls), ackedOffset)
-                    : CompletableFuture.completedFuture(false));
+            saved = saved.thenCompose(ignored -> postAck(createAck("calls", calls), ackedOffset));
         }
-        return saved;
+        // This consumer's own next connection replaces the epoch before its ready message arrives.
+        return saved.exceptionallyCompose(error -> {
+            var connected = new CompletableFuture<Long>();
+            boolean superseded = StreamConsumer.unwrapFailure(error) instanceof CallswitchException failure
+                    && failure.getCode().equals(EventConsumer.SUPERSEDED);
+            if (!superseded || System.nanoTime() - deadlineNanos >= 0) {
+                return CompletableFuture.failedFuture(error);
+            }
+            waitForEpoch(deadlineNanos, connected);
+            return connected.thenCompose(newEpoch ->
+                    newEpoch == epoch ? CompletableFuture.failedFuture(error) : saveLastProgress(deadlineNanos));
+        });
+    }
+
+    private void waitForEpoch(long deadlineNanos, CompletableFuture<Long> result) {
+        if (stream.isConnecting() && System.nanoTime() - deadlineNanos < 0) {
+            var unused = loop.schedule(
+                    () -> waitForEpoch(deadlineNanos, result), RECONNECT_POLL_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            result.complete(stream.getConsumerEpoch());
+        }
     }
 
     /** Acknowledges all progress at once, until it reaches {@code offset}. */
@@ -127,7 +162,31 @@ final class Acknowledger {
         }
     }
 
-    void recordAck(long offset) {
+    long getAckedOffset() {
+        return ackedOffset;
+    }
+
+    void onConnected(long requestNanos) {
+        lease.renewFrom(requestNanos);
+        // The request of a standby that has waited is too old for a lease.
+        if (assignment.shared() && !timers.isEmpty()) {
+            sendKeepalive();
+        }
+    }
+
+    /** Handles a confirmation on the stream, which does not name the acknowledged offset. */
+    void onStreamConfirmation(long cursor) {
+        if (cursor <= owner.getFinishedOffset()) {
+            recordAck(cursor);
+        } else if (!posting && !timers.isEmpty()) {
+            postProgress();
+        }
+        if (!assignment.shared()) {
+            lease.renewFrom(System.nanoTime());
+        }
+    }
+
+    private void recordAck(long offset) {
         if (offset > ackedOffset) {
             ackedOffset = offset;
             onProgress();
@@ -135,7 +194,7 @@ final class Acknowledger {
         }
     }
 
-    /** Acknowledges only while connected: a cursor that passed a connecting stream's after_offset would conflict. */
+    /** Acknowledges only while connected, because a connection that is opening replaces the epoch. */
     private void acknowledgeProgress() {
         long offset = owner.getFinishedOffset();
         if (!stream.isReady()
@@ -148,55 +207,84 @@ final class Acknowledger {
         if (stream.trySendMessage(createAck("offset", offset))) {
             ackPacer.recordSend(stream.getConsumerEpoch(), offset, System.nanoTime());
         } else {
-            posting = true;
-            var unused = postFinishedOffset().thenAccept(saved -> {
-                posting = false;
-                if (saved) {
-                    onProgress();
-                }
-            });
+            postProgress();
         }
+    }
+
+    private void postProgress() {
+        posting = true;
+        var unused = postFinishedOffset().whenComplete((ignored, error) -> {
+            posting = false;
+            if (error == null) {
+                onProgress();
+            }
+        });
     }
 
     /** Uses HTTP, because a message on the stream can wait behind a slow handler's backlog. */
     private void sendKeepalive() {
         if (stream.isReady()) {
             var unused = postFinishedOffset();
+        } else if (stream.hasRetainedConnection()) {
+            var unused = postAck(createAck("offset", 0L), 0);
         }
     }
 
-    private CompletableFuture<Boolean> postFinishedOffset() {
+    private CompletableFuture<Void> postFinishedOffset() {
         long offset = Math.max(0, owner.getFinishedOffset());
         return postAck(createAck("offset", offset), offset);
     }
 
-    /** Returns whether {@code ack} was saved, after which the cursor is at least {@code offset}. */
-    private CompletableFuture<Boolean> postAck(Map<String, Object> ack, long offset) {
+    /** Completes once {@code ack} is saved, after which the cursor is at least {@code offset}. */
+    private CompletableFuture<Void> postAck(Map<String, Object> ack, long offset) {
         long epoch = stream.getConsumerEpoch();
-        return owner.postAck(ack)
-                .handleAsync(
+        long sendNanos = System.nanoTime();
+        lease.limitFrom(sendNanos);
+        return CompletableFuture.allOf(owner.postAck(ack)
+                .whenCompleteAsync(
                         (response, error) -> {
+                            boolean sameConnection = stream.isReady() && epoch == stream.getConsumerEpoch();
                             if (error == null) {
-                                recordAck(response.path("acked_offset").asLong(offset));
-                                if (response.has("release_requested")) {
-                                    owner.onReleaseRequested();
-                                }
-                            } else if (assignment.shared()
-                                    && stream.isReady()
-                                    && epoch == stream.getConsumerEpoch()
-                                    && StreamConsumer.unwrapFailure(error) instanceof CallswitchException failure
-                                    && failure.getCode().equals(EventConsumer.SUPERSEDED)) {
-                                owner.onFatalError(failure);
+                                handleResponse(response, offset, sameConnection, sendNanos);
                             } else {
-                                LOGGER.debug(
-                                        "Acknowledging offset {} of {} failed: {}",
-                                        offset,
-                                        options.subscriptionName(),
-                                        error.getMessage());
+                                handleFailure(StreamConsumer.unwrapFailure(error), offset, sameConnection);
                             }
-                            return error == null;
                         },
-                        loop);
+                        loop));
+    }
+
+    private void handleResponse(JsonNode response, long offset, boolean sameConnection, long sendNanos) {
+        long cursor = response.path("acked_offset").asLong(offset);
+        // After a recovery, the cursor is above the offsets of all buffered events, handled or not.
+        if (cursor <= owner.getFinishedOffset()) {
+            recordAck(cursor);
+        } else if (offset > 0) {
+            recordAck(offset);
+        }
+        // A standby may take a shared partition with no recorded connection at any time.
+        if (response.has("release_requested")
+                || (sameConnection
+                        && assignment.shared()
+                        && !response.path("connected").asBoolean(true))) {
+            owner.onReleaseRequested();
+        } else if (sameConnection) {
+            lease.renewFrom(sendNanos);
+            owner.onLeaseRenewed();
+        }
+    }
+
+    private void handleFailure(Throwable error, long offset, boolean sameConnection) {
+        // An error with no outcome is a proxy's.
+        if (sameConnection
+                && error instanceof CallswitchException failure
+                && failure.getStatus() != 0
+                && failure.getProblem().has("outcome")
+                && !failure.isRetryable()) {
+            owner.onFatalError(failure);
+        } else {
+            LOGGER.debug(
+                    "Acknowledging offset {} of {} failed: {}", offset, options.subscriptionName(), error.getMessage());
+        }
     }
 
     private Map<String, Object> createAck(String field, Object value) {

@@ -1,6 +1,7 @@
 package io.callswitch.client.consumer;
 
 import io.netty.handler.codec.http.QueryStringEncoder;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -9,12 +10,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param partition {@link #NO_PARTITION} unless the subscription is known to be partitioned
  * @param shared whether the stream waits for its partition, and releases it to other instances
  * @param attemptCount the connections of all streams with this {@code instanceId}
+ * @param hasConnected whether a gateway has accepted one of them
  */
-record Assignment(int partition, boolean shared, String instanceId, AtomicLong attemptCount) {
+record Assignment(
+        int partition, boolean shared, String instanceId, AtomicLong attemptCount, AtomicBoolean hasConnected) {
     static final int NO_PARTITION = -1;
 
     Assignment sharePartition(int index) {
-        return new Assignment(index, /* shared= */ true, instanceId, attemptCount);
+        return new Assignment(index, /* shared= */ true, instanceId, attemptCount, hasConnected);
     }
 
     void addQueryParameters(QueryStringEncoder query, boolean holdsPartition) {

@@ -17,6 +17,9 @@ interface Dispatcher {
 
     /** Receives a dispatcher's results on the event loop. */
     interface Listener {
+        /** Returns whether the consumer still holds its partition. Any thread may call it. */
+        boolean canStartHandler();
+
         void onProgress();
 
         void onHandlerFailure(Throwable failure);

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,7 +79,7 @@ public final class EventConsumer implements AutoCloseable {
         setPaused(false);
     }
 
-    /** Lets running handlers finish, acknowledges their events and disconnects. A handler may call this method. */
+    /** Lets running handlers finish, acknowledges their events and disconnects. The result fails if that acknowledgment does. A handler may call this method. */
     public CompletableFuture<Long> stop() {
         stopStreams(null);
         completeIfStopped();
@@ -92,8 +93,8 @@ public final class EventConsumer implements AutoCloseable {
     }
 
     void start() {
-        var assignment =
-                new Assignment(options.partition(), options.standby(), RequestIds.generateId(), new AtomicLong());
+        var assignment = new Assignment(
+                options.partition(), options.standby(), RequestIds.generateId(), new AtomicLong(), new AtomicBoolean());
         var unused = startStream(assignment).thenAccept(readiness::complete);
     }
 
@@ -121,7 +122,9 @@ public final class EventConsumer implements AutoCloseable {
     private void handleStreamEnd(StreamConsumer stream, Assignment assignment, @Nullable Throwable cause) {
         String code = stream.getFatalErrorCode();
         synchronized (this) {
-            if (!stopping && assignment.shared() && (cause == null || code.equals(SUPERSEDED))) {
+            if (!stopping
+                    && assignment.shared()
+                    && (cause == null || code.equals(SUPERSEDED) || stream.hasFailedLastAck())) {
                 var unused = startStream(assignment).thenAccept(stream.getReadiness()::complete);
             } else if (cause != null
                     && code.equals("invalid_request")

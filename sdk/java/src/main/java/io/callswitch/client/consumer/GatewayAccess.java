@@ -20,12 +20,8 @@ record GatewayAccess(Requests requests, EndpointGroup gateways, RetryPolicy poli
         // command does.
         Duration hedgeDelay = policy.hedgeDelay().multipliedBy(ack.containsKey("partition") ? 1 : 4);
         var ackPolicy = new RetryPolicy(ACK_TIMEOUT, hedgeDelay, true);
-        return requests.sendHttp(
-                gateways,
-                ackPolicy,
-                HttpMethod.POST,
-                Paths.formatResource("subscriptions", subscriptionName) + "/acks",
-                ack);
+        return requests.postAcknowledgment(
+                gateways, ackPolicy, Paths.formatResource("subscriptions", subscriptionName) + "/acks", ack);
     }
 
     CompletableFuture<Subscription> getSubscription(String name) {

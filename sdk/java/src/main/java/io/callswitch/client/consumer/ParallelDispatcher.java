@@ -63,7 +63,7 @@ final class ParallelDispatcher implements Dispatcher {
 
     @Override
     public void dispatchEvents() {
-        while (!stopped && runningCount < parallelism && !readyTasks.isEmpty()) {
+        while (!stopped && runningCount < parallelism && !readyTasks.isEmpty() && listener.canStartHandler()) {
             Task task = readyTasks.remove();
             runningCount++;
             try {
@@ -110,6 +110,14 @@ final class ParallelDispatcher implements Dispatcher {
     }
 
     private void runHandler(Task task) {
+        if (!listener.canStartHandler()) {
+            loop.execute(() -> {
+                runningCount--;
+                readyTasks.add(task);
+                listener.onProgress();
+            });
+            return;
+        }
         try {
             handler.handleEvent(task.event);
         } catch (Throwable failure) {

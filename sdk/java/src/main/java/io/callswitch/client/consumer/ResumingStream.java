@@ -29,6 +29,11 @@ import tools.jackson.databind.JsonNode;
 final class ResumingStream implements MessageConnection.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResumingStream.class);
 
+    /** The policy's timeout has stopped growing after this many. */
+    private static final int LINEAR_TIMEOUT_COUNT = 10;
+
+    private static final int MAX_TIMEOUT_DOUBLINGS = 6;
+
     private final EventLoop loop;
     private final Requests requests;
     private final EndpointGroup gateways;
@@ -40,28 +45,37 @@ final class ResumingStream implements MessageConnection.Listener {
     private final Assignment assignment;
     private final ConsumerListener listener;
     private @Nullable MessageConnection connection;
+
+    /** The connection that holds the partition while the gateway validates a loaded offset for the next one. */
+    private @Nullable MessageConnection retainedConnection;
+
     private volatile @Nullable Endpoint gateway;
     private @Nullable Future<?> timer;
     private int preferredIndex;
     private long attemptCount;
     private long attemptStartNanos;
     private boolean ready;
+    private boolean closed;
+    private boolean validatingOffset;
+    private int validationTimeoutCount;
     private boolean reading = true;
     private boolean readSinceIdleCheck;
     private int idleCheckCount;
     private long consumerEpoch;
-    // The position of this connection. It is below receivedOffset while the gateway resends unhandled events.
     private long connectionOffset;
     private long receivedOffset;
 
     /** The stream's owner. */
     interface Sink {
-        /** Returns the offset through which every event is handled, where a new connection starts. */
-        long getResumeOffset();
+        /** Returns the offset through which every event is handled. */
+        long getHandledOffset();
+
+        void onConnectionEnded();
 
         void onStandby();
 
-        void onReady();
+        /** The gateway saved the connection after {@code requestNanos}. */
+        void onReady(long requestNanos);
 
         void onAckRequested(long throughOffset);
 
@@ -98,6 +112,10 @@ final class ResumingStream implements MessageConnection.Listener {
         this.listener = listener;
         this.sink = sink;
         this.receivedOffset = options.afterOffset();
+        validatingOffset = options.subscriptionName() != null && receivedOffset != EventConsumer.UNKNOWN_OFFSET;
+        if (assignment.hasConnected().get()) {
+            policy.recordReady();
+        }
     }
 
     void connect() {
@@ -105,28 +123,54 @@ final class ResumingStream implements MessageConnection.Listener {
         gateway = selected;
         attemptCount++;
         attemptStartNanos = System.nanoTime();
-        connectionOffset = sink.getResumeOffset();
+        // Resuming after the received events lets the gateway translate or refuse their offsets after a recovery.
+        connectionOffset = receivedOffset;
         connection = options.transport() == StreamTransport.SSE || !selected.supportsWebSocket()
                 ? new ServerSentEventConnection(requests.getConnector(), selected, formatPath(), this)
                 : new WebSocketConnection(requests.getConnector(), selected, formatPath(), this);
+        if (consumerEpoch > 0) {
+            connection.setRequestHeader("Callswitch-Resume-Epoch", Long.toString(consumerEpoch));
+        }
         connection.connect(loop);
-        long timeoutMillis = policy.getReadyTimeoutMillis();
+        // A gateway sends nothing while it scans from a stored offset to the cursor.
+        long timeoutMillis = policy.getReadyTimeoutMillis()
+                << Math.min(Math.max(0, validationTimeoutCount - LINEAR_TIMEOUT_COUNT), MAX_TIMEOUT_DOUBLINGS);
         setTimer(timeoutMillis, () -> {
             policy.recordReadyTimeout();
+            validationTimeoutCount += validatingOffset ? 1 : 0;
             abortConnection("did not start the stream in " + timeoutMillis + " ms");
         });
     }
 
     /** Replaces the connection by one that starts after {@code offset}, which the gateway validates. */
     void restartAfter(long offset) {
-        close();
+        if (ready) {
+            retainedConnection = Objects.requireNonNull(connection);
+            retainedConnection.detachListener();
+            connection = null;
+        }
+        closeConnection();
         receivedOffset = offset;
+        validatingOffset = true;
         gateway = null;
         connect();
     }
 
     /** Closes the connection and cancels any reconnect. */
     void close() {
+        closed = true;
+        closeRetainedConnection();
+        closeConnection();
+    }
+
+    private void closeRetainedConnection() {
+        if (retainedConnection != null) {
+            retainedConnection.close();
+            retainedConnection = null;
+        }
+    }
+
+    private void closeConnection() {
         if (timer != null) {
             timer.cancel(false);
         }
@@ -135,6 +179,7 @@ final class ResumingStream implements MessageConnection.Listener {
         }
         connection = null;
         ready = false;
+        sink.onConnectionEnded();
     }
 
     /** Returns whether the latest connection is to {@code endpoint}. Thread-safe. */
@@ -175,6 +220,14 @@ final class ResumingStream implements MessageConnection.Listener {
 
     boolean isReady() {
         return ready;
+    }
+
+    boolean isConnecting() {
+        return !ready && !closed;
+    }
+
+    boolean hasRetainedConnection() {
+        return retainedConnection != null;
     }
 
     /** Returns whether the stream left a working connection for the one that it is opening. */
@@ -221,7 +274,7 @@ final class ResumingStream implements MessageConnection.Listener {
         try {
             sink.onReadComplete();
         } finally {
-            long handledOffset = sink.getResumeOffset();
+            long handledOffset = sink.getHandledOffset();
             for (Event event : borrowedEvents) {
                 event.endLoan(/* keepJson= */ event.getOffset() > handledOffset);
             }
@@ -241,8 +294,9 @@ final class ResumingStream implements MessageConnection.Listener {
     @Override
     public void onFailure(CallswitchException failure) {
         long failureNanos = ready ? System.nanoTime() : attemptStartNanos;
-        close();
+        closeConnection();
         if (!policy.recordFailure(failure)) {
+            close();
             sink.onFatalError(failure);
             return;
         }
@@ -272,12 +326,12 @@ final class ResumingStream implements MessageConnection.Listener {
                 long scannedOffset = message.path("scanned_offset").asLong(0);
                 skipThrough(scannedOffset);
                 sink.onReadComplete();
-                if (sink.getResumeOffset() == receivedOffset && connectionOffset == receivedOffset) {
+                if (sink.getHandledOffset() == receivedOffset && connectionOffset == receivedOffset) {
                     listener.onCaughtUp(scannedOffset);
                 }
             }
             case "standby" -> {
-                policy.recordReady();
+                recordReady();
                 policy.recordDelivery();
                 scheduleIdleCheck();
                 sink.onStandby();
@@ -308,14 +362,22 @@ final class ResumingStream implements MessageConnection.Listener {
 
     private void handleReady(JsonNode message) {
         ready = true;
-        policy.recordReady();
+        validatingOffset = false;
+        validationTimeoutCount = 0;
+        closeRetainedConnection();
+        recordReady();
         consumerEpoch = message.path("consumer_epoch").asLong(0);
         long afterOffset = message.path("after_offset").asLong();
         skipThrough(afterOffset);
         Objects.requireNonNull(connection).setReading(reading);
         scheduleIdleCheck();
         listener.onConnected(Objects.requireNonNull(gateway).getUrl(), consumerEpoch, afterOffset);
-        sink.onReady();
+        sink.onReady(attemptStartNanos);
+    }
+
+    private void recordReady() {
+        policy.recordReady();
+        assignment.hasConnected().set(true);
     }
 
     private void scheduleIdleCheck() {
@@ -349,7 +411,7 @@ final class ResumingStream implements MessageConnection.Listener {
                 .toList();
         preferredIndex =
                 urls.contains(url) ? urls.indexOf(url) : gateways.endpoints().indexOf(gateway);
-        close();
+        closeConnection();
         setTimer(0, this::connect);
         sink.onReadComplete();
         listener.onDisconnected(CallswitchException.createLocal(

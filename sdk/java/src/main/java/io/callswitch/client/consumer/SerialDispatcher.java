@@ -64,7 +64,7 @@ final class SerialDispatcher implements Dispatcher {
 
     @Override
     public void dispatchEvents() {
-        if (running || stopped || pending.isEmpty()) {
+        if (running || stopped || pending.isEmpty() || !listener.canStartHandler()) {
             return;
         }
         if (maxDelayNanos > 0
@@ -79,6 +79,8 @@ final class SerialDispatcher implements Dispatcher {
         }
         running = true;
         Event[] batch = pending.toArray(new Event[0]);
+        // If the lease ends within these events, the rest have no flushTimer.
+        flushThrough(batch[batch.length - 1].getOffset());
         try {
             executor.execute(() -> handleBatch(batch));
         } catch (RejectedExecutionException rejection) {
@@ -130,7 +132,7 @@ final class SerialDispatcher implements Dispatcher {
 
     private @Nullable Throwable runHandler(Event[] batch) {
         try {
-            for (int index = 0; index < batch.length && !stopped; index += maxBatchSize) {
+            for (int index = 0; index < batch.length && !stopped && listener.canStartHandler(); index += maxBatchSize) {
                 int endIndex = index + Math.min(maxBatchSize, batch.length - index);
                 handler.handleRange(batch, index, endIndex);
                 handledOffset = batch[endIndex - 1].getOffset();

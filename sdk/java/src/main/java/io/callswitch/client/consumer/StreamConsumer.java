@@ -29,6 +29,7 @@ final class StreamConsumer implements PartitionContext {
     private final ResumingStream stream;
     private final Dispatcher dispatcher;
     private final Acknowledger acknowledger;
+    private final HandlerLease lease;
     private final CompletableFuture<Long> readiness = new CompletableFuture<>();
     private final CompletableFuture<Long> completion = new CompletableFuture<>();
 
@@ -43,6 +44,7 @@ final class StreamConsumer implements PartitionContext {
     private @Nullable Future<?> manualAckTimer;
     private boolean awaitsLoadedOffset;
     private boolean holdsPartition;
+    private boolean failedLastAck;
     private @Nullable Throwable failure;
     private String fatalErrorCode = "";
     private State state = State.RUNNING;
@@ -62,6 +64,7 @@ final class StreamConsumer implements PartitionContext {
         listener = options.listener().forPartition(getPartition());
         processedOffset = options.afterOffset();
         awaitsLoadedOffset = options.offsetLoader() != null;
+        lease = new HandlerLease(assignment.shared());
         var callbacks = new Callbacks();
         stream = new ResumingStream(
                 loop,
@@ -73,7 +76,7 @@ final class StreamConsumer implements PartitionContext {
                 listener,
                 callbacks);
         dispatcher = options.dispatcherFactory().createDispatcher(loop, this, callbacks);
-        acknowledger = new Acknowledger(loop, options, assignment, stream, callbacks);
+        acknowledger = new Acknowledger(loop, options, assignment, stream, lease, callbacks);
     }
 
     static Throwable unwrapFailure(Throwable failure) {
@@ -115,6 +118,11 @@ final class StreamConsumer implements PartitionContext {
     /** Returns the code of the gateway's error that ended the stream, or an empty string. A handler's exception has none. */
     String getFatalErrorCode() {
         return fatalErrorCode;
+    }
+
+    /** Returns whether the only failure is that of the acknowledgment of handled events at the stop. */
+    boolean hasFailedLastAck() {
+        return failedLastAck;
     }
 
     void start() {
@@ -235,8 +243,8 @@ final class StreamConsumer implements PartitionContext {
         state = State.STOPPING;
         failure = failure == null ? cause : failure;
         dispatcher.stop();
-        // A shared partition stays connected until its last acknowledgment, so that its next consumer repeats nothing.
-        if (!assignment.shared() || !holdsPartition) {
+        // A partition stays connected until its last acknowledgment, so that its next consumer repeats nothing.
+        if (options.subscriptionName() == null || !holdsPartition) {
             stream.close();
         }
         advance();
@@ -249,6 +257,13 @@ final class StreamConsumer implements PartitionContext {
         state = State.STOPPED;
         var unused = acknowledger
                 .stop()
+                .exceptionally(ackFailure -> {
+                    if (failure == null && hasUnacknowledgedEvents()) {
+                        failure = unwrapFailure(ackFailure);
+                        failedLastAck = true;
+                    }
+                    return null;
+                })
                 .thenRun(() -> {
                     stream.close();
                     if (holdsPartition) {
@@ -265,10 +280,35 @@ final class StreamConsumer implements PartitionContext {
                 });
     }
 
+    private boolean hasUnacknowledgedEvents() {
+        return Math.min(getFinishedOffset(), dispatcher.getLastHandledOffset())
+                        > Math.max(0, acknowledger.getAckedOffset())
+                || !dispatcher.getHandledSequences().isEmpty();
+    }
+
     private final class Callbacks implements ResumingStream.Sink, Dispatcher.Listener, Acknowledger.Owner {
         @Override
-        public long getResumeOffset() {
+        public long getHandledOffset() {
             return updateProcessedOffset();
+        }
+
+        @Override
+        public void onConnectionEnded() {
+            if (options.subscriptionName() != null) {
+                lease.revoke();
+            }
+        }
+
+        @Override
+        public boolean canStartHandler() {
+            return lease.isValid();
+        }
+
+        @Override
+        public void onLeaseRenewed() {
+            if (state == State.RUNNING) {
+                dispatcher.dispatchEvents();
+            }
         }
 
         @Override
@@ -292,7 +332,8 @@ final class StreamConsumer implements PartitionContext {
         }
 
         @Override
-        public void onReady() {
+        public void onReady(long requestNanos) {
+            acknowledger.onConnected(requestNanos);
             OffsetLoader loader = options.offsetLoader();
             if (loader != null && !holdsPartition) {
                 long cursor = stream.getReceivedOffset();
@@ -335,13 +376,16 @@ final class StreamConsumer implements PartitionContext {
 
         @Override
         public void onAcknowledged(long offset) {
-            acknowledger.recordAck(offset);
+            acknowledger.onStreamConfirmation(offset);
         }
 
         @Override
         public void onFatalError(CallswitchException cause) {
-            fatalErrorCode = failure == null && state != State.STOPPED ? cause.getCode() : fatalErrorCode;
-            beginStop(cause);
+            // Once the consumer is stopping, only its last acknowledgment can fail it.
+            if (state == State.RUNNING || state == State.PAUSED) {
+                fatalErrorCode = cause.getCode();
+                beginStop(cause);
+            }
         }
 
         @Override

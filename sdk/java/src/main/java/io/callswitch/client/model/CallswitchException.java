@@ -12,6 +12,7 @@ public final class CallswitchException extends RuntimeException {
     private final int status;
     private final Outcome outcome;
     private final JsonNode problem;
+    private final @Nullable String requestId;
 
     /** The effect of a failed request. */
     public enum Outcome {
@@ -25,7 +26,8 @@ public final class CallswitchException extends RuntimeException {
         EXPIRED
     }
 
-    private CallswitchException(int status, Outcome outcome, JsonNode problem, @Nullable Throwable cause) {
+    private CallswitchException(
+            int status, Outcome outcome, JsonNode problem, @Nullable Throwable cause, @Nullable String requestId) {
         super(
                 problem.path("code").asString("HTTP " + status) + ": "
                         + problem.path("detail").asString(problem.toString()),
@@ -35,6 +37,7 @@ public final class CallswitchException extends RuntimeException {
         this.status = status;
         this.outcome = outcome;
         this.problem = problem;
+        this.requestId = requestId;
     }
 
     /** Wraps an error response. Without an {@code outcome}, as from a proxy, {@code status} determines it. */
@@ -47,7 +50,7 @@ public final class CallswitchException extends RuntimeException {
             default ->
                 status >= 500 ? Outcome.UNKNOWN : (status == 408 || status == 429) ? Outcome.REFUSED : Outcome.REJECTED;
         };
-        return new CallswitchException(status, outcome, problem, null);
+        return new CallswitchException(status, outcome, problem, null, null);
     }
 
     /** Describes a failure that the SDK detected itself. */
@@ -58,7 +61,17 @@ public final class CallswitchException extends RuntimeException {
                 .put("code", code)
                 .put("outcome", outcome.name().toLowerCase(Locale.ROOT))
                 .put("detail", detail);
-        return new CallswitchException(0, outcome, problem, cause);
+        return new CallswitchException(0, outcome, problem, cause, null);
+    }
+
+    /** Returns this failure for the command with {@code requestId}. */
+    public CallswitchException withRequestId(String requestId) {
+        return new CallswitchException(status, outcome, problem, getCause(), requestId);
+    }
+
+    /** Returns the id of a failed command. After {@link Outcome#UNKNOWN}, send the command again with this id. */
+    public Optional<String> getRequestId() {
+        return Optional.ofNullable(requestId);
     }
 
     /** Returns the HTTP status, or 0 if the SDK detected the failure itself. */

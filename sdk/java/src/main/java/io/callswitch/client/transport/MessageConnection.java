@@ -6,6 +6,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
     final Connector connector;
     final Endpoint endpoint;
     final String path;
+    final HttpHeaders additionalHeaders = new DefaultHttpHeaders();
     private final Listener listener;
     private @Nullable Channel channel;
     private boolean open;
@@ -40,6 +43,11 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
         this.listener = listener;
     }
 
+    /** Must precede {@link #connect}. */
+    public final void setRequestHeader(String name, String value) {
+        additionalHeaders.set(name, value);
+    }
+
     /** Starts to connect. The listener is not called before this method returns. */
     public final void connect(EventLoop loop) {
         ChannelFuture connection = connector.connect(loop, endpoint, this);
@@ -54,6 +62,11 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
     /** Stops or resumes reading from the socket, which applies backpressure to the node. */
     public final void setReading(boolean reading) {
         getChannel().config().setAutoRead(reading);
+    }
+
+    /** Ends the calls of the listener as {@link #close} does, but leaves the socket open. */
+    public final void detachListener() {
+        closed = true;
     }
 
     public final void close() {

@@ -27,8 +27,10 @@ public final class Requests {
     private final EventLoop loop;
     private final Connector connector;
     private final HttpConnections connections;
+    private final HttpConnections ackConnections;
     private final HealthChecks healthChecks;
     private final RetryingRequest.Context context;
+    private final RetryingRequest.Context ackContext;
     private final Map<Endpoint, CommandSocket> commandSockets = new HashMap<>();
     private final Set<RetryingRequest> pendingRequests = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
@@ -40,6 +42,9 @@ public final class Requests {
         this.healthChecks = new HealthChecks(
                 loop, connector, endpoint -> getCommandSocket(endpoint).disconnectIfHalfOpen());
         this.context = new RetryingRequest.Context(loop, healthChecks, new RetryBudget(loop), pendingRequests::remove);
+        this.ackConnections = new HttpConnections(loop, connector);
+        this.ackContext =
+                new RetryingRequest.Context(loop, healthChecks, new RetryBudget(loop), pendingRequests::remove);
     }
 
     public EventLoop getEventLoop() {
@@ -55,6 +60,20 @@ public final class Requests {
             EndpointGroup group, RetryPolicy policy, HttpMethod method, String path, @Nullable Object body) {
         byte[] json = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
         return submit(group, policy, attempt -> connections.sendRequest(attempt, method, path, json));
+    }
+
+    /**
+     * Posts {@code ack} outside the connections, the retry budget and the limit of other requests, whose backlog would cost a consumer its
+     * partition. Each partition has only a few pending acknowledgments.
+     */
+    public CompletableFuture<JsonNode> postAcknowledgment(
+            EndpointGroup group, RetryPolicy policy, String path, Object ack) {
+        byte[] json = Json.MAPPER.writeValueAsBytes(ack);
+        return startRequest(new RetryingRequest(
+                ackContext,
+                group,
+                policy,
+                attempt -> ackConnections.sendRequest(attempt, HttpMethod.POST, path, json)));
     }
 
     /**
@@ -104,13 +123,11 @@ public final class Requests {
             List.copyOf(pendingRequests).forEach(request -> request.fail(createClosedError()));
             commandSockets.values().forEach(CommandSocket::disconnect);
             connections.close();
+            ackConnections.close();
         });
     }
 
     private CompletableFuture<JsonNode> submit(EndpointGroup group, RetryPolicy policy, Consumer<Attempt> sender) {
-        if (closed) {
-            return CompletableFuture.failedFuture(createClosedError());
-        }
         if (pendingRequests.size() >= MAX_PENDING_REQUESTS) {
             return CompletableFuture.failedFuture(CallswitchException.createLocal(
                     "overloaded",
@@ -118,7 +135,13 @@ public final class Requests {
                     "The client has " + MAX_PENDING_REQUESTS + " pending requests",
                     null));
         }
-        var request = new RetryingRequest(context, group, policy, sender);
+        return startRequest(new RetryingRequest(context, group, policy, sender));
+    }
+
+    private CompletableFuture<JsonNode> startRequest(RetryingRequest request) {
+        if (closed) {
+            return CompletableFuture.failedFuture(createClosedError());
+        }
         pendingRequests.add(request);
 
         runOnLoop(() -> {

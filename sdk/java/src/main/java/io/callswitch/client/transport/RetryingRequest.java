@@ -62,7 +62,10 @@ final class RetryingRequest {
 
     /** Ends the request. A failure of only the last attempt is unknown if an earlier one may have taken effect. */
     void fail(CallswitchException failure) {
-        boolean coversAllAttempts = failure.getStatus() != 0 && failure.getOutcome() != Outcome.REFUSED;
+        // A response with no outcome is a proxy's, which knows nothing of earlier attempts.
+        boolean coversAllAttempts = failure.getStatus() != 0
+                && failure.getProblem().has("outcome")
+                && failure.getOutcome() != Outcome.REFUSED;
         boolean unknown = !coversAllAttempts && (outcomeUnknown || !attempts.isEmpty());
         finish();
         String detail = failure.getProblem().path("detail").asString("");

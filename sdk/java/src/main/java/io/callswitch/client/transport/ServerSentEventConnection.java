@@ -29,7 +29,9 @@ public final class ServerSentEventConnection extends MessageConnection {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         FullHttpRequest request = connector.createRequest(endpoint, HttpMethod.GET, path, new byte[0]);
-        request.headers().set(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM);
+        request.headers()
+                .set(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM)
+                .add(additionalHeaders);
         context.writeAndFlush(request);
     }
 

@@ -43,7 +43,7 @@ public final class WebSocketConnection extends MessageConnection {
                     @Override
                     protected FullHttpRequest newHandshakeRequest() {
                         FullHttpRequest request = super.newHandshakeRequest();
-                        request.headers().remove(HttpHeaderNames.ORIGIN);
+                        request.headers().remove(HttpHeaderNames.ORIGIN).add(additionalHeaders);
                         return request;
                     }
 
