@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import io.callswitch.testing.ExpectedFailure;
 import static io.callswitch.delivery.TestGateway.ALL;
 import static io.callswitch.delivery.TestGateway.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,6 +50,21 @@ class ResumedConnectionTest {
         }
 
         assertFirstInstanceIsSuperseded();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "connectors-2", message = "has expired")
+    void acceptsAStoredOffsetBelowTheFloorIfNoMatchingEventHasExpired() {
+        node.runOnCore(() -> node.feed.delete(KEY, _ -> {}));
+        node.createSubscription(TestGateway.SALES);
+        RecordingSink previous = node.connectConsumer();
+        node.publishEvents("support", 3);
+        node.acknowledge(new Acknowledgment.ThroughOffset(previous.consumerEpoch, 6));
+        previous.disconnect();
+        node.simulation.runFor(10 * TestGateway.SECOND_MICROS);
+        node.feed.floorOffset = 6;
+
+        assertThat(node.connectConsumer(3).refusal).isNull();
     }
 
     private void assertFirstInstanceIsSuperseded() {
