@@ -14,22 +14,34 @@ test("the manual's getTicketPath fails at a server error, so that the consumer r
   await assert.rejects(async () => (runInNewContext(source, { fetch }) as () => Promise<string>)(), /502/);
 });
 
-testExpectedFailure("a deletion that a proxy has repeated is not reported as rejected", { bug: "consumers-16", message: "The deletion took effect" }, async (context) => {
-  // The response to a DELETE is that of the proxy's second attempt.
-  const { client } = await startMockNode(context, (response) =>
-    response.req.method === "DELETE" ? sendProblem(response, 404, "subscription_not_found", "rejected") : sendJson(response),
-  );
+testExpectedFailure(
+  "a deletion that a proxy has repeated is not reported as rejected",
+  { bug: "consumers-16", message: "The deletion took effect" },
+  async (context) => {
+    // The response to a DELETE is that of the proxy's second attempt.
+    const { client } = await startMockNode(context, (response) =>
+      response.req.method === "DELETE"
+        ? sendProblem(response, 404, "subscription_not_found", "rejected")
+        : sendJson(response),
+    );
 
-  const outcome = await client.deleteSubscription("billing").catch((error: CallswitchError) => error.outcome);
+    const outcome = await client.deleteSubscription("billing").catch((error: CallswitchError) => error.outcome);
 
-  assert.notEqual(outcome, "rejected", "The deletion took effect");
-});
+    assert.notEqual(outcome, "rejected", "The deletion took effect");
+  },
+);
 
-testExpectedFailure("a consumer with several URLs connects to a gateway of release 0.1.0", { bug: "sdks-10", message: "invalid_request" }, async (context) => {
-  const { url } = await startMockNode(context, (response, request) =>
-    request.url.searchParams.has("movable") ? sendProblem(response, 400, "invalid_request", "rejected") : startStream(response, request),
-  );
-  const { client } = await startMockNode(context, () => undefined, { urls: [`${url}/a`, `${url}/b`] });
+testExpectedFailure(
+  "a consumer with several URLs connects to a gateway of release 0.1.0",
+  { bug: "sdks-10", message: "invalid_request" },
+  async (context) => {
+    const { url } = await startMockNode(context, (response, request) =>
+      request.url.searchParams.has("movable")
+        ? sendProblem(response, 400, "invalid_request", "rejected")
+        : startStream(response, request),
+    );
+    const { client } = await startMockNode(context, () => undefined, { urls: [`${url}/a`, `${url}/b`] });
 
-  await client.consumeEvents(() => undefined).waitUntilReady();
-});
+    await client.consumeEvents(() => undefined).waitUntilReady();
+  },
+);

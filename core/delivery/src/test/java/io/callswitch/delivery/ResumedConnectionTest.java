@@ -1,12 +1,12 @@
 package io.callswitch.delivery;
 
-import io.callswitch.testing.ExpectedFailure;
 import static io.callswitch.delivery.TestGateway.ALL;
 import static io.callswitch.delivery.TestGateway.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.testing.ExpectedFailure;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

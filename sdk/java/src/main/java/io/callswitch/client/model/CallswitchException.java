@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A failed request. {@link #getOutcome} says whether it may have taken effect. */
 public final class CallswitchException extends RuntimeException {
@@ -66,7 +67,9 @@ public final class CallswitchException extends RuntimeException {
 
     /** Returns this failure for the command with {@code requestId}. */
     public CallswitchException withRequestId(String requestId) {
-        return new CallswitchException(status, outcome, problem, getCause(), requestId);
+        JsonNode identified =
+                problem instanceof ObjectNode object ? object.deepCopy().put("request_id", requestId) : problem;
+        return new CallswitchException(status, outcome, identified, getCause(), requestId);
     }
 
     /** Returns the id of a failed command. After {@link Outcome#UNKNOWN}, send the command again with this id. */
@@ -98,7 +101,7 @@ public final class CallswitchException extends RuntimeException {
         return millis.isIntegralNumber() ? Optional.of(Duration.ofMillis(millis.asLong())) : Optional.empty();
     }
 
-    /** Returns the RFC 9457 problem document. */
+    /** Returns the RFC 9457 problem document, with the {@code request_id} of a failed command. */
     public JsonNode getProblem() {
         return problem;
     }
