@@ -1,8 +1,13 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
 import { test } from "node:test";
+import type { CallEvent } from "../src/client/model.js";
+import { waitUntil } from "../src/wait.js";
+import { Cluster, findBasePort, runCli } from "./support/cluster.js";
 import { Application } from "./support/application.js";
-import { EXPECTED_NAME, getArchivePath, readJsonFile, runWithFixture } from "./upgrade/fixture.js";
-import { observeCluster } from "./upgrade/observation.js";
+import { BACKUP_NAME, EXPECTED_NAME, getArchivePath, type Manifest, MANIFEST_NAME, readJsonFile, runWithFixture } from "./upgrade/fixture.js";
+import { getStreamPath, observeCluster, readEvents } from "./upgrade/observation.js";
 
 /** Lists where `actual` differs from `expected`. A later release may add properties to an object. */
 function listDifferences(actual: unknown, expected: unknown, path: string): string[] {
@@ -15,8 +20,9 @@ function listDifferences(actual: unknown, expected: unknown, path: string): stri
   );
 }
 
-test("a cluster that crashed under release 0.1.0 opens with all the state that 0.1.0 reads from it", () =>
-  runWithFixture(getArchivePath("0.1.0"), async (fixture) => {
+for (const version of ["0.1.0", "0.2.0"]) {
+test(`a cluster that crashed under release ${version} opens with all the state that ${version} reads from it`, () =>
+  runWithFixture(getArchivePath(version), async (fixture) => {
     const expected = readJsonFile(fixture.cluster, EXPECTED_NAME);
     const observation = await observeCluster(fixture);
     assert.deepEqual(listDifferences(observation, expected, "observation").slice(0, 40), []);
@@ -29,3 +35,40 @@ test("a cluster that crashed under release 0.1.0 opens with all the state that 0
       new Set(observation.allEvents.map((event) => event.call_id)),
     );
   }));
+}
+
+test("a backup of release 0.2.0 restores its events, cursors, tokens and settings", async (context) => {
+  const source = new Cluster();
+  context.after(() => source.remove());
+  execFileSync("tar", ["-xzf", getArchivePath("0.2.0"), "-C", source.directory]);
+  const manifest = readJsonFile(source, MANIFEST_NAME) as Manifest;
+  const expected = readJsonFile(source, EXPECTED_NAME) as {
+    gateways: { publishedEvents: CallEvent[] }[];
+    subscriptions: { name: string; application: string; unacknowledgedOffsets: number[] }[];
+    tokens: { tokens: { token_id: string }[] };
+  };
+  const cluster = new Cluster();
+  context.after(() => cluster.remove());
+  const backupPath = join(source.directory, BACKUP_NAME);
+  await runCli("restore", backupPath, "--data-dir", cluster.directory, "--base-port", String(await findBasePort()));
+  await cluster.start();
+  const api = new Application(cluster);
+  const endOffset = await waitUntil("all shards", () => api.waitForAllShards().catch(() => undefined));
+
+  const { publishedEvents } = expected.gateways[0]!;
+  const events = (await readEvents(api, "/v1/events?start=earliest", endOffset)).slice(0, publishedEvents.length);
+  const offsetShift = events[0]!.offset - publishedEvents[0]!.offset;
+  const unshiftedEvents = events.map((event) => ({ ...event, offset: event.offset - offsetShift }));
+  assert.deepEqual(listDifferences(unshiftedEvents, publishedEvents, "events").slice(0, 40), []);
+  for (const { name, application, unacknowledgedOffsets } of expected.subscriptions) {
+    const consumer = new Application(cluster, "gateway-1", manifest.tokensByApplication[application]);
+    const offsets = (await readEvents(consumer, getStreamPath(name), endOffset)).map(({ offset }) => offset - offsetShift);
+    assert.deepEqual(offsets.filter((offset) => offset <= manifest.publishedOffset), unacknowledgedOffsets, name);
+  }
+  const { tokens } = await api.requireSuccess<typeof expected.tokens>("GET", "/v1/tokens");
+  const tokenIds = new Set(tokens.map((token) => token.token_id));
+  assert.deepEqual(expected.tokens.tokens.filter((token) => !tokenIds.has(token.token_id)), []);
+  const revoked = new Application(cluster, "gateway-1", manifest.revokedToken);
+  assert.equal((await revoked.sendRequest("GET", "/v1/cluster")).status, 401);
+  assert.match(await runCli("config", "event_retention", "--cluster", cluster.directory), /\b(2d|48h)\b/);
+});

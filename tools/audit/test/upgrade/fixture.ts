@@ -1,12 +1,16 @@
 import { execFileSync } from "node:child_process";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { Cluster, findBasePort } from "../support/cluster.js";
+import { sendRequest } from "../../src/client/http.js";
+import { waitUntil } from "../../src/wait.js";
+import { Cluster, findBasePort, runCli } from "../support/cluster.js";
 import { OffsetClock } from "../support/offset-clock.js";
 
 /** A fixture is opened this long after its last write: past its short timers, and within the lifetime of outcomes. */
 export const DOWNTIME_MS = 240_000;
 export const MANIFEST_NAME = "manifest.json";
+/** A backup of the same cluster, at `Manifest.publishedOffset`. Release 0.1.0 had no backups. */
+export const BACKUP_NAME = "backup";
 export const EXPECTED_NAME = "expected.json";
 
 export interface RecordedRequest {
@@ -64,11 +68,30 @@ export async function runWithFixture<Result>(
   try {
     execFileSync("tar", ["-xzf", archivePath, "-C", cluster.directory]);
     await cluster.start(...(await movePorts(cluster)));
+    // Release 0.1.0 did not bind a directory to its files, so its copies serve at once.
+    if (archivePath !== getArchivePath("0.1.0")) await confirmMove(cluster);
     return await runAction({ cluster, manifest });
   } finally {
     await cluster.remove();
     clock.remove();
   }
+}
+
+async function confirmMove(cluster: Cluster): Promise<void> {
+  const waitForPath = (path: string) =>
+    Promise.all(
+      cluster.file.nodes.map((node) =>
+        waitUntil(`${path} of ${node.id}`, async () => {
+          const reply = await sendRequest("GET", node.url + path, {}).catch(() => undefined);
+          return reply?.status === 200;
+        }),
+      ),
+    );
+  await waitForPath("/healthz");
+  await waitUntil("recover --moved", () =>
+    runCli("recover", "--moved", "--cluster", cluster.directory).catch(() => undefined),
+  );
+  await waitForPath("/readyz");
 }
 
 /** Rewrites the ports in the configuration, and returns the options that override the members' stored addresses. */

@@ -13,6 +13,7 @@ import { Cluster, runCli } from "../support/cluster.js";
 import { eraseDisks, recoverNodes } from "../support/recovery.js";
 import { CallScript } from "./call-script.js";
 import {
+  BACKUP_NAME,
   createClockAt,
   EXPECTED_NAME,
   getArchivePath,
@@ -54,6 +55,7 @@ async function writeFixture(archivePath: string): Promise<void> {
   const billing = await operator.createApplication(["events"], "billing");
   const script = new CallScript(router.useNode("switch-2"), "router", getTimeMs);
   await expireFirstEvents(script, router);
+  await runCli("config", "event_retention", "24h", "--cluster", cluster.directory);
 
   await cluster.stop("SIGTERM");
   await cluster.start("--set=settings.feed.max_plain_bytes_per_second=1", ...SMALL_SIZE_OPTIONS);
@@ -65,6 +67,9 @@ async function writeFixture(archivePath: string): Promise<void> {
   const publishedOffset = await operator.waitForAllShards();
   const floorOffset = await createSubscriptions(router, billing, publishedOffset);
   const revokedToken = await createRevokedToken();
+  await billing.requireSuccess("PUT", "/v1/subscriptions/partitioned", { partitions: 2, order: "call", start: "earliest" });
+  await runCli("config", "event_retention", "48h", "--cluster", cluster.directory);
+  await runCli("backup", join(cluster.directory, BACKUP_NAME), "--cluster", cluster.directory);
   for (const node of cluster.file.nodes.filter(({ roles }) => roles.includes("gateway"))) {
     const countFiles = (directory: string) => readdirSync(join(node.data_dir, directory)).length;
     await waitUntil(

@@ -2,6 +2,8 @@ import type { CallEvent, Reply, Snapshot } from "../../src/client/model.js";
 import { Application } from "../support/application.js";
 import type { OpenFixture, RecordedRequest } from "./fixture.js";
 
+const LAG_KEYS = ["lag_events", "lag_seconds"];
+
 /**
  * Reads every kind of state from a fixture's cluster, and then continues and ends its calls. The result omits what
  * differs between two restarts of one release: elections, the offsets of unpublished events and the times of new ones.
@@ -63,13 +65,14 @@ async function observeGateway({ manifest }: OpenFixture, gateway: Application, o
 
 async function observeSubscriptions(fixture: OpenFixture, offset: number) {
   const { subscriptions } = await new Application(fixture.cluster).requireSuccess<{
-    subscriptions: { name: string; application: string }[];
+    subscriptions: { name: string; application: string; partition_states?: object[] }[];
   }>("GET", "/v1/subscriptions?application=*");
   return mapInOrder(subscriptions, async (subscription) => {
-    const path = `/v1/subscriptions/${subscription.name}/events`;
+    const path = getStreamPath(subscription.name);
     const events = await readEvents(getApplication(fixture, subscription.application), path, offset);
     return {
-      ...omitKeys(subscription, "lag_events", "lag_seconds"),
+      ...omitKeys(subscription, ...LAG_KEYS),
+      partition_states: subscription.partition_states?.map((state) => omitKeys(state, ...LAG_KEYS)),
       unacknowledgedOffsets: events
         .filter((event) => event.offset <= fixture.manifest.publishedOffset)
         .map((event) => event.offset),
@@ -86,7 +89,11 @@ async function endAllCalls(api: Application, floorOffset: number) {
   return sortByCall(events.filter((event) => event.interaction_id?.startsWith("fixture-"))).map(summarizeEvent);
 }
 
-async function readEvents(api: Application, path: string, throughOffset: number): Promise<CallEvent[]> {
+export function getStreamPath(subscriptionName: string): string {
+  return `/v1/subscriptions/${subscriptionName}/events${subscriptionName === "partitioned" ? "?partition=0" : ""}`;
+}
+
+export async function readEvents(api: Application, path: string, throughOffset: number): Promise<CallEvent[]> {
   const stream = await api.openStream("sse", path);
   return stream.readThrough(throughOffset).finally(() => stream.close());
 }
