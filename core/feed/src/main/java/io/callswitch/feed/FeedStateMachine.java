@@ -258,6 +258,12 @@ final class FeedStateMachine implements StateMachine {
         return store.canAcceptEvents() && !store.isDiskExhausted();
     }
 
+    /** A recovery's seed must lead to add the nodes from which it copies its gap. It proposes no event until then. */
+    @Override
+    public boolean canLead(int voterCount) {
+        return canAcceptEntries() || (voterCount == 1 && store.hasGap() && !store.isDiskExhausted());
+    }
+
     @Override
     public boolean hasTimeCriticalLearners() {
         return true;

@@ -84,6 +84,23 @@ class LocalDamageTest {
     }
 
     @Test
+    void onlyVoterWithAGapLeadsAndAddsTheNodesThatHoldItsEvents() {
+        publishCalls();
+        cluster.view.setGatewayIds(nodeIds);
+        electLeader("gateway-1");
+        getLog("gateway-1").setDesiredMembers(List.of("gateway-1"), List.of());
+        cluster.simulation.runFor(10_000_000);
+        nodeIds.forEach(nodeId -> cluster.getMachine(nodeId).crash());
+        SimulatedDisk disk = cluster.getMachine("gateway-1").getDisk();
+        disk.delete("events/" + disk.listDirectory("events").get(1));
+
+        cluster.nodes.startNodes();
+        getLog(cluster.getLeaderId()).setDesiredMembers(nodeIds.subList(0, 3), List.of("gateway-4"));
+        cluster.waitUntilApplied();
+        assertEventsRetainedAfter(0);
+    }
+
+    @Test
     void unfinishedChangeOfVotersDoesNotLowerTheSizeCap() {
         electLeader("gateway-1");
         cluster.getMachine("gateway-2").getDisk().setTotalBytes(2_000_000);

@@ -61,6 +61,11 @@ public interface StateMachine {
         return true;
     }
 
+    /** Returns whether this replica may campaign in a group of {@code voterCount} voters. */
+    default boolean canLead(int voterCount) {
+        return canAcceptEntries();
+    }
+
     /**
      * Returns whether the leader sends new entries and each new commit index at the end of the cycle.
      * Otherwise entries wait for the node's next round, and the other replicas get the commit index with the next

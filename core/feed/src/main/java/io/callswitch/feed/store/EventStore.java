@@ -277,7 +277,7 @@ public final class EventStore {
         }
     }
 
-    boolean hasGap() {
+    public boolean hasGap() {
         return opened && contiguousOffset < endOffset;
     }
 

@@ -233,7 +233,7 @@ final class Replica implements ReplicatedLog {
                 && !log.getLastPosition().isBefore(log.getRemovalPosition())
                 && !installer.isInstalling()
                 && !node.health.isDiskStalled()
-                && group.getStateMachine().canAcceptEntries()
+                && group.getStateMachine().canLead(log.getMembers().getVoters().size())
                 && log.getMembers().hasMajority(node::isReachable);
     }
 
