@@ -202,3 +202,14 @@ test("after a restore of copied data directories, billing fails with cursor_expi
   const { rows } = await database.query<{ leg_id: string }>("SELECT leg_id FROM bills WHERE number = '200'");
   assert.deepEqual(rows.map((row) => row.leg_id).toSorted(), legIds.toSorted());
 });
+
+test("instances that start together on an empty database all create the schema", async (context) => {
+  const postgres = startProcess(["examples/billing/with-postgres", "sleep", "600"]);
+  const database = new pg.Pool({ connectionString: await postgres.waitForOutput(/postgresql:\S+(?=\n)/) });
+  context.after(() => database.end());
+  const schema = readFileSync(join(import.meta.dirname, "schema.sql"), "utf8");
+  for (let attempt = 0; attempt < 10; attempt++) {
+    await assert.doesNotReject(Promise.all(Array.from({ length: 8 }, () => database.query(schema))));
+    await database.query("DROP TABLE progress, bills, totals");
+  }
+});

@@ -1,3 +1,6 @@
+-- Concurrent CREATE TABLE IF NOT EXISTS statements fail, so instances take turns. This file is one transaction.
+SELECT pg_advisory_xact_lock(hashtext('billing schema'));
+
 CREATE TABLE IF NOT EXISTS progress (
   subscription text PRIMARY KEY,
   processed_offset bigint NOT NULL
