@@ -1,5 +1,6 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.calls.json.RequestJson;
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.EventStream;
@@ -221,8 +222,11 @@ final class ConsumerConnection implements StreamSink, StreamListener {
                 throw Inputs.createInvalidRequest("/v1/events has no cursor to acknowledge. Use a subscription.");
             }
             JsonNode body = RequestJson.parseObject(message);
-            loop.acknowledge(
-                    SubscriptionJson.parsePartitionKey(durable.key(), body),
+            SubscriptionKey key = SubscriptionJson.parsePartitionKey(durable.key(), body);
+if (exchange.getPrincipal().ticketLifetime() != null && !key.equals(durable.key())) {
+throw new ProblemException(ErrorCode.FORBIDDEN, "A ticket can acknowledge only the partition of its stream.");
+}
+loop.acknowledge(key,
                     SubscriptionJson.parseAcknowledgment(body),
                     acknowledgmentCallback);
             updateReading();

@@ -57,8 +57,8 @@ public final class GatewayRoutes {
     }
 
     public void register(Router router) {
-        router.addRoute(HttpMethod.GET, "/v1/events", Scope.EVENTS, this::streamEvents);
-        router.addRoute(HttpMethod.GET, "/v1/subscriptions/{name}/events", Scope.EVENTS, this::streamSubscription);
+        router.addStreamRoute("/v1/events", this::streamEvents);
+        router.addStreamRoute("/v1/subscriptions/{name}/events", this::streamSubscription);
         new HistoryRoutes(history).register(router);
         new SubscriptionRoutes(gateway, history).register(router);
         new SnapshotRoutes(gateway.getQueries()).register(router);

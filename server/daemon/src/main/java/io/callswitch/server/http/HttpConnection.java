@@ -1,5 +1,7 @@
 package io.callswitch.server.http;
 
+import java.util.Objects;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
@@ -45,7 +47,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     /** Smaller responses are bounded by the limit on connections. */
     private static final int MIN_BUDGETED_RESPONSE_BYTES = 4096;
 
-    private final Channel channel;
+    /** The budget that all connections without a token share. No application can have this name. */
+private static final String ANONYMOUS_APPLICATION = "(no token)";
+
+private final Channel channel;
     private final EventLoopScheduler scheduler;
     private final RequestDispatcher dispatcher;
     private final RequestTimeouts timeouts;
@@ -60,6 +65,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     /** Whether the connection closes after its next response, to free its descriptor. */
     private boolean overQuota;
+
+/** Whether the incomplete request waits for a 100 response before it sends its body. */
+private boolean continueExpected;
+
+/** Whether a refusal has announced the close, after which no request may run. */
+private boolean refused;
 
     HttpConnection(
             Channel channel, EventLoopScheduler scheduler, RequestDispatcher dispatcher, RequestTimeouts timeouts) {
@@ -98,7 +109,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
-        timeouts.onRequestReceived();
+        if (refused) {
+return;
+}
+continueExpected = false;
+timeouts.onRequestReceived();
         try {
             requests.add(Request.decode(message));
         } catch (ProblemException exception) {
@@ -117,8 +132,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof Problem problem) {
             refuseAndClose(problem);
-        }
-    }
+} else if (event.equals(HttpResponseStatus.CONTINUE)) {
+continueExpected = true;
+sendContinueIfExpected();
+}
+}
+
+private void sendContinueIfExpected() {
+if (continueExpected && requests.isEmpty() && !refused) {
+continueExpected = false;
+channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+}
+}
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
@@ -150,7 +175,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     void sendProblem(Request request, Problem problem) {
-        if (Responses.isTemporary(problem)
+        if (Responses.isTemporary(problem) && dispatcher.router().isStreamRequest(request)
                 && request.headers().containsValue(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM, true)) {
             int retryMillis = ThreadLocalRandom.current().nextInt(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
             sendResponse(request, Responses.createEventStreamRefusal(problem, retryMillis));
@@ -170,10 +195,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         int byteCount = response.content().readableBytes();
         Runnable releaseBudget = () -> {};
         if (byteCount >= MIN_BUDGETED_RESPONSE_BYTES
-                && application != null
-                && request.method().equals(HttpMethod.GET)) {
+                && (application == null || request.method().equals(HttpMethod.GET))) {
             try {
-                releaseBudget = dispatcher.access().quotas().acquireResponse(application, byteCount);
+                releaseBudget = dispatcher.access().quotas().acquireResponse(Objects.requireNonNullElse(application, ANONYMOUS_APPLICATION), byteCount);
             } catch (ProblemException refusal) {
                 response.release();
                 sendProblem(request, refusal.getProblem());
@@ -187,7 +211,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         boolean keepAlive = request.keepAlive() && !overQuota;
         response.headers()
                 .set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-        // The next request starts only once this response is written, so a client that does not read buffers one.
+        dispatcher.cors().addOriginHeaders(request, response.headers());
+// The next request starts only once this response is written, so a client that does not read buffers one.
         channel.write(response).addListener(written -> {
             onFinished.run();
             if (written.isSuccess() && keepAlive) {
@@ -207,37 +232,38 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             @Nullable CharSequence contentType,
             @Nullable CharSequence contentEncoding,
             StreamListener listener) {
-        var stream = new StreamConnection(channel, scheduler, contentType == null);
+        var stream = new StreamConnection(channel, scheduler, contentType == null, listener);
         if (isOpen()) {
             ChannelPipeline pipeline = channel.pipeline();
             pipeline.remove(this).remove(timeouts).remove(RequestAggregator.class);
             if (contentType == null) {
                 WebSocketUpgrade.acceptUpgrade(channel, request);
             } else {
-                writeStreamHeaders(contentType, contentEncoding);
+                writeStreamHeaders(request, contentType, contentEncoding);
                 pipeline.remove(HttpServerCodec.class);
             }
             pipeline.addLast(new StreamInputHandler(stream, listener, scheduler));
             stream.setReading(true);
         }
         TokenAuthenticator tokens = dispatcher.access().tokens();
-        Runnable onRevoked = () -> scheduler.execute(() -> stream.closeWithStatus(TOKEN_REVOKED));
+        Runnable onRevoked = () -> scheduler.execute(() -> stream.abortWithStatus(TOKEN_REVOKED));
         tokens.addRevocationListener(principal.tokenId(), onRevoked);
         channel.closeFuture().addListener(_ -> {
             tokens.removeRevocationListener(onRevoked);
-            scheduler.execute(listener::onClosed);
+            stream.notifyClosed();
         });
         return stream;
     }
 
-    private void writeStreamHeaders(CharSequence contentType, @Nullable CharSequence contentEncoding) {
+    private void writeStreamHeaders(Request request, CharSequence contentType, @Nullable CharSequence contentEncoding) {
         var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set("x-accel-buffering", "no");
-        if (contentEncoding != null) {
+        dispatcher.cors().addOriginHeaders(request, response.headers());
+if (contentEncoding != null) {
             response.headers().set(HttpHeaderNames.CONTENT_ENCODING, contentEncoding);
         }
         channel.writeAndFlush(response);
@@ -248,6 +274,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         timeouts.onResponseSent();
         if (requests.isEmpty()) {
             channel.config().setAutoRead(true);
+sendContinueIfExpected();
         } else {
             scheduler.execute(this::dispatchNextRequest);
         }
@@ -264,6 +291,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     private void refuseAndClose(Problem problem) {
+refused = true;
         if (requests.isEmpty()) {
             FullHttpResponse response = Responses.createProblemResponse(problem);
             response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);

@@ -47,7 +47,7 @@ public final class HttpServer {
     private final Options options;
     private final List<EventLoopScheduler> schedulers;
     private final RequestDispatcher dispatcher;
-    private final CorsConfig corsConfig;
+    
     private final Map<EventLoopScheduler, HandshakePacer> handshakePacers = new ConcurrentHashMap<>();
     private final ConnectionLimiter limiter;
     private Predicate<EventLoopScheduler> isBusy = _ -> false;
@@ -67,10 +67,10 @@ public final class HttpServer {
     public HttpServer(Options options, List<EventLoopScheduler> schedulers, Router router, AccessControl access) {
         this.options = options;
         this.schedulers = schedulers;
-        this.dispatcher = new RequestDispatcher(router, access);
+        this.dispatcher = new RequestDispatcher(router, access, new CorsPolicy(options.corsOrigins()));
         this.limiter =
                 new ConnectionLimiter(options.maxConnections(), Integer.MAX_VALUE, AUTHENTICATION_TIMEOUT_AT_LIMIT);
-        this.corsConfig = createCorsConfig(options.corsOrigins());
+        
     }
 
     /** Makes new connections avoid the schedulers that satisfy {@code isBusy}. Call it before {@link #listen}. */
@@ -110,21 +110,7 @@ public final class HttpServer {
                 timeouts,
                 new HttpServerCodec(decoderConfig, MAX_PIPELINED_REQUESTS),
                 new RequestAggregator());
-        if (!options.corsOrigins().isEmpty()) {
-            pipeline.addLast(new CorsHandler(corsConfig));
-        }
         pipeline.addLast(new HttpConnection(channel, scheduler, dispatcher, timeouts));
-    }
-
-    private static CorsConfig createCorsConfig(List<String> origins) {
-        CorsConfigBuilder builder = origins.contains("*")
-                ? CorsConfigBuilder.forAnyOrigin()
-                : CorsConfigBuilder.forOrigins(origins.toArray(String[]::new));
-        return builder.allowedRequestMethods(HttpMethod.GET, HttpMethod.POST, HttpMethod.PUT, HttpMethod.DELETE)
-                .allowedRequestHeaders(
-                        "authorization", "content-type", "idempotency-key", "last-event-id", "callswitch-resume-epoch")
-                .maxAge(Duration.ofHours(1).toSeconds())
-                .build();
     }
 
     /** Registers accepted sockets with the schedulers, which are not a Netty event loop group. */

@@ -1,5 +1,7 @@
 package io.callswitch.server.http;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,12 +16,16 @@ final class RequestAggregator extends HttpObjectAggregator {
         super(HttpServer.MAX_REQUEST_BYTES);
     }
 
-    /** Returns null for an oversized request, which then reaches {@link #handleOversizedMessage}. */
+    /**
+     * Writes nothing, because only the {@link HttpConnection} keeps responses in order and bounded. RFC 9110 allows a
+     * server to ignore any expectation other than {@code 100-continue}.
+     */
     @Override
     protected @Nullable Object newContinueResponse(HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
-        return isContentLengthInvalid(start, maxContentLength)
-                ? null
-                : super.newContinueResponse(start, maxContentLength, pipeline);
+        if (HttpUtil.is100ContinueExpected(start) && !isContentLengthInvalid(start, maxContentLength)) {
+            ctx().fireUserEventTriggered(HttpResponseStatus.CONTINUE);
+        }
+        return null;
     }
 
     @Override

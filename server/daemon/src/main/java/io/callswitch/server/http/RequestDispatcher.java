@@ -10,9 +10,13 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 
 /** Routes a request, authenticates it, charges its application's quotas and runs its handler. */
-record RequestDispatcher(Router router, AccessControl access) {
+record RequestDispatcher(Router router, AccessControl access, CorsPolicy cors) {
     void dispatchRequest(HttpConnection connection, Request request) {
-        Exchange exchange = null;
+        if (cors.isPreflight(request)) {
+connection.sendResponse(request, CorsPolicy.createPreflightResponse());
+return;
+}
+Exchange exchange = null;
         try {
             Router.Route route = router.findRoute(request.method(), request.segments());
             Principal principal = route.needsAuthentication() ? authenticateRequest(connection, request) : null;
@@ -42,7 +46,10 @@ record RequestDispatcher(Router router, AccessControl access) {
         }
         List<String> tickets = request.query().get(Tickets.QUERY_PARAMETER);
         if (tickets != null && request.method().equals(HttpMethod.GET)) {
-            return access.tickets().authenticateTicket(tickets.getLast(), request.rawPath(), request.query());
+            if (WebSocketUpgrade.isRequested(request)) {
+cors.requireAllowedOrigin(request);
+}
+return access.tickets().authenticateTicket(tickets.getLast(), request.rawPath(), request.query());
         }
         throw new ProblemException(ErrorCode.UNAUTHORIZED, "Send the header \"Authorization: Bearer TOKEN\".");
     }

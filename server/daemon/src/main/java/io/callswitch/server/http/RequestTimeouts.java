@@ -44,15 +44,6 @@ final class RequestTimeouts extends ChannelDuplexHandler {
         context.fireChannelRead(bytes);
     }
 
-    /** A CORS preflight is answered before it reaches the {@link HttpConnection}, and must not get a 408 later. */
-    @Override
-    public void flush(ChannelHandlerContext context) {
-        if (state == State.RECEIVING) {
-            enterState(State.IDLE, requestTimeoutMicros);
-        }
-        context.flush();
-    }
-
     void onRequestReceived() {
         runningRequestCount++;
         enterState(State.RUNNING, IDLE_TIMEOUT_MICROS);

@@ -29,11 +29,14 @@ public final class StreamConnection {
     private final EventLoopScheduler scheduler;
     private final boolean webSocket;
     private final FlushTask flushTask;
-    private boolean closing;
+    private final StreamListener listener;
+private boolean listenerNotified;
+private boolean closing;
     private boolean reading = true;
     private boolean holdingRead;
 
-    StreamConnection(Channel channel, EventLoopScheduler scheduler, boolean webSocket) {
+    StreamConnection(Channel channel, EventLoopScheduler scheduler, boolean webSocket, StreamListener listener) {
+this.listener = listener;
         this.channel = channel;
         this.scheduler = scheduler;
         this.webSocket = webSocket;
@@ -98,7 +101,20 @@ public final class StreamConnection {
         return closing;
     }
 
-    void closeWithStatus(WebSocketCloseStatus status) {
+    /** Ends the stream for its listener at once, since the client can keep the socket open for {@code CLOSE_TIMEOUT_MICROS}. */
+void abortWithStatus(WebSocketCloseStatus status) {
+closeWithStatus(status);
+notifyClosed();
+}
+
+void notifyClosed() {
+if (!listenerNotified) {
+listenerNotified = true;
+scheduler.execute(listener::onClosed);
+}
+}
+
+private void closeWithStatus(WebSocketCloseStatus status) {
         if (closing) {
             return;
         }

@@ -39,8 +39,8 @@ final class StreamInputHandler extends SimpleChannelInboundHandler<Object> {
             case byte[] text -> handleText(text);
             case TextWebSocketFrame text -> handleText(ByteBufUtil.getBytes(text.content()));
             case PingWebSocketFrame ping -> answerPing(context, ByteBufUtil.getBytes(ping.content()));
-            case CloseWebSocketFrame _ -> connection.close();
-            case BinaryWebSocketFrame _ -> connection.closeWithStatus(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+            case CloseWebSocketFrame _ -> connection.abortWithStatus(WebSocketCloseStatus.NORMAL_CLOSURE);
+            case BinaryWebSocketFrame _ -> connection.abortWithStatus(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
             default -> {}
         }
     }
@@ -49,7 +49,7 @@ final class StreamInputHandler extends SimpleChannelInboundHandler<Object> {
         if (UnsafeByteOperations.unsafeWrap(text).isValidUtf8()) {
             listener.onTextMessage(text);
         } else {
-            connection.closeWithStatus(WebSocketCloseStatus.INVALID_PAYLOAD_DATA);
+            connection.abortWithStatus(WebSocketCloseStatus.INVALID_PAYLOAD_DATA);
         }
     }
 
@@ -85,8 +85,8 @@ final class StreamInputHandler extends SimpleChannelInboundHandler<Object> {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         switch (cause) {
-            case CorruptedWebSocketFrameException corrupted -> connection.closeWithStatus(corrupted.closeStatus());
-            case TooLongFrameException _ -> connection.closeWithStatus(WebSocketCloseStatus.MESSAGE_TOO_BIG);
+            case CorruptedWebSocketFrameException corrupted -> connection.abortWithStatus(corrupted.closeStatus());
+            case TooLongFrameException _ -> connection.abortWithStatus(WebSocketCloseStatus.MESSAGE_TOO_BIG);
             default -> HttpConnection.closeAfterError(context, cause);
         }
     }

@@ -11,6 +11,6 @@ public interface StreamListener {
     /** Runs when {@link StreamConnection#isWritable} has become true again. */
     default void onWritable() {}
 
-    /** Runs exactly once, whichever side closed the connection. */
+    /** Runs exactly once, whichever side ended the stream. The socket may still be open. */
     default void onClosed() {}
 }
