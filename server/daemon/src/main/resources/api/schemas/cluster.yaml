@@ -37,6 +37,9 @@ ClusterStatus:
     feed_leader: {type: [string, 'null']}
     feed_offset: {$ref: '#/components/schemas/Offset'}
     active_format: {$ref: '#/components/schemas/Count'}
+    state_version:
+      description: Rises with each change of the nodes, tokens or settings.
+      type: string
     warnings:
       description: Warnings about the feed and its subscriptions need the scope `admin` or `metrics`.
       type: array

@@ -38,7 +38,10 @@ record RoleActivity(
     }
 
     @Override
-    public long getDeliveredOffset() {
+    public boolean isFeedAvailable() { return feed == null || feed.isAvailable(); }
+
+@Override
+public long getDeliveredOffset() {
         return gateway == null ? getFeedOffset() : gateway.getDeliveredOffset();
     }
 

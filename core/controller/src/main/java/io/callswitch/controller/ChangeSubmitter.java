@@ -1,5 +1,6 @@
 package io.callswitch.controller;
 
+import io.callswitch.protocol.Problem;
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.ControllerState;
@@ -46,13 +47,18 @@ final class ChangeSubmitter {
      */
     void submitChange(
             Function<ControllerState, ControllerChange.Builder> computeChange, Consumer<Result<Long>> callback) {
-        if (requests.size() >= MAX_QUEUED_REQUESTS) {
+        submitChange(computeChange, ChangePrecondition.NONE, callback);
+}
+
+/** Checks {@code precondition} on each state that the change is computed from. */
+void submitChange(Function<ControllerState, ControllerChange.Builder> computeChange, ChangePrecondition precondition, Consumer<Result<Long>> callback) {
+if (requests.size() >= MAX_QUEUED_REQUESTS) {
             callback.accept(
                     Result.ofError(ErrorCode.OVERLOADED, MAX_QUEUED_REQUESTS + " cluster changes are already waiting"));
             return;
         }
         long deadlineMicros = environment.scheduler().getMonotonicMicros() + settings.changeTimeoutMicros();
-        requests.add(new Request(computeChange, callback, deadlineMicros));
+        requests.add(new Request(computeChange, precondition, callback, deadlineMicros));
         if (attempt == null) {
             sendAttempt();
         }
@@ -101,7 +107,14 @@ final class ChangeSubmitter {
             return;
         }
         if (attempt == null) {
-            attempt = createAttempt(requests.element(), replica.getState());
+            Attempt created = createAttempt(requests.element(), replica.getState());
+Problem violation = requests.element().precondition.findViolation(replica.getState(), created.change);
+if (violation != null) {
+requests.remove().callback.accept(new Result.Failure<>(violation));
+environment.scheduler().execute(this::sendAttempt);
+return;
+}
+attempt = created;
         }
         String leaderId = replication.getLeaderId(Groups.CONTROLLER);
         if (leaderId != null) {
@@ -133,8 +146,7 @@ final class ChangeSubmitter {
 
     private record Request(
             Function<ControllerState, ControllerChange.Builder> computeChange,
-            Consumer<Result<Long>> callback,
-            long deadlineMicros) {}
+            ChangePrecondition precondition, Consumer<Result<Long>> callback, long deadlineMicros) {}
 
     private record Attempt(ControllerChange change, Result<Long> result) {}
 }

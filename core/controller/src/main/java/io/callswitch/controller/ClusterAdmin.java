@@ -1,5 +1,7 @@
 package io.callswitch.controller;
 
+import java.util.List;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.NodeReport;
@@ -30,7 +32,9 @@ public final class ClusterAdmin {
     private static final long MIN_POLL_INTERVAL_MICROS = 10_000;
     private static final long MAX_POLL_INTERVAL_MICROS = 200_000;
 
-    private final String localNodeId;
+    private final Environment environment;
+private final ChangePrecondition precondition;
+private final String localNodeId;
     private final Scheduler scheduler;
     private final PeerFormats formats;
     private final ControllerReplica replica;
@@ -45,7 +49,9 @@ public final class ClusterAdmin {
             ChangeSubmitter submitter,
             ReportCollector collector,
             ControllerSettings settings,
-            IntSupplier shardCount) {
+            IntSupplier shardCount, ChangePrecondition precondition) {
+this.environment = environment;
+this.precondition = precondition;
         this.localNodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
         this.formats = environment.network().getFormats();
@@ -56,10 +62,15 @@ public final class ClusterAdmin {
         this.shardCount = shardCount;
     }
 
-    /** Asks every reachable node for its current figures. Works without the controller's majority. */
+    /** Returns the same operations, with changes that take effect only while {@code required} holds. */
+public ClusterAdmin withPrecondition(ChangePrecondition required) {
+return new ClusterAdmin(environment, replica, submitter, collector, settings, shardCount, required);
+}
+
+/** Asks every reachable node for its current figures. Works without the controller's majority. */
     public void readStatus(Consumer<ClusterStatus> callback) {
         collector.collectReports(reports -> callback.accept(
-                ClusterStatus.create(replica.getTopology(), shardCount.getAsInt(), formats.getWriteFormat(), reports)));
+                ClusterStatus.create(replica.getState(), shardCount.getAsInt(), formats.getWriteFormat(), reports)));
     }
 
     /** Succeeds once the node leads no group, serves no stream and can stop while every group keeps its majority. */
@@ -72,7 +83,7 @@ public final class ClusterAdmin {
             String blocker = NodeReports.findStopBlocker(nodeId, replica.getTopology(), reports);
             return blocker == null ? null : "node " + nodeId + " is marked drained but is not safe to stop: " + blocker;
         };
-        changeTopology(topology -> TopologyChanges.setDrained(topology, nodeId, true), completion, callback);
+        evacuateNode(nodeId, ErrorCode.INVALID_STATE, topology -> TopologyChanges.setDrained(topology, nodeId, true), completion, callback);
     }
 
     public void undrainNode(String nodeId, Consumer<Result<Long>> callback) {
@@ -81,7 +92,16 @@ public final class ClusterAdmin {
 
     /** Adds a node, or changes a member's addresses or failure domain. Replicas move to it once it is reachable. */
     public void putNode(ClusterNode node, Consumer<Result<Long>> callback) {
-        changeTopology(topology -> TopologyChanges.putNode(topology, node), Completion.IMMEDIATE, callback);
+        collector.collectReports(reports -> changeTopology(topology -> {
+Topology result = TopologyChanges.putNode(topology, node);
+if (formats.canWriteFormat3() && Topologies.findMember(topology, node.getId()) == null) {
+result = TopologyChanges.setJoining(result, node.getId(), true);
+}
+if (SwitchMajority.isOnline(topology, reports::containsKey) && !SwitchMajority.isOnline(result, reports::containsKey)) {
+throw new ProblemException(ErrorCode.INVALID_STATE, "adding node " + node.getId() + " would leave no majority of the switch nodes running; start the other nodes first");
+}
+return result;
+}, Completion.IMMEDIATE, callback));
     }
 
     /** Succeeds once the node's replicas have moved and it is no longer a member. */
@@ -90,7 +110,8 @@ public final class ClusterAdmin {
                         || (nodeId.equals(localNodeId) && replica.isRemoved())
                 ? null
                 : "the replicas of node " + nodeId + " are still moving";
-        changeTopology(topology -> TopologyChanges.startRemoval(topology, nodeId), completion, callback);
+        // The refusal is temporary, because a removal usually follows the start of a replacement.
+evacuateNode(nodeId, ErrorCode.UNAVAILABLE, topology -> TopologyChanges.startRemoval(topology, nodeId), completion, callback);
     }
 
     /** Sets the explicit values of {@code changes} together, and keeps the other settings. */
@@ -135,7 +156,22 @@ public final class ClusterAdmin {
         return ControllerChange.newBuilder().addRevokedTokenIds(tokenId);
     }
 
-    private void changeTopology(UnaryOperator<Topology> edit, Completion completion, Consumer<Result<Long>> callback) {
+    /** Refuses with {@code refusalCode} if {@code edit} would end the streams of the only gateway that serves. */
+private void evacuateNode(String nodeId, ErrorCode refusalCode, UnaryOperator<Topology> edit, Completion completion, Consumer<Result<Long>> callback) {
+if (!Topologies.listIds(replica.getTopology(), Role.GATEWAY).contains(nodeId)) {
+changeTopology(edit, completion, callback);
+return;
+}
+collector.collectReports(reports -> changeTopology(topology -> {
+Topology result = edit.apply(topology);
+if (NodeReports.listServingGateways(topology, reports).equals(List.of(nodeId))) {
+throw new ProblemException(refusalCode, "node " + nodeId + " is the only gateway that serves streams; start, undrain or add another first");
+}
+return result;
+}, completion, callback));
+}
+
+private void changeTopology(UnaryOperator<Topology> edit, Completion completion, Consumer<Result<Long>> callback) {
         changeState(
                 state -> ControllerChange.newBuilder().setTopology(edit.apply(state.getTopology())),
                 completion,
@@ -146,7 +182,7 @@ public final class ClusterAdmin {
             Function<ControllerState, ControllerChange.Builder> computeChange,
             Completion completion,
             Consumer<Result<Long>> callback) {
-        submitter.submitChange(computeChange, result -> {
+        submitter.submitChange(computeChange, precondition, result -> {
             if (result instanceof Result.Success<Long>(Long version)) {
                 pollCompletion(new Operation(version, scheduler.getMonotonicMicros(), completion, callback));
             } else {

@@ -1,5 +1,6 @@
 package io.callswitch.controller;
 
+import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
@@ -27,11 +28,11 @@ public record ClusterStatus(
         @Nullable String controllerLeaderId,
         @Nullable String feedLeaderId,
         long feedOffset,
-        int activeFormat,
-        List<String> warnings,
+        int activeFormat, long stateVersion, List<String> warnings,
         List<String> publicWarnings) {
 
-    static ClusterStatus create(Topology topology, int shardCount, int activeFormat, Map<String, NodeReport> reports) {
+    static ClusterStatus create(ControllerState state, int shardCount, int activeFormat, Map<String, NodeReport> reports) {
+Topology topology = state.getTopology();
         ReportedReleases releases = ReportedReleases.decodeReports(reports);
         Map<Integer, String> leaders = NodeReports.findLeaders(reports);
         Map<Integer, String> successorIds = NodeReports.findSuccessors(reports);
@@ -66,8 +67,7 @@ public record ClusterStatus(
                 reports.values().stream()
                         .mapToLong(NodeReport::getFeedOffset)
                         .max()
-                        .orElse(0),
-                activeFormat,
+                        .orElse(0), activeFormat, state.getVersion(),
                 Stream.concat(
                                 publicWarnings.stream(),
                                 reports.values().stream().flatMap(report -> report.getWarningsList().stream()))

@@ -40,6 +40,7 @@ public final class Controller implements ClusterView {
     private final MemberMonitor monitor;
     private final ActiveFormat activeFormat;
     private final ClusterAdmin admin;
+private final TokenLoader tokenLoader;
     private final ClusterRecovery recovery;
     private final TokenRegistry tokens = new TokenRegistry();
     private final List<Runnable> changeListeners = new ArrayList<>();
@@ -76,12 +77,13 @@ public final class Controller implements ClusterView {
                 replication,
                 (nodeId, probe) ->
                         sendMessage(nodeId, ControllerMessage.newBuilder().setHealthProbe(probe)));
-        peers = new PeerAvailability(environment, replication, settings);
+        tokenLoader = new TokenLoader(environment.nodeId(), replication, replica, collector, tokens);
+peers = new PeerAvailability(environment, replication, settings);
         local = new LocalAvailability(
-                environment, replication, peers, health, settings, () -> changeListeners.forEach(Runnable::run));
+                environment, replication, peers, health, tokens, settings, () -> changeListeners.forEach(Runnable::run));
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings);
         activeFormat = new ActiveFormat(environment.network().getFormats(), replica, submitter, collector);
-        admin = new ClusterAdmin(environment, replica, submitter, collector, settings, this::getShardCount);
+        admin = new ClusterAdmin(environment, replica, submitter, collector, settings, this::getShardCount, ChangePrecondition.NONE);
     }
 
     /** Connects to the stored peers. Call it before {@link Replication#start}, whose witness check needs them. */
@@ -92,7 +94,7 @@ public final class Controller implements ClusterView {
         connectPeers(storedTopology);
         CycleEndTask topologyUpdate = new CycleEndTask(environment.scheduler(), this::applyTopology);
         replica.addListener(() -> {
-            tokens.setTokens(replica.getState().getTokensList());
+            tokenLoader.onStateChanged();
             shardCount = Topologies.countShards(replica.getTopology());
             topologyUpdate.requestRun();
         });
@@ -144,7 +146,17 @@ public final class Controller implements ClusterView {
         return local.getAvailability().getReady();
     }
 
-    /** Returns whether consumers belong on other gateways.  */
+    /**
+ * Returns whether the node would be ready but for groups that lack a majority. No other node can serve those either, so this
+ * one must keep its traffic for the remaining groups. {@code feedAvailable} is true on a node with no feed replica.
+ */
+public boolean isReadyExceptForOutages(boolean feedAvailable) {
+ReplicatedLog feedLog = replication.getLog(Groups.FEED);
+return tokens.isLoaded() && isOnline() && replication.getLogs().stream().anyMatch(ReplicatedLog::isIsolated)
+&& replication.isReady(ReplicatedLog::isIsolated) && (feedAvailable || (feedLog != null && feedLog.isIsolated()));
+}
+
+/** Returns whether consumers belong on other gateways.  */
     public boolean isRefusingStreams() {
         return local.isRefusingStreams();
     }
@@ -206,7 +218,11 @@ public final class Controller implements ClusterView {
     }
 
     private void handleMessage(String senderId, ControllerMessage message, NodeActivity activity) {
-        switch (message.getContentCase()) {
+        boolean changesCluster = message.hasChange() || message.getRecoveryQuery().hasReservation() || message.getRecoveryQuery().getMovedStorageIdsCount() > 0;
+if (changesCluster && !nodes.isEmpty() && Topologies.findMember(replica.getTopology(), senderId) == null) {
+return;
+}
+switch (message.getContentCase()) {
             case CHANGE -> submitter.proposeChange(message.getChange());
             case AVAILABILITY -> peers.onAvailability(senderId, message.getAvailability());
             case HEALTH_PROBE -> health.handleProbe(senderId, message.getHealthProbe());
@@ -230,7 +246,7 @@ public final class Controller implements ClusterView {
         return NodeReports.describeGroups(replication.getLogs(), replica.getTopology())
                 .setQueryId(queryId)
                 .setStateVersion(replica.getState().getVersion())
-                .setAvailability(local.getAvailability())
+                .setAvailability(local.getAvailability().toBuilder().setReady(isReady() && activity.isFeedAvailable()))
                 .putAllSuccessorIds(local.listRecentHandoffs())
                 .addAllReleases(ReportedReleases.encodeReleases(
                         environment.nodeId(), environment.network().getFormats()))
@@ -263,7 +279,8 @@ public final class Controller implements ClusterView {
         }
         nodes = topology.getMembersList().stream().map(Member::getNode).toList();
         connectPeers(topology);
-        local.setTopology(topology);
+        tokenLoader.updateRegistry(environment.scheduler().getMonotonicMicros(), isOnline());
+local.setTopology(topology);
         changeListeners.forEach(Runnable::run);
     }
 
@@ -285,7 +302,8 @@ public final class Controller implements ClusterView {
             // The recovery API needs the members and tokens.
             replica.publishStoredState();
         }
-        health.onTick(activity, isReady(), nowMicros);
+        tokenLoader.updateRegistry(nowMicros, isOnline());
+health.onTick(activity, isReady(), nowMicros);
         local.updateAvailability();
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);

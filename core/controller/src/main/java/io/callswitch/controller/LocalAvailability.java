@@ -40,6 +40,7 @@ final class LocalAvailability {
     private final Replication replication;
     private final PeerAvailability peers;
     private final HealthMonitor health;
+private final TokenRegistry tokens;
     private final long tickMicros;
     private final Runnable changeListener;
     private final GroupReconciler reconciler;
@@ -66,13 +67,13 @@ final class LocalAvailability {
             Environment environment,
             Replication replication,
             PeerAvailability peers,
-            HealthMonitor health,
-            ControllerSettings settings,
+            HealthMonitor health, TokenRegistry tokens, ControllerSettings settings,
             Runnable changeListener) {
         this.environment = environment;
         this.replication = replication;
         this.peers = peers;
         this.health = health;
+this.tokens = tokens;
         this.tickMicros = settings.tickMicros();
         this.changeListener = changeListener;
         this.reconciler = new GroupReconciler(environment.nodeId(), replication, settings);
@@ -146,7 +147,7 @@ final class LocalAvailability {
                 .setLinkedSwitchCount(checkPublisherLinks(nowMicros))
                 .setOnline(SwitchMajority.isOnline(topology, replication::isReachable))
                 .setReady(skipsGroupScan
-                        || (topology.getMembersCount() > 0 && replication.isReady() && reconciler.hasPlacedReplicas()))
+                        || (topology.getMembersCount() > 0 && tokens.isLoaded() && replication.isReady(this::isLearnerOfLeaderlessController) && reconciler.hasPlacedReplicas()))
                 .build();
         if (availability.getDraining() && !previous.getDraining() && !handingOff) {
             handingOff = true;
@@ -171,7 +172,13 @@ final class LocalAvailability {
         }
     }
 
-    private void updateFeedTrial(long nowMicros) {
+    /** Calls and streams need no controller, and a learner has no part in its return. */
+private boolean isLearnerOfLeaderlessController(ReplicatedLog log) {
+return log.getGroupId() == Groups.CONTROLLER && log.isIsolated() && availability.getOnline()
+&& log.getMembers().stream().noneMatch(member -> member.voter() && member.nodeId().equals(environment.nodeId()));
+}
+
+private void updateFeedTrial(long nowMicros) {
         if (!environment.nodeId().equals(replication.getLeaderId(Groups.FEED))) {
             feedLeadershipStartMicros = nowMicros;
             ledFeedAtFullSpeed = false;

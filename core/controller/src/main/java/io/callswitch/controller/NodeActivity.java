@@ -18,7 +18,10 @@ public interface NodeActivity {
     /** Returns the last offset of the local feed replica, or 0 if there is none. */
     long getFeedOffset();
 
-    /** Returns the last offset that the node has sent to its live streams. */
+    /** Returns false while the node has a feed replica that cannot serve its events. */
+default boolean isFeedAvailable() { return true; }
+
+/** Returns the last offset that the node has sent to its live streams. */
     default long getDeliveredOffset() {
         return getFeedOffset();
     }

@@ -5,7 +5,7 @@ import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.proto.Role;
 import java.util.function.Predicate;
 
-/** Decides whether a node is on the majority side of the cluster's switch nodes. A drained node counts only while it is reachable. */
+/** Decides whether a node is on the majority side of the cluster's switch nodes. A node that is drained or has never run counts only while it is reachable. */
 public final class SwitchMajority {
     /** {@code margin} is the number of reachable nodes minus that of the unreachable ones. */
     private record Count(int margin, boolean lowestReachable) {
@@ -42,7 +42,7 @@ public final class SwitchMajority {
                 lowestReachable |= nodeCount == 0;
                 reachableCount++;
                 nodeCount++;
-            } else if (!member.getNode().getDrained() && !member.getRemoving()) {
+            } else if (!member.getNode().getDrained() && !member.getRemoving() && !member.getJoining()) {
                 nodeCount++;
             }
         }

@@ -23,6 +23,7 @@ public final class TokenRegistry {
     private final List<Consumer<String>> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Map<ByteString, TokenRecord> tokensByHash = Map.of();
     private volatile boolean loaded;
+private volatile boolean complete = true;
 
     /** Returns what is stored for {@code secret}, which must be random, since its hash has no salt. */
     public static TokenRecord createRecord(
@@ -37,12 +38,19 @@ public final class TokenRegistry {
                 .build();
     }
 
-    /** Returns false while the node starts or has an empty disk, when it can neither accept nor reject a token. */
+    /** Returns false while the node catches up after its start or is no member, when it can neither accept nor reject a token. */
     public boolean isLoaded() {
         return loaded;
     }
 
-    public @Nullable TokenRecord authenticate(String secret) {
+    /** Returns false while the node may have missed the creation of a token, so that an unknown one may be valid. */
+public boolean isComplete() { return complete; }
+
+void setComplete(boolean complete) { this.complete = complete; }
+
+void markUnloaded() { loaded = false; }
+
+public @Nullable TokenRecord authenticate(String secret) {
         return tokensByHash.get(hashSecret(secret));
     }
 

@@ -73,7 +73,11 @@ final class TopologyChanges {
         return replan(topology, requireMember(topology, nodeId).toBuilder().setLost(lost));
     }
 
-    static Topology startRemoval(Topology topology, String nodeId) {
+    static Topology setJoining(Topology topology, String nodeId, boolean joining) {
+return Topologies.putMember(topology, requireMember(topology, nodeId).toBuilder().setJoining(joining).build());
+}
+
+static Topology startRemoval(Topology topology, String nodeId) {
         Member member = requireMember(topology, nodeId);
         if (member.getRemoving()) {
             return topology;

@@ -34,7 +34,8 @@ final class ControllerCluster {
     final Map<Integer, RaftReplication> replications = new HashMap<>();
     final Map<Integer, Controller> controllers = new HashMap<>();
 
-    ClusterSettings seeds = ClusterSettings.DEFAULTS.withValue(ClusterSetting.LOST_NODE_TIMEOUT, 20_000_000);
+    boolean feedAvailable = true;
+ClusterSettings seeds = ClusterSettings.DEFAULTS.withValue(ClusterSetting.LOST_NODE_TIMEOUT, 20_000_000);
 
     ControllerCluster(int nodeCount) {
         this(nodeCount, nodeCount);
@@ -130,7 +131,9 @@ final class ControllerCluster {
         return Long.parseLong(nodeId.substring("switch-".length()));
     }
 
-    private static final class IdleRole implements StateMachine, NodeActivity {
+    private final class IdleRole implements StateMachine, NodeActivity {
+@Override
+public boolean isFeedAvailable() { return feedAvailable; }
         @Override
         public void applyEntry(long index, long term, ByteString payload) {}
 

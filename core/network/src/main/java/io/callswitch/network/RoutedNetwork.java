@@ -66,7 +66,7 @@ public final class RoutedNetwork implements Network {
     public <M extends MessageLite> void registerReceiver(Channel<M> channel, Receiver<M> receiver) {
         registrationsByChannel.put(channel.id().getNumber(), new Registration<>(channel, receiver));
         links.registerReceiver(channel, (senderId, message) -> {
-            if (admitDirectMessage(senderId)) {
+            if (admitDirectMessage(senderId, channel.id())) {
                 receiver.onMessage(senderId, message);
             }
         });
@@ -132,10 +132,9 @@ public final class RoutedNetwork implements Network {
                 .count();
     }
 
-    private boolean admitDirectMessage(String senderId) {
-        PeerRoute route = routes.get(senderId);
-        if (route == null) {
-            return true;
+    private boolean admitDirectMessage(String senderId, Channel.Id channelId) { PeerRoute route = routes.get(senderId); if (route == null) {
+// A removed node learns of no revocation, so it may not forward its clients' requests.
+return senderId.equals(environment.nodeId()) || (channelId != Channel.Id.REQUESTS && channelId != Channel.Id.FEED);
         }
         route.inactivity.recordMessage();
         boolean admitted = route.inboundOrder.acceptsDirectMessages();

@@ -297,4 +297,13 @@ class RoutedNetworkTest {
             return routed;
         }));
     }
+
+@Test
+void dropsTheRequestsOfARemovedNode() {
+nodes.get("a").removePeer("b");
+simulation.runFor(SECOND);
+sendTimesByPair.clear();
+simulation.runFor(5 * SECOND);
+assertThat(sendTimesByPair).as("all pairs but b to a").hasSize(NODE_IDS.size() * (NODE_IDS.size() - 1) - 1);
+}
 }

@@ -1,5 +1,6 @@
 package io.callswitch.replication;
 
+import java.util.function.Predicate;
 import io.callswitch.replication.health.LocalHealth;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
@@ -87,10 +88,10 @@ public final class RaftReplication implements Replication {
     }
 
     @Override
-    public boolean isReady() {
+    public boolean isReady(Predicate<ReplicatedLog> isExempt) {
         return exchange.isStarted()
                 && !getLogs().isEmpty()
-                && getLogs().stream().allMatch(ReplicatedLog::isCaughtUp)
+                && getLogs().stream().allMatch(log -> log.isCaughtUp() || isExempt.test(log))
                 && !exchange.getLiveness().isReplacementPending();
     }
 

@@ -1,5 +1,6 @@
 package io.callswitch.replication;
 
+import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -43,7 +44,10 @@ public interface Replication {
     void replaceLeader(int groupId, String leaderId);
 
     /** Returns whether the disk has passed its witness check and every local replica has caught up. */
-    boolean isReady();
+    default boolean isReady() { return isReady(_ -> false); }
+
+/** Like {@link #isReady()}, but a replica that satisfies {@code isExempt} need not have caught up. */
+boolean isReady(Predicate<ReplicatedLog> isExempt);
 
     /** Returns the time since the Unix epoch. It is right while a majority of the reachable nodes' wall clocks are. */
     long getClusterTimeMicros();

@@ -1,5 +1,8 @@
 package io.callswitch.client;
 
+import java.util.function.Function;
+import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.transport.RetryPolicy;
 import io.callswitch.client.transport.Paths;
 import io.callswitch.client.transport.Requests;
 import io.netty.handler.codec.http.HttpMethod;
@@ -11,7 +14,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Operates a cluster, with a token that has the scope {@code admin}. Each result is the response's JSON. */
 public final class Administration {
-    private static final Duration DRAIN_DURATION = Duration.ofSeconds(60);
+    private static final String EXPECTED_VERSION = "expected_version";
+private static final Duration DRAIN_DURATION = Duration.ofSeconds(60);
     private static final Duration BACKUP_READ_DURATION = Duration.ofSeconds(10);
 
     private final CallswitchClient client;
@@ -30,26 +34,20 @@ public final class Administration {
 
     /** Completes once the node owns no call and is safe to stop. */
     public CompletableFuture<JsonNode> drainNode(String nodeId) {
-        return requests.sendHttp(
-                settings.nodes(),
-                settings.policy().withExpectedDuration(DRAIN_DURATION),
-                HttpMethod.POST,
-                formatNodePath(nodeId) + "/drain",
-                null);
+return sendChange(settings.policy().withExpectedDuration(DRAIN_DURATION), formatNodePath(nodeId) + "/drain");
     }
 
     public CompletableFuture<JsonNode> undrainNode(String nodeId) {
-        return requests.sendHttp(
-                settings.nodes(), settings.policy(), HttpMethod.POST, formatNodePath(nodeId) + "/undrain", null);
+        return sendChange(settings.policy(), formatNodePath(nodeId) + "/undrain");
     }
 
     /** Adds a node. {@code description} is the body of {@code PUT /v1/nodes/{id}}. */
     public CompletableFuture<JsonNode> addNode(String nodeId, Map<String, ?> description) {
-        return client.sendRequest("PUT", formatNodePath(nodeId), description);
+        return sendChange(query -> client.sendRequest("PUT", formatNodePath(nodeId) + query, description));
     }
 
     public CompletableFuture<JsonNode> removeNode(String nodeId) {
-        return client.sendRequest("DELETE", formatNodePath(nodeId), null);
+        return sendChange(query -> client.sendRequest("DELETE", formatNodePath(nodeId) + query, null));
     }
 
     public CompletableFuture<JsonNode> listSettings() {
@@ -58,7 +56,8 @@ public final class Administration {
 
     /** Changes a setting on every node. {@code value} has its unit, as in {@code 48h} or {@code 64GiB}. */
     public CompletableFuture<JsonNode> putSetting(String name, String value) {
-        return client.sendRequest("PUT", Paths.formatResource("settings", name), Map.of("value", value));
+        String path = Paths.formatResource("settings", name);
+return sendChange(query -> client.sendRequest("PUT", path + query, Map.of("value", value)));
     }
 
     public CompletableFuture<JsonNode> listTokens() {
@@ -84,7 +83,27 @@ public final class Administration {
         return readBackupData("/v1/backup/state");
     }
 
-    private CompletableFuture<byte[]> readBackupData(String path) {
+    private CompletableFuture<JsonNode> sendChange(RetryPolicy policy, String path) {
+return sendChange(query -> requests.sendHttp(settings.nodes(), policy, HttpMethod.POST, path + query, null));
+}
+
+private CompletableFuture<JsonNode> sendChange(Function<String, CompletableFuture<JsonNode>> sender) {
+return sendChange(sender, System.nanoTime() + settings.policy().timeout().toNanos());
+}
+
+/**
+ * Passes {@code sender} a query that binds its change to the cluster's current version, so that an abandoned attempt cannot undo
+ * a later change. Starts again if another change intervenes. Releases before 0.3.0 report no version.
+ */
+private CompletableFuture<JsonNode> sendChange(Function<String, CompletableFuture<JsonNode>> sender, long deadlineNanos) {
+return getCluster()
+.thenCompose(cluster -> sender.apply(cluster.has("state_version") ? "?" + EXPECTED_VERSION + "=" + cluster.path("state_version").asString() : ""))
+.exceptionallyCompose(failure -> failure.getCause() instanceof CallswitchException refusal
+&& refusal.getProblem().path("detail").asString("").startsWith(EXPECTED_VERSION) && System.nanoTime() - deadlineNanos < 0
+? sendChange(sender, deadlineNanos) : CompletableFuture.failedFuture(failure));
+}
+
+private CompletableFuture<byte[]> readBackupData(String path) {
         return requests.sendHttp(
                         settings.gateways(),
                         settings.policy().withExpectedDuration(BACKUP_READ_DURATION),

@@ -30,20 +30,20 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
                 HttpMethod.POST,
                 "/v1/nodes/{node_id}/drain",
                 Scope.ADMIN,
-                exchange -> changeNode(exchange, admin::drainNode, "drained"));
+                exchange -> changeNode(exchange, (guarded, callback) -> guarded.drainNode(exchange.getPathParameter(NODE_ID), callback), "drained"));
         router.addRoute(
                 HttpMethod.POST,
                 "/v1/nodes/{node_id}/undrain",
                 Scope.ADMIN,
-                exchange -> changeNode(exchange, admin::undrainNode, "undrained"));
+                exchange -> changeNode(exchange, (guarded, callback) -> guarded.undrainNode(exchange.getPathParameter(NODE_ID), callback), "undrained"));
         router.addRoute(
                 HttpMethod.DELETE,
                 "/v1/nodes/{node_id}",
                 Scope.ADMIN,
-                exchange -> changeNode(exchange, admin::removeNode, "removed"));
+                exchange -> changeNode(exchange, (guarded, callback) -> guarded.removeNode(exchange.getPathParameter(NODE_ID), callback), "removed"));
         router.addRoute(HttpMethod.PUT, "/v1/nodes/{node_id}", Scope.ADMIN, exchange -> {
             ClusterNode node = parseNode(exchange);
-            changeNode(exchange, (_, callback) -> admin.putNode(node, callback), "saved");
+            changeNode(exchange, (guarded, callback) -> guarded.putNode(node, callback), "saved");
         });
     }
 
@@ -55,11 +55,11 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
     }
 
     private void changeNode(
-            Exchange exchange, BiConsumer<String, Consumer<Result<Long>>> operation, String resultName) {
+            Exchange exchange, BiConsumer<ClusterAdmin, Consumer<Result<Long>>> operation, String resultName) {
         String nodeId = exchange.getPathParameter(NODE_ID);
         byte[] body = Json.writeObject(
                 generator -> generator.writeStringProperty("id", nodeId).writeStringProperty("result", resultName));
-        core.execute(() -> operation.accept(nodeId, result -> exchange.respond(result.map(_ -> body))));
+        AdminChanges.submitChange(exchange, core, admin, guarded -> operation.accept(guarded, result -> exchange.respond(result.map(_ -> body))));
     }
 
     private static ClusterNode parseNode(Exchange exchange) {
@@ -101,6 +101,7 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         generator.writeStringProperty("feed_leader", status.feedLeaderId());
         generator.writeNumberProperty("feed_offset", status.feedOffset());
         generator.writeNumberProperty("active_format", status.activeFormat());
+generator.writeStringProperty("state_version", Long.toString(status.stateVersion()));
         Json.writeStrings(generator, "warnings", showsAllWarnings ? status.warnings() : status.publicWarnings());
     }
 

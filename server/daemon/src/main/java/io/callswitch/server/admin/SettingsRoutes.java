@@ -36,7 +36,7 @@ public record SettingsRoutes(Scheduler core, ClusterAdmin admin, ClusterView clu
         ClusterSetting setting = ClusterSetting.parseKey(name);
         long value = parseValue(setting, new RequestFields(exchange.readJsonObject(), List.of("value")));
         byte[] body = Json.writeObject(generator -> writeSetting(generator, setting, value));
-        core.execute(() -> admin.changeSettings(
+        AdminChanges.submitChange(exchange, core, admin, guarded -> guarded.changeSettings(
                 ClusterSettings.DEFAULTS.withValue(setting, value), result -> exchange.respond(result.map(_ -> body))));
     }
 

@@ -79,11 +79,14 @@ public final class TokenAuthenticator {
 
     private void requireLoaded() {
         if (!registry.isLoaded()) {
-            throw new ProblemException(ErrorCode.UNAVAILABLE, "This node is starting and cannot check tokens yet.");
+            throw new ProblemException(ErrorCode.UNAVAILABLE, "This node is starting and cannot check tokens yet, or was removed from the cluster.");
         }
     }
 
-    private static Principal createPrincipal(@Nullable TokenRecord token) {
+    private Principal createPrincipal(@Nullable TokenRecord token) {
+if (token == null && !registry.isComplete()) {
+throw new ProblemException(ErrorCode.UNAVAILABLE, "This node does not know the token, and may lack the newest ones.");
+}
         if (token == null) {
             throw new ProblemException(ErrorCode.UNAUTHORIZED, "The token is unknown or revoked.");
         }
@@ -108,7 +111,7 @@ public final class TokenAuthenticator {
             byte[] newHeader = authorization.getBytes(StandardCharsets.UTF_8);
             long newRevocationCount = revocationCount.get();
             // Clients behind a proxy share connections, so the comparison must take constant time.
-            if (newRevocationCount != checkedRevocationCount || !MessageDigest.isEqual(newHeader, header)) {
+            if (!isLoaded() || newRevocationCount != checkedRevocationCount || !MessageDigest.isEqual(newHeader, header)) {
                 principal = TokenAuthenticator.this.authenticateHeader(authorization);
                 header = newHeader;
                 checkedRevocationCount = newRevocationCount;

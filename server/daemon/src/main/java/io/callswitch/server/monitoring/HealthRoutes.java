@@ -11,16 +11,20 @@ import java.util.function.BooleanSupplier;
 
 /** {@code /healthz}, {@code /readyz} and {@code /servingz}. Each passes through the core thread, so a hung one shows. */
 public final class HealthRoutes {
-    private final Scheduler core;
+    private static final String READY_JSON = "{\"status\":\"ready\"}";
+
+private final Scheduler core;
     private final BooleanSupplier isReady;
+private final BooleanSupplier isReadyExceptForOutages;
     private final BooleanSupplier isRefusingStreams;
     private final BooleanSupplier isSlow;
 
     /** The suppliers run on {@code core}. */
     public HealthRoutes(
-            Scheduler core, BooleanSupplier isReady, BooleanSupplier isRefusingStreams, BooleanSupplier isSlow) {
+            Scheduler core, BooleanSupplier isReady, BooleanSupplier isReadyExceptForOutages, BooleanSupplier isRefusingStreams, BooleanSupplier isSlow) {
         this.core = core;
         this.isReady = isReady;
+this.isReadyExceptForOutages = isReadyExceptForOutages;
         this.isRefusingStreams = isRefusingStreams;
         this.isSlow = isSlow;
     }
@@ -42,14 +46,15 @@ public final class HealthRoutes {
         if (isRefusingStreams.getAsBoolean()) {
             exchange.respondProblem(new Problem(
                     ErrorCode.UNAVAILABLE, "This node is drained or stopping, or much slower than its peers."));
-        } else {
-            respondReadiness(exchange);
+        } else if (isReadyExceptForOutages.getAsBoolean()) {
+respondJson(exchange, READY_JSON);
+} else { respondReadiness(exchange);
         }
     }
 
     private void respondReadiness(Exchange exchange) {
         if (isReady.getAsBoolean()) {
-            respondJson(exchange, "{\"status\":\"ready\"}");
+            respondJson(exchange, READY_JSON);
         } else {
             exchange.respondProblem(
                     new Problem(ErrorCode.UNAVAILABLE, "This node is catching up, offline or stopping."));

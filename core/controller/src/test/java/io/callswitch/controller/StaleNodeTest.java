@@ -1,0 +1,89 @@
+package io.callswitch.controller;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import io.callswitch.protocol.proto.TokenRecord;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.callswitch.protocol.Result;
+import java.util.function.Consumer;
+import io.callswitch.protocol.proto.Scope;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** A node that lacks the controller's newest state gives no wrong answer about a token. */
+class StaleNodeTest {
+    private static final TokenRecord OLD_TOKEN = createToken("old");
+    private final ControllerCluster cluster = new ControllerCluster(6);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checksNoTokenUntilItHasCaughtUp(boolean diskReplaced) {
+        requireSuccess(callback -> cluster.getAdmin(1).addToken(OLD_TOKEN, callback));
+        cluster.simulation.runFor(1_000_000);
+        cluster.getMachine(6).crash();
+        if (diskReplaced) {
+            cluster.getMachine(6).getDisk().wipe();
+        }
+        requireSuccess(callback -> cluster.getAdmin(1).revokeToken(OLD_TOKEN.getTokenId(), callback));
+        requireSuccess(callback -> cluster.getAdmin(1).addToken(createToken("new"), callback));
+        cluster.startNode(6);
+        TokenRegistry tokens = getTokens(6);
+        List<String> replayedTokenIds = new ArrayList<>();
+        tokens.addRevocationListener(replayedTokenIds::add);
+        cluster.simulation.runUntil(tokens::isLoaded, 20_000_000);
+        assertThat(tokens.authenticate("old")).isNull();
+        assertThat(tokens.authenticate("new")).isNotNull();
+        assertThat(replayedTokenIds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void checksNoTokenAfterItsRemoval(boolean running) {
+        if (!running) {
+            cluster.getMachine(6).crash();
+        }
+        requireSuccess(callback -> cluster.getAdmin(1).removeNode("switch-6", callback));
+        if (running) {
+            cluster.simulation.runFor(3_000_000);
+        } else {
+            cluster.startNode(6);
+        }
+        for (int step = 0; step < 100; step++) {
+            cluster.simulation.runFor(100_000);
+            assertThat(getTokens(6).isLoaded()).isFalse();
+        }
+    }
+
+    @Test
+    void staysReadyAndRestartsWhileTheControllerHasNoLeader() {
+        cluster.getMachine(1).crash();
+        cluster.getMachine(2).crash();
+        cluster.simulation.runFor(5_000_000);
+        assertThat(cluster.controllers.get(6).isReady()).isTrue();
+        cluster.getMachine(6).crash();
+        cluster.startNode(6);
+        cluster.simulation.runUntil(cluster.controllers.get(6)::isReady, 20_000_000);
+        assertThat(getTokens(6).isLoaded()).isTrue();
+    }
+
+    @Test
+    void rejectsNoUnknownTokenWhileItIsCutOff() {
+        assertThat(getTokens(6).isComplete()).isTrue();
+        cluster.simulation.getNetwork().isolate("switch-6");
+        cluster.simulation.runFor(5_000_000);
+        assertThat(getTokens(6).isComplete()).isFalse();
+    }
+
+    private TokenRegistry getTokens(int number) {
+        return cluster.controllers.get(number).getTokens();
+    }
+
+    private static TokenRecord createToken(String secret) {
+        return TokenRegistry.createRecord(secret, "crm", List.of(Scope.EVENTS), 1);
+    }
+
+    private void requireSuccess(Consumer<Consumer<Result<Long>>> operation) {
+        assertThat(cluster.waitForResult(operation)).isInstanceOf(Result.Success.class);
+    }
+}
