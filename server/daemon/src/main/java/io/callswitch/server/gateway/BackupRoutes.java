@@ -22,7 +22,8 @@ public record BackupRoutes(BackupSource source) {
     }
 
     private void readEvents(Exchange exchange) {
-        source.readEvents(
+        exchange.startAudit();
+source.readEvents(
                 Inputs.parseQueryInteger(exchange, "after_offset", 0, Long.MAX_VALUE)
                         .orElse(0),
                 createResponder(exchange));
