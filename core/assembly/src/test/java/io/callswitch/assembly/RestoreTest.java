@@ -1,5 +1,9 @@
 package io.callswitch.assembly;
 
+import io.callswitch.replication.proto.RecoveryCause;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.Consumer;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
@@ -204,6 +208,121 @@ class RestoreTest {
         }
         assertThat(TestStream.openAfter(cluster, 0).events).isEqualTo(cluster.readFeed("gateway-1"));
         traffic.verifyAndEndCalls();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresWitnessFromBeforeRecovery(boolean usesSnapshots) {
+        String lateNodeId = "gateway-4";
+        List<String> earlyNodeIds = nodeIds.stream().filter(nodeId -> !nodeId.equals(lateNodeId)).toList();
+        Map<String, SimulatedDisk.Backup> earlyCopies = copyDisks(earlyNodeIds);
+        createAndEndCalls(200);
+        Map<String, SimulatedDisk.Backup> lateCopy = copyDisks(List.of(lateNodeId));
+        stopNodes(nodeIds);
+        Consumer<Map<String, SimulatedDisk.Backup>> restorer = usesSnapshots ? this::startFromSnapshots : this::startFromCopies;
+        restorer.accept(earlyCopies);
+        recoverGroups(/* forced= */ usesSnapshots);
+        stopNodes(earlyNodeIds);
+        earlyNodeIds.forEach(cluster::startNode);
+        cluster.waitUntilServing();
+        String callId = traffic.createCall().getCallId();
+
+        restorer.accept(lateCopy);
+        cluster.waitUntilServing();
+
+        assertThat(earlyNodeIds).noneMatch(nodeId -> getDisk(nodeId).exists("quarantine"));
+        assertThat(cluster.readLiveCalls(lateNodeId)).extracting(CallState::getCallId).containsExactly(callId);
+        traffic.verifyAndEndCalls();
+    }
+
+    @Test
+    void recoversSnapshotsOfDifferentAges() {
+        createAndEndCalls(3);
+        List<Event> events = cluster.readFeed("gateway-1");
+        Map<String, SimulatedDisk.Backup> snapshots = new LinkedHashMap<>();
+        for (String nodeId : nodeIds) {
+            snapshots.putAll(copyDisks(List.of(nodeId)));
+            createAndEndCalls(3);
+        }
+        startFromSnapshots(snapshots);
+
+        assertThat(recoverGroups(/* forced= */ true).groups())
+                .hasSize(GROUP_COUNT)
+                .allMatch(group -> group.commitIndex() > 0 && group.cause() == RecoveryCause.FORCED);
+
+        restartNodes();
+        assertThat(cluster.readFeed("gateway-1")).containsSubsequence(events);
+        traffic.runActions(50);
+        traffic.verifyAndEndCalls();
+    }
+
+    @Test
+    void recoversFeedFromCopiesThatIntactNodesKnowToBeOld() {
+        String callId = traffic.createCall().getCallId();
+        createAndEndCalls(3);
+        long copiedOffset = getEndOffset();
+        Map<String, SimulatedDisk.Backup> copies = copyDisks(cluster.gatewayIds);
+        createAndEndCalls(3);
+        List<Event> events = cluster.readFeed("gateway-1");
+        startFromCopies(copies);
+
+        assertThat(cluster.recoverGroups()).singleElement().matches(group -> group.commitIndex() > 0);
+
+        restartNodes();
+        assertThat(cluster.readFeed("gateway-1")).containsExactlyInAnyOrderElementsOf(events);
+        assertThat(TestStream.openAfter(cluster, copiedOffset).errors).isEmpty();
+        assertThat(cluster.readLiveCalls("gateway-1")).extracting(CallState::getCallId).containsExactly(callId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesMoveOfOutdatedCopiesAfterRestarts(boolean witnessRuns) {
+        List<String> witnessIds = List.of("gateway-4");
+        List<String> outdatedNodeIds = nodeIds.stream().filter(nodeId -> !witnessIds.contains(nodeId)).toList();
+        Map<String, SimulatedDisk.Backup> copies = copyDisks(outdatedNodeIds);
+        createAndEndCalls(1);
+        Map<String, SimulatedDisk.Backup> witnessCopy = copyDisks(witnessIds);
+        stopNodes(nodeIds);
+        if (witnessRuns) {
+            copies.putAll(witnessCopy);
+        }
+        startFromCopies(copies);
+
+        for (int restartCount = 0; restartCount < 30; restartCount++) {
+            stopNodes(nodeIds);
+            copies.keySet().forEach(cluster::startNode);
+            cluster.simulation.runFor(5 * SECOND);
+        }
+
+        Result<List<String>> confirmation = cluster.waitForCallback(getRecovery()::confirmMove);
+        assertThat(getErrorCode(confirmation)).isEqualTo(ErrorCode.INVALID_STATE);
+        startFromCopies(witnessCopy);
+        confirmation = cluster.waitForCallback(getRecovery()::confirmMove);
+        assertThat(confirmation.toString()).contains("has seen a later state");
+    }
+
+    @Test
+    void refusesToRepeatForcedPlan() {
+        String planId = recoverGroups(/* forced= */ true).getId();
+
+        Result<RecoveryPlan> repetition =
+                cluster.waitForCallback(callback -> getRecovery().executePlan(planId, /* forced= */ true, callback));
+
+        assertThat(getErrorCode(repetition)).isEqualTo(ErrorCode.INVALID_STATE);
+    }
+
+    private RecoveryPlan recoverGroups(boolean forced) {
+        RecoveryPlan plan = cluster.waitForCallback(callback -> getRecovery().readPlan(forced, callback));
+        RecoveryPlan executed = cluster.waitForValue(callback -> getRecovery().executePlan(plan.getId(), forced, callback));
+        cluster.simulation.runFor(5 * SECOND);
+        cluster.waitUntilServing();
+        return executed;
+    }
+
+    private void startFromSnapshots(Map<String, SimulatedDisk.Backup> snapshots) {
+        stopNodes(List.copyOf(snapshots.keySet()));
+        snapshots.forEach(cluster::restoreDisk);
+        cluster.simulation.runFor(15 * SECOND);
     }
 
     private List<String> createAndEndCalls(int count) {

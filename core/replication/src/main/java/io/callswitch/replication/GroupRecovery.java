@@ -23,7 +23,7 @@ public interface GroupRecovery {
     /** Returns the cause of a recovered group's latest generation. */
     RecoveryCause getCause(int groupId);
 
-    /** Returns whether the disk has passed its witness check, but its replicas stay closed because it is a copy. */
+    /** Returns whether the node has started, but its replicas stay closed because its directory is a copy or outdated. */
     boolean isWaitingAsCopy();
 
     /** Opens the replicas of a copy, of which the operator knows that it holds the original's last state. */

@@ -67,7 +67,7 @@ public final class ClusterRecovery {
         collector.collectReports(reports -> callback.accept(createPlan(reports, forced)));
     }
 
-    /** Recovers the groups of the plan {@code planId}, unless the plan has changed. Succeeds too if no group is lost. */
+    /** Recovers the groups of the plan {@code planId}, unless the plan has changed. Succeeds too if every group is known to be intact. */
     public void executePlan(String planId, boolean forced, Consumer<Result<RecoveryPlan>> callback) {
         collector.collectReports(reports -> {
             RecoveryPlan plan = createPlan(reports, forced);
@@ -75,10 +75,10 @@ public final class ClusterRecovery {
                     .mapToInt(report -> report.getStorage().getReservation().getGeneration())
                     .max()
                     .orElse(0));
-            if (plan.groups().isEmpty()) {
-                callback.accept(Result.of(plan));
-            } else if (!plan.getId().equals(planId)) {
-                callback.accept(describeChangedPlan(planId));
+            if (!plan.getId().equals(planId)) {
+callback.accept(describeChangedPlan(planId));
+} else if (plan.groups().isEmpty()) {
+callback.accept(plan.warnings().isEmpty() ? Result.of(plan) : Result.ofError(ErrorCode.INVALID_STATE, "nothing was recovered: " + plan.warnings().getFirst()));
             } else if (reservation != null) {
                 callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another recovery is starting"));
             } else if (!SwitchMajority.isMajorityReachable(state.get().getTopology(), reports::containsKey)) {
@@ -107,12 +107,16 @@ public final class ClusterRecovery {
         collector.collectReports(reports -> {
             List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
             List<String> outdatedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getOutdatedCopy);
-            if (!outdatedNodeIds.isEmpty()) {
+            List<String> unresponsiveNodeIds = RecoveryPlanner.findUnresponsiveNodeIds(state.get().getTopology(), reports);
+if (!outdatedNodeIds.isEmpty()) {
                 callback.accept(Result.ofError(
                         ErrorCode.INVALID_STATE,
                         "another node has seen a later state of " + String.join(", ", outdatedNodeIds)
                                 + ", so the copies need a recovery"));
-            } else if (!movedStorageIds.isEmpty()) {
+            } else if (!copiedNodeIds.isEmpty() && !unresponsiveNodeIds.isEmpty()) {
+callback.accept(Result.ofError(ErrorCode.INVALID_STATE, String.join(", ", unresponsiveNodeIds)
++ " did not answer, and may have seen a later state of a copy; start every node first"));
+} else if (!movedStorageIds.isEmpty()) {
                 callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another move is being confirmed"));
             } else {
                 movedStorageIds = reports.values().stream()
@@ -135,7 +139,7 @@ public final class ClusterRecovery {
     public List<String> getWarnings() {
         return groups.isWaitingAsCopy()
                 ? List.of(
-                        "A node keeps its replicas closed, because its data directory is a copy. Run 'callswitch recover'.")
+                        "A node keeps its replicas closed, because its data directory is a copy or was rolled back. Run 'callswitch recover'.")
                 : List.of();
     }
 

@@ -15,11 +15,15 @@ import java.util.List;
  * @param warnings what the operator should know or do first
  */
 public record RecoveryPlan(List<LostGroup> groups, List<String> copiedNodeIds, List<String> warnings) {
-    /** Returns an id that changes with the groups, their seeds or the seeds' content. A group that may be serving counts only with its id. */
+    /**
+     * Returns an id that changes with each recovery, and with the groups, their seeds or the seeds' content. The seed of a
+     * group that may be serving does not count.
+     */
     public String getId() {
         long hash = 0;
         for (LostGroup group : groups) {
             hash = 31 * (31 * hash + group.groupId()) + group.cause().getNumber();
+hash = 31 * hash + group.latestGeneration();
             if (group.cause() != RecoveryCause.FORCED) {
                 hash = 31 * (31 * hash + group.seedStorageId()) + group.commitIndex();
             }
@@ -40,6 +44,7 @@ public record RecoveryPlan(List<LostGroup> groups, List<String> copiedNodeIds, L
      * One group, and the replica from which it continues.
      *
      * @param commitIndex the last entry that is kept, or 0 if no replica has survived
+     * @param latestGeneration the generation of the cluster's latest recovery, or 0
      */
     public record LostGroup(
             int groupId,
@@ -47,7 +52,7 @@ public record RecoveryPlan(List<LostGroup> groups, List<String> copiedNodeIds, L
             List<String> lostNodeIds,
             String seedNodeId,
             long seedStorageId,
-            long commitIndex) {
+            long commitIndex, int latestGeneration) {
         public String getName() {
             return Topologies.describeGroup(groupId);
         }

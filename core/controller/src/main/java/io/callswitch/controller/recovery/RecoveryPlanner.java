@@ -1,5 +1,6 @@
 package io.callswitch.controller.recovery;
 
+import io.callswitch.protocol.Groups;
 import io.callswitch.controller.Topologies;
 import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.Member;
@@ -28,6 +29,7 @@ final class RecoveryPlanner {
 
     private final Topology topology;
     private final boolean forced;
+private final List<String> unresponsiveNodeIds;
     private final Map<String, NodeReport> reports;
     private final Map<Integer, List<Survivor>> survivorsByGroup = new HashMap<>();
 
@@ -37,6 +39,7 @@ final class RecoveryPlanner {
         this.topology = topology;
         this.reports = reports;
         this.forced = forced;
+this.unresponsiveNodeIds = findUnresponsiveNodeIds(topology, reports);
         reports.forEach((nodeId, report) -> report.getStorage()
                 .getReplicasList()
                 .forEach(replica -> survivorsByGroup
@@ -52,10 +55,7 @@ final class RecoveryPlanner {
         List<RecoveryPlan.LostGroup> groups = candidates.stream()
                 .flatMap(placement -> planner.planGroup(placement).stream())
                 .toList();
-        List<String> unresponsiveNodeIds = topology.getMembersList().stream()
-                .map(Topologies::getId)
-                .filter(planner::isUnresponsive)
-                .toList();
+        List<String> unresponsiveNodeIds = planner.unresponsiveNodeIds;
         return new RecoveryPlan(
                 groups,
                 findNodeIds(reports, StorageReport::getUnconfirmedCopy),
@@ -70,7 +70,11 @@ final class RecoveryPlanner {
                                                 candidates.size() - groups.size())));
     }
 
-    static List<String> findNodeIds(Map<String, NodeReport> reports, Predicate<StorageReport> condition) {
+    static List<String> findUnresponsiveNodeIds(Topology topology, Map<String, NodeReport> reports) {
+return topology.getMembersList().stream().filter(member -> !member.getRemoving()).map(Topologies::getId).filter(nodeId -> !reports.containsKey(nodeId)).toList();
+}
+
+static List<String> findNodeIds(Map<String, NodeReport> reports, Predicate<StorageReport> condition) {
         return reports.entrySet().stream()
                 .filter(entry -> condition.test(entry.getValue().getStorage()))
                 .map(Map.Entry::getKey)
@@ -97,27 +101,42 @@ final class RecoveryPlanner {
                 && (!forced || findMajority(voters.orElse(List.of()), _ -> true).isEmpty())) {
             return Optional.empty();
         }
-        return survivors.stream()
-                .max(PROGRESS_ORDER)
-                .or(() -> placement.getVoterIdsList().stream()
+        return findSeed(groupId).or(() -> placement.getVoterIdsList().stream()
                         .filter(reports::containsKey)
                         .findFirst()
                         .map(nodeId -> new Survivor(nodeId, StoredReplica.getDefaultInstance())))
                 .map(seed -> new RecoveryPlan.LostGroup(
                         groupId,
-                        findCause(lostNodeIds),
+                        findCause(groupId, lostNodeIds),
                         lostNodeIds,
                         seed.nodeId(),
                         getStorage(seed.nodeId()).getStorageId(),
-                        seed.replica().getCommitIndex()));
+                        seed.replica().getCommitIndex(), findLatestGeneration()));
     }
 
-    private RecoveryCause findCause(List<String> lostNodeIds) {
-        if (lostNodeIds.stream().anyMatch(nodeId -> getStorage(nodeId).getUnconfirmedCopy())) {
-            return RecoveryCause.COPIED_DIRECTORIES;
-        }
-        return forced ? RecoveryCause.FORCED : RecoveryCause.LOST_DISKS;
-    }
+    private RecoveryCause findCause(int groupId, List<String> lostNodeIds) {
+List<StorageReport> copies = lostNodeIds.stream().map(this::getStorage).filter(StorageReport::getUnconfirmedCopy).toList();
+// A disk may have served before a witness showed it to be outdated.
+if (forced && (copies.isEmpty() || copies.stream().anyMatch(StorageReport::getOutdatedCopy))) {
+return RecoveryCause.FORCED;
+}
+// An outdated disk is merely lost, unless the group or the feed, which decides about calls, continues from a copy.
+boolean continuesFromCopy = isSeedCopied(groupId) || isSeedCopied(Groups.FEED);
+return copies.stream().anyMatch(copy -> continuesFromCopy || !copy.getOutdatedCopy()) ? RecoveryCause.COPIED_DIRECTORIES : RecoveryCause.LOST_DISKS;
+}
+
+private boolean isSeedCopied(int groupId) {
+return findSeed(groupId).filter(seed -> getStorage(seed.nodeId()).getUnconfirmedCopy()).isPresent();
+}
+
+private Optional<Survivor> findSeed(int groupId) {
+return survivorsByGroup.getOrDefault(groupId, List.of()).stream()
+.max(PROGRESS_ORDER.thenComparing(survivor -> !getStorage(survivor.nodeId()).getUnconfirmedCopy()));
+}
+
+private int findLatestGeneration() {
+return reports.values().stream().mapToInt(report -> report.getStorage().getSeedGeneration()).max().orElse(0);
+}
 
     /** Returns the voters that are not unresponsive and meet {@code condition}, or none if the others are still a majority. */
     private List<String> findMajority(List<GroupMember> voters, Predicate<GroupMember> condition) {
@@ -142,8 +161,7 @@ final class RecoveryPlanner {
     }
 
     private boolean isUnresponsive(String nodeId) {
-        Member member = reports.containsKey(nodeId) ? null : Topologies.findMember(topology, nodeId);
-        return member != null && !member.getRemoving();
+        return unresponsiveNodeIds.contains(nodeId);
     }
 
     private StorageReport getStorage(String nodeId) {

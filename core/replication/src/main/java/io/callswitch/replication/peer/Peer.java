@@ -20,6 +20,7 @@ public final class Peer {
     boolean started;
     boolean acknowledgesLocalNode;
     boolean replacementPending;
+boolean hasUnverifiedGroups;
     long announcementVersion;
     long confirmedAnnouncementVersion;
     Int2LongMap ledTerms = Int2LongMaps.EMPTY_MAP;
@@ -30,6 +31,7 @@ public final class Peer {
     boolean clusterNode;
     boolean voter;
     boolean needsFastHeartbeats;
+boolean pendingWitness;
     final LongSet memberStorageIds = new LongArraySet();
 
     // Failure detection.

@@ -1,5 +1,6 @@
 package io.callswitch.replication.peer;
 
+import io.callswitch.replication.proto.Heartbeat;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.replication.ReplicationSettings.Timing;
 import io.callswitch.replication.message.MessageReader;
@@ -38,6 +39,12 @@ public final class PeerExchange {
         /** Called after a peer's reachability, storage id or announcement has changed. */
         void onPeersChanged();
 
+        /** Called after the start, whenever {@link WitnessCheck#isVerified} has become true for a group. */
+        void onGroupVerified();
+
+        /** Returns whether the node has a group, also before the groups are open. */
+        boolean hasGroups();
+
         /** Returns the voters at the commit index of each local group, also before the groups are open. */
         List<GroupVoters> getCommittedVoters();
     }
@@ -71,12 +78,11 @@ public final class PeerExchange {
         witnessCheck.start(storedGroups, () -> {
             witnessedPositions.startSaving();
             callback.run();
-            peers.getPeers().forEach(outbox::sendHeartbeat);
-        });
+            peers.getPeers().forEach(outbox::sendHeartbeat); }, listener::onGroupVerified);
     }
 
     public boolean isStarted() {
-        return witnessCheck.hasPassed();
+        return witnessCheck.hasFinished();
     }
 
     public void onTick() {
@@ -101,10 +107,7 @@ public final class PeerExchange {
         return liveness;
     }
 
-    /** Forgets the peers' positions, which a restore of their directories has moved back. */
-    public void clearWitnessedPositions() {
-        witnessedPositions.clearPositions();
-    }
+    public WitnessCheck getWitnessCheck() { return witnessCheck; }
 
     public ClusterClock getClock() {
         return clock;
@@ -112,18 +115,19 @@ public final class PeerExchange {
 
     private PeerBatch.Builder createHeader(Peer peer) {
         var batch = PeerBatch.newBuilder().setStorageId(storage.getStorageId()).setTargetStorageId(peer.storageId);
-        if (isStarted()) {
-            Storage.Position position = storage.getSyncedPosition();
-            batch.setPosition(DiskPosition.newBuilder()
-                    .setBootCount(position.bootCount())
-                    .setBatchNumber(position.batchNumber()));
-        }
+        if (isStarted() && !peer.pendingWitness) {
+ batch.setPosition(WitnessedPositions.encodePosition(storage.getSyncedPosition()).setRestoreGeneration(recovery.getRestoreGeneration())); }
         if (peer.heartbeatQueued) {
-            batch.setHeartbeat(liveness.createHeartbeat(peer)
-                    .setStarted(isStarted())
+            Heartbeat.Builder heartbeat = liveness.createHeartbeat(peer);
+if (!isStarted()) {
+// The disk may be of another cluster, whose seeds would close every replica of this one.
+heartbeat.clearAnnouncement();
+}
+batch.setHeartbeat(heartbeat.setStarted(isStarted()).setHasUnverifiedGroups(witnessCheck.hasUnverifiedGroups())
+.setTargetUnlisted(listener.hasGroups() && !peer.memberStorageIds.contains(peer.storageId))
                     .setUnconfirmedCopy(recovery.isUnconfirmedCopy())
                     .addAllCommittedVoters(
-                            peer.hasRecentHeartbeat && !peer.started ? listener.getCommittedVoters() : List.of())
+                            peer.hasRecentHeartbeat && (!peer.started || peer.hasUnverifiedGroups) ? listener.getCommittedVoters() : List.of())
                     .setWallMicros(environment.scheduler().getWallMicros())
                     .setWitnessedPosition(witnessedPositions.getPosition(peer.storageId)));
         }

@@ -11,13 +11,15 @@ public interface RecoveryGossip {
     /** Takes the seeds of a peer's announcement. */
     void addSeeds(List<GroupSeed> seeds);
 
-    /** Returns whether the local data directory is a copy that nothing has confirmed yet. */
+    /** Returns whether the local data directory is outdated, or a copy that nothing has confirmed yet. */
     boolean isUnconfirmedCopy();
 
-    /**
-     * Handles a report that the local disk was rolled back, from a peer whose directory is an unconfirmed copy.
-     *
-     * @return whether the local directory is a copy too, and so keeps its data for a recovery
-     */
-    boolean markOutdatedIfCopy();
+    /** Returns whether a peer has seen a later state of the local disk, in this boot or an earlier one. */
+    boolean isOutdated();
+
+    /** Stores the evidence of a rollback with the next batch. */
+    void markOutdated(String reason);
+
+    /** Returns the generation of the latest recovery from restored disks in which the local disk has run, or 0. */
+    int getRestoreGeneration();
 }

@@ -34,12 +34,8 @@ final class WitnessedPositions {
         slots.values().forEach(this::saveSlot);
     }
 
-    void clearPositions() {
-        slots.clear();
-        storage.getValues().keySet().stream()
-                .filter(key -> key.startsWith(KEY_PREFIX))
-                .toList()
-                .forEach(key -> storage.putValue(key, ByteString.EMPTY));
+    static DiskPosition.Builder encodePosition(Storage.Position position) {
+        return DiskPosition.newBuilder().setBootCount(position.bootCount()).setBatchNumber(position.batchNumber());
     }
 
     DiskPosition getPosition(long storageId) {
@@ -48,10 +44,11 @@ final class WitnessedPositions {
 
     void recordPosition(long storageId, DiskPosition position) {
         Slot slot = getSlot(storageId);
-        long addedBoots = position.getBootCount() - slot.position.getBootCount();
+        int addedGenerations = position.getRestoreGeneration() - slot.position.getRestoreGeneration();
+long addedBoots = position.getBootCount() - slot.position.getBootCount();
         long addedBatches = position.getBatchNumber() - slot.position.getBatchNumber();
         // If either part is lower, the message was delayed or the disk was rolled back, so the higher position is kept.
-        if (addedBoots >= 0 && addedBatches >= 0 && addedBoots + addedBatches > 0) {
+        if (addedGenerations > 0 || (addedGenerations == 0 && addedBoots >= 0 && addedBatches >= 0 && addedBoots + addedBatches > 0)) {
             slot.position = position;
             saveSlot(slot);
         }

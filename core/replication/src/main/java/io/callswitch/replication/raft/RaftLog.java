@@ -48,13 +48,9 @@ public final class RaftLog {
         commitIndex = Math.max(snapshot.index(), Math.min(hardState.getCommitIndex(), store.getLastIndex()));
         members = Members.parseFrom(snapshot.configuration());
         configurations.put(snapshot.index(), members);
-        for (long index = snapshot.index() + 1; index <= store.getLastIndex(); index++) {
-            LogEntry entry = store.getCachedEntry(index);
-            if (entry != null && entry.hasConfiguration()) {
-                members = Members.parseFrom(entry.getConfiguration());
-                configurations.put(index, members);
-            }
-        }
+        for (long index : store.getConfigurationIndexes()) {
+ members = Members.parseFrom(Objects.requireNonNull(store.getCachedEntry(index)).getConfiguration());
+ configurations.put(index, members); }
     }
 
     void setMembersListener(Runnable listener) {
@@ -245,7 +241,10 @@ public final class RaftLog {
         updateMembers();
     }
 
-    /** Drops the entries and the snapshot. The instance must not be used afterwards. */
+    /** Drops a log whose acknowledgments no longer count: that of an earlier generation or storage id. */
+public void clear() { clear(new LogPosition(0, 0)); }
+
+/** Drops the entries and the snapshot. The instance must not be used afterwards. */
     void clear(LogPosition removalPosition) {
         commitIndex = 0;
         saveHardState(

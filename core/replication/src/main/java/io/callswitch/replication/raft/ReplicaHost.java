@@ -1,5 +1,6 @@
 package io.callswitch.replication.raft;
 
+import io.callswitch.replication.peer.WitnessCheck;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
@@ -108,7 +109,7 @@ public final class ReplicaHost implements PeerExchange.Listener {
         Replica replica = replicasById.get(groupId);
         if (!gate.canOpenReplicas()
                 || !gate.isCurrent(groupId, message.getTerm())
-                || (replica != null && replica.isClosed())) {
+                || (replica == null ? !exchange.getWitnessCheck().isVerified(groupId) : replica.isClosed())) {
             return;
         }
         if (replica != null) {
@@ -145,7 +146,7 @@ public final class ReplicaHost implements PeerExchange.Listener {
     private @Nullable Replica openForLeader(int groupId, long term) {
         RaftLog log = loadLog(groupId);
         if (!gate.isCurrent(groupId, log.getTerm())) {
-            log.clear(new LogPosition(0, 0));
+            log.clear();
             log = loadLog(groupId);
         }
         return term >= log.getRemovalPosition().term() ? openReplica(groupId, log) : null;
@@ -168,16 +169,26 @@ public final class ReplicaHost implements PeerExchange.Listener {
         replicas.forEach(Replica::onPeersChanged);
     }
 
-    /** Closes the replicas of earlier generations, and opens the stored replicas that the gate admits. */
+    @Override
+public void onGroupVerified() { refreshReplicas(); }
+
+@Override
+public boolean hasGroups() { return exchange.isStarted() ? !replicas.isEmpty() : !committedVotersAtStart.isEmpty(); }
+
+/** Closes the replicas of earlier generations, and opens the stored replicas that the gate admits. */
     public void refreshReplicas() {
         refreshPending = false;
         if (!exchange.isStarted() || !gate.canOpenReplicas()) {
             return;
         }
         replicas.forEach(this::closeIfSuperseded);
-        gate.seedLogs(groupId -> !replicasById.containsKey(groupId));
+        WitnessCheck witnessCheck = exchange.getWitnessCheck();
+getStoredGroupIds(node.storage).stream()
+.filter(groupId -> !witnessCheck.isVerified(groupId) && !gate.isCurrent(groupId, loadLog(groupId).getTerm()))
+.forEach(witnessCheck::removeGroup);
+gate.seedLogs(groupId -> !replicasById.containsKey(groupId));
         for (int groupId : getStoredGroupIds(node.storage)) {
-            if (!replicasById.containsKey(groupId)) {
+            if (!replicasById.containsKey(groupId) && witnessCheck.isVerified(groupId)) {
                 RaftLog log = loadLog(groupId);
                 if (gate.isCurrent(groupId, log.getTerm())) {
                     openReplica(groupId, log);

@@ -1,5 +1,6 @@
 package io.callswitch.replication.recovery;
 
+import io.callswitch.replication.peer.WitnessCheck;
 import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.RecoveryCause;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A copy opens once each of its groups was recovered or has a leader. No unconfirmed copy has voted for that leader,
  * so it holds every committed entry, and its heartbeats have passed through the local witness check.
+ *
+ * <p>A directory that the witness check has found outdated waits for the same condition, because until then it may hold a
+ * group's last replica. It then keeps only what a recovery needs, and continues under a new storage id.
  */
 final class CopyCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopyCheck.class);
@@ -32,7 +36,7 @@ final class CopyCheck {
     private final ReplicaHost host;
     private final PeerExchange exchange;
     private final Worker worker;
-    private List<GroupSeed> seedsAtStart = List.of();
+    
 
     CopyCheck(Environment environment, Storage storage, RecoveryState state, ReplicaHost host) {
         this.environment = environment;
@@ -44,7 +48,7 @@ final class CopyCheck {
     }
 
     void start() {
-        seedsAtStart = List.copyOf(state.getSeeds());
+        
         if (state.isUnconfirmedCopy()) {
             LOGGER.warn(
                     "The data directory of {} is a copy. Its replicas stay closed until each of its groups has a"
@@ -56,20 +60,20 @@ final class CopyCheck {
 
     void confirmCopy() {
         LOGGER.info("{} opens the replicas of its copied data directory", environment.nodeId());
-        if (state.getSeeds().stream()
-                .anyMatch(seed -> seed.getCause() != RecoveryCause.LOST_DISKS && !seedsAtStart.contains(seed))) {
-            exchange.clearWitnessedPositions();
-        }
+        
         state.confirmCopy();
         host.refreshReplicas();
     }
 
     private void checkDirectory() {
-        if (exchange.isStarted()
-                && state.isUnconfirmedCopy()
-                && ReplicaHost.getStoredGroupIds(storage).stream().allMatch(this::isLedOrRecovered)) {
-            confirmCopy();
-        }
+        List<Integer> groupIds = ReplicaHost.getStoredGroupIds(storage);
+if (state.isUnconfirmedCopy() && groupIds.stream().allMatch(groupId -> isLed(groupId) || isSuperseded(groupId))) {
+if (state.isOutdated()) {
+discardOutdatedReplicas(groupIds);
+} else if (exchange.isStarted()) {
+confirmCopy();
+}
+}
         if (exchange.isStarted() && !state.isUnconfirmedCopy()) {
             // The seeds must be durable first, or a restart would open the replicas that they supersede.
             storage.runAfterSync(this::renewBinding);
@@ -78,10 +82,28 @@ final class CopyCheck {
         }
     }
 
-    private boolean isLedOrRecovered(int groupId) {
-        return exchange.getDirectory().getLeaderId(groupId) != null
-                || !state.isCurrent(groupId, new RaftLog(groupId, storage.openGroup(groupId)).getTerm());
-    }
+    private void discardOutdatedReplicas(List<Integer> groupIds) {
+WitnessCheck witnessCheck = exchange.getWitnessCheck();
+if (witnessCheck.canQuarantineStorage() && groupIds.stream().allMatch(this::isLed)) {
+witnessCheck.quarantineStorage(state.getRollbackReason());
+} else if (exchange.isStarted()) {
+LOGGER.warn("{}. It continues under a new storage id.", state.getRollbackReason());
+state.replaceOutdatedStorageId();
+for (int groupId : groupIds) {
+witnessCheck.removeGroup(groupId);
+if (!isSuperseded(groupId)) {
+new RaftLog(groupId, storage.openGroup(groupId)).clear();
+}
+}
+host.refreshReplicas();
+exchange.getDirectory().sendAnnouncement();
+}
+}
+
+private boolean isLed(int groupId) { return exchange.getDirectory().getLeaderId(groupId) != null; }
+
+private boolean isSuperseded(int groupId) {
+return !state.isCurrent(groupId, new RaftLog(groupId, storage.openGroup(groupId)).getTerm()); }
 
     /** With a new binding, an earlier one is a copy even if it is restored over the existing files. */
     private void renewBinding() {

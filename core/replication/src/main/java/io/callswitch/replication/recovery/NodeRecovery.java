@@ -41,7 +41,7 @@ public final class NodeRecovery implements GroupRecovery {
                 .setStorageId(storage.getStorageId())
                 .setReservation(state.getReservation())
                 .setUnconfirmedCopy(state.isUnconfirmedCopy())
-                .setOutdatedCopy(state.isOutdatedCopy());
+                .setOutdatedCopy(state.isOutdated()).setSeedGeneration(state.getSeeds().stream().mapToInt(GroupSeed::getGeneration).max().orElse(0));
         for (int groupId : ReplicaHost.getStoredGroupIds(storage)) {
             var log = new RaftLog(groupId, storage.openGroup(groupId));
             boolean superseded = !state.isCurrent(groupId, log.getTerm());
@@ -84,7 +84,7 @@ public final class NodeRecovery implements GroupRecovery {
 
     @Override
     public void confirmMove() {
-        if (isWaitingAsCopy()) {
+        if (isWaitingAsCopy() && !state.isOutdated()) {
             copyCheck.confirmCopy();
         }
     }

@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryState implements ReplicaGate, RecoveryGossip {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryState.class);
     private static final String STORAGE_KEY = "replication/restarts";
+private static final String ROLLBACK_KEY = "replication/rollback";
+private static final String RESTORE_GENERATION_KEY = "replication/restore-generation";
 
     private final String nodeId;
     private final Storage storage;
@@ -44,13 +46,22 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
     private Reservation reservation = Reservation.getDefaultInstance();
     private Runnable seedListener = () -> {};
     private boolean copyConfirmed;
-    private boolean copyOutdated;
+private boolean keptOutdatedData;
+
+    
+/** The storage id of which a peer has seen a later state, or 0. */
+private long outdatedStorageId;
+
+private int restoreGeneration;
 
     public RecoveryState(Environment environment, Storage storage) {
         this.nodeId = environment.nodeId();
         this.storage = storage;
         this.copiedStorageId = FileBinding.isCopy(environment.disk()) ? storage.getStorageId() : 0;
-        seeds.defaultReturnValue(GroupSeed.getDefaultInstance());
+        this.outdatedStorageId = storage.getValues().containsKey(ROLLBACK_KEY) ? storage.getStorageId() : 0;
+ByteString storedGeneration = storage.getValues().get(RESTORE_GENERATION_KEY);
+this.restoreGeneration = storedGeneration == null ? 0 : Integer.parseInt(storedGeneration.toStringUtf8());
+seeds.defaultReturnValue(GroupSeed.getDefaultInstance());
     }
 
     /** Records in a new data directory that a restore has started {@code groupIds} in {@code generation}. */
@@ -80,7 +91,11 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
         // A crash keeps a prefix of the changes, so no log is ever of a later generation than the stored seeds.
         saveState();
         for (GroupSeed seed : seeds.values()) {
-            if (seed.getStorageId() == storage.getStorageId() && isClosed.test(seed.getGroupId())) {
+            if (seed.getCause() != RecoveryCause.LOST_DISKS && seed.getGeneration() > restoreGeneration) {
+restoreGeneration = seed.getGeneration();
+storage.putValue(RESTORE_GENERATION_KEY, ByteString.copyFromUtf8(Integer.toString(restoreGeneration)));
+}
+if (isLocal(seed) && isClosed.test(seed.getGroupId())) {
                 var log = new RaftLog(seed.getGroupId(), storage.openGroup(seed.getGroupId()));
                 if (!isCurrent(seed.getGroupId(), log.getTerm())) {
                     startGeneration(seed, log);
@@ -113,18 +128,29 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
 
     @Override
     public boolean isUnconfirmedCopy() {
-        return isCopy() && !copyConfirmed;
+        return (isCopy() && !copyConfirmed) || isOutdated();
     }
 
     @Override
-    public boolean markOutdatedIfCopy() {
-        copyOutdated = isCopy();
-        return copyOutdated;
-    }
+    public boolean isOutdated() { return outdatedStorageId == storage.getStorageId(); }
 
-    boolean isOutdatedCopy() {
-        return isUnconfirmedCopy() && copyOutdated;
-    }
+@Override
+public void markOutdated(String reason) {
+outdatedStorageId = storage.getStorageId();
+storage.putValue(ROLLBACK_KEY, ByteString.copyFromUtf8(reason));
+}
+
+@Override
+public int getRestoreGeneration() { return restoreGeneration; }
+
+String getRollbackReason() { return storage.getValues().getOrDefault(ROLLBACK_KEY, ByteString.EMPTY).toStringUtf8(); }
+
+/** The outdated disk has forgotten votes and acknowledgments, so it continues as a new member of every group. */
+void replaceOutdatedStorageId() {
+keptOutdatedData = true;
+storage.replaceStorageId();
+storage.putValue(ROLLBACK_KEY, ByteString.EMPTY);
+}
 
     void confirmCopy() {
         copyConfirmed = true;
@@ -164,7 +190,11 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
         }
     }
 
-    private boolean isCopy() {
+    private boolean isLocal(GroupSeed seed) {
+return seed.getStorageId() == storage.getStorageId() || (outdatedStorageId != 0 && seed.getStorageId() == outdatedStorageId && keptOutdatedData);
+}
+
+private boolean isCopy() {
         return copiedStorageId != 0 && copiedStorageId == storage.getStorageId();
     }
 
