@@ -281,8 +281,8 @@ public final class Controller implements ClusterView {
 
     private void runTick(NodeActivity activity) {
         long nowMicros = environment.scheduler().getMonotonicMicros();
-        if (replication.getRecovery().isWaitingAsCopy() && replica.getState().getVersion() == 0) {
-            // The recovery API needs the members and tokens.
+        if (replication.getRecovery().isStarted() && replica.getState().getVersion() == 0) {
+            // The controller's replica is closed, but the other groups and the recovery API need the members and tokens.
             replica.publishStoredState();
         }
         health.onTick(activity, isReady(), nowMicros);

@@ -23,7 +23,10 @@ public interface GroupRecovery {
     /** Returns the cause of a recovered group's latest generation. */
     RecoveryCause getCause(int groupId);
 
-    /** Returns whether the node has started, but its replicas stay closed because its directory is a copy or outdated. */
+    /** Returns whether the witness check has finished. Some or all replicas may still be closed. */
+boolean isStarted();
+
+/** Returns whether the node has started, but its replicas stay closed because its directory is a copy or outdated. */
     boolean isWaitingAsCopy();
 
     /** Opens the replicas of a copy, of which the operator knows that it holds the original's last state. */

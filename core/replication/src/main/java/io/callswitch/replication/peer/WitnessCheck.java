@@ -161,7 +161,7 @@ public final class WitnessCheck {
             hasRelatedPeer |= peer.memberStorageIds.contains(peer.storageId)
                     || !heartbeat.getWitnessedPosition().equals(DiskPosition.getDefaultInstance())
                     || (heartbeat.getCommittedVotersCount() > 0 && !heartbeat.getTargetUnlisted());
-            hasUnrelatedPeer |= heartbeat.getTargetUnlisted();
+            hasUnrelatedPeer |= heartbeat.getTargetUnlisted() && heartbeat.getCommittedVotersList().stream().anyMatch(voters -> quorums.hasGroup(voters.getGroupId()));
             finishIfComplete();
         } else if (verifiedGroup) {
             verificationListener.run();

@@ -47,7 +47,9 @@ final class WitnessQuorums {
         return reached;
     }
 
-    boolean hasAnswered(Peer peer) {
+    boolean hasGroup(int groupId) { return latestVotersByGroupId.containsKey(groupId); }
+
+boolean hasAnswered(Peer peer) {
         return answeredNodeIds.contains(peer.getNodeId());
     }
 

@@ -78,8 +78,10 @@ public final class NodeRecovery implements GroupRecovery {
     }
 
     @Override
-    public boolean isWaitingAsCopy() {
-        return host.getExchange().isStarted() && state.isUnconfirmedCopy();
+    public boolean isStarted() { return host.getExchange().isStarted(); }
+
+@Override
+public boolean isWaitingAsCopy() { return isStarted() && state.isUnconfirmedCopy();
     }
 
     @Override
