@@ -301,6 +301,47 @@ class BackupTest {
         assertThat(readWholeBackup()).isEqualTo(endOffset);
     }
 
+    @Test
+    void followsLineageWhoseJoinHadExpiredAtTheBackup() {
+        setRetention(60 * SECOND);
+        String firstCallId = traffic.createCall().getCallId();
+        String conferenceId = addParticipant(firstCallId);
+        cluster.simulation.runFor(40 * SECOND);
+        TestCluster.getValue(cluster.sendCommand(conferenceId, traffic.createCommand(Command.Type.START_RECORDING).build()));
+        addParticipant(conferenceId);
+        cluster.simulation.runFor(35 * SECOND);
+        var source = new StreamRequest.Ephemeral(Filter.newBuilder().addCallIds(firstCallId).build());
+        var floorOffset = OptionalLong.of(getFeed().getFloorOffset());
+        List<Event> expectedEvents = List.copyOf(TestStream.openStream(cluster, source, floorOffset).events);
+        assertThat(expectedEvents).isNotEmpty().noneMatch(event -> event.getCallId().equals(firstCallId));
+        runBackup();
+
+        restoreCluster();
+
+        List<Event> events = TestStream.openStream(cluster, source, floorOffset).events;
+        assertThat(events).startsWith(expectedEvents.toArray(Event[]::new));
+        assertThat(events).filteredOn(Event::hasBill).hasSize(3);
+    }
+
+    @Test
+    void usesOtherConsumerEpochsInEachRestoreOfOneBackup() {
+        cluster.<Subscription>waitForValue(callback ->
+                getFeed().getSubscriptions().put(BILLING, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
+        runBackup();
+        restoreCluster();
+        long firstEpoch = openSubscription(BILLING).consumerEpoch;
+
+        restoreCluster();
+
+        assertThat(openSubscription(BILLING).consumerEpoch).isGreaterThan(firstEpoch);
+    }
+
+    /** Returns the conference id. */
+    private String addParticipant(String targetId) {
+        Command join = traffic.createCommand(Command.Type.CONFERENCE).setOtherCallId(traffic.createCall().getCallId()).build();
+        return TestCluster.getValue(cluster.sendCommand(targetId, join)).getConferenceId();
+    }
+
     private BackupWriter.Summary runBackup() {
         return runBackup("one", () -> {});
     }

@@ -1,5 +1,7 @@
 package io.callswitch.assembly;
 
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.protocol.proto.ClusterNode;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
@@ -295,6 +297,43 @@ class RecoveryTest {
                 .extracting(event -> Map.entry(event.getCallId(), event.hasCall()))
                 .containsExactly(Map.entry(live.getCallId(), true), Map.entry(ended.getCallId(), false));
         traffic.verifyAndEndCalls();
+    }
+
+    @Test
+    void plansFromNewestTopologyThroughNodeThatMissedAdditions() {
+        isolateNodes("gateway-4");
+        for (String nodeId : List.of("switch-4", "switch-5", "switch-6")) {
+            simulation.addMachine(nodeId);
+            simulation.getNetwork().isolate("gateway-4");
+            var node = ClusterNode.newBuilder().setId(nodeId).addRoles(Role.SWITCH).setPeerAddress(nodeId + ":1").build();
+            cluster.startNode(nodeId, node.getRolesList());
+            Long _ = cluster.waitForValue(callback -> cluster.getNode("gateway-1").getController().getAdmin().putNode(node, callback));
+            simulation.runFor(20 * SECOND);
+        }
+        simulation.getMachine("gateway-4").crash();
+        cluster.loseDisks(List.of("switch-1", "switch-2", "switch-3"));
+        simulation.runFor(5 * SECOND);
+        simulation.getNetwork().heal();
+        cluster.startNode("gateway-4");
+        simulation.runFor(5 * SECOND);
+        assertThat(cluster.getNode("gateway-4").getController().getNodes()).hasSize(7);
+
+        RecoveryPlan expectedPlan = cluster.waitForCallback(
+                callback -> cluster.getNode("gateway-1").getController().getRecovery().readPlan(/* forced= */ false, callback));
+
+        assertThat(cluster.readPlan()).isEqualTo(expectedPlan);
+    }
+
+    @Test
+    void refusesPlanThatIsEmptyOnlyBecauseANodeDoesNotAnswer() {
+        cluster.loseDisks(FEED_MAJORITY);
+        simulation.runFor(5 * SECOND);
+        String planId = cluster.readPlan().getId();
+
+        simulation.getMachine("gateway-1").pause();
+
+        assertThat(getErrorCode(cluster.executePlan(planId))).isEqualTo(ErrorCode.INVALID_STATE);
+        assertThat(getErrorCode(cluster.executePlan(cluster.readPlan().getId()))).isEqualTo(ErrorCode.INVALID_STATE);
     }
 
     /** Returns the conference id. */

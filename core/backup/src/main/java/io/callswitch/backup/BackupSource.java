@@ -1,5 +1,6 @@
 package io.callswitch.backup;
 
+import io.callswitch.feed.proto.SegmentLineage;
 import com.google.protobuf.ByteString;
 import io.callswitch.backup.proto.BackupOrigin;
 import io.callswitch.backup.proto.BackupState;
@@ -63,7 +64,7 @@ public final class BackupSource {
                 onRead -> feed.readEndOffset(continueRead(
                         onRead,
                         _ -> feed.readAllLiveCallsOnce(
-                                continueRead(onRead, liveCalls -> captureState(liveCalls, onRead))))));
+                                continueRead(onRead, liveCalls -> readLineage(liveCalls, onRead))))));
     }
 
     private void readChunk(long afterOffset, Consumer<Result<byte[]>> callback) {
@@ -80,7 +81,13 @@ public final class BackupSource {
         }));
     }
 
-    private void captureState(LiveCallsSnapshot liveCalls, Consumer<Result<byte[]>> callback) {
+    private void readLineage(LiveCallsSnapshot liveCalls, Consumer<Result<byte[]>> callback) {
+long floorOffset = feed.getFloorOffset();
+Consumer<Result<SegmentLineage>> nextStep = continueRead(callback, lineage -> captureState(liveCalls, lineage, callback));
+feed.readFloorLineage(result -> nextStep.accept(floorOffset == feed.getFloorOffset() ? result : Result.ofError(ErrorCode.UNAVAILABLE, "Events expired during the request.")));
+}
+
+private void captureState(LiveCallsSnapshot liveCalls, SegmentLineage floorLineage, Consumer<Result<byte[]>> callback) {
         if (!controller.hasCurrentSettings() || !feed.isAvailable() || liveCalls.offset() > feed.getEndOffset()) {
             callback.accept(Result.ofError(
                     ErrorCode.UNAVAILABLE, "This gateway has not caught up with the controller and the feed."));
@@ -97,7 +104,7 @@ public final class BackupSource {
                 .setShardCount(controller.getShardCount())
                 .addAllTokens(controller.getState().getTokensList())
                 .addAllSettings(controller.getState().getSettingsList())
-                .setLiveCallsOffset(liveCalls.offset());
+                .setFloorLineage(floorLineage).setLiveCallsOffset(liveCalls.offset());
         Supplier<ByteString> snapshot = feed.captureSnapshot();
         worker.submit(
                 () -> {

@@ -1,5 +1,6 @@
 package io.callswitch.backup;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.callswitch.backup.proto.BackupState;
 import io.callswitch.backup.proto.EventChunk;
@@ -36,7 +37,13 @@ import java.util.stream.Stream;
  * feed has the backup's events, and then the events that end every call that was live. Every method blocks.
  */
 public final class RestoredCluster {
-    private final BackupDirectory directory;
+    /** Consumer epochs start with the backup's age in these ticks, so that two restores of it use different ones. */
+private static final long EPOCH_TICK_MICROS = 10_000;
+
+/** Half of a generation's epochs. */
+private static final long EPOCH_TICK_LIMIT = 500_000_000;
+
+private final BackupDirectory directory;
     private final BackupState state;
     private final Generation generation;
     private final int endedCallCount;
@@ -59,7 +66,7 @@ public final class RestoredCluster {
         List<LiveCall> liveCalls = computeLiveCalls();
         endedCallCount = liveCalls.size();
         closingEvents = endCalls(liveCalls, Math.max(nowMicros, state.getTimeMicros()));
-        feedSnapshot = createFeedSnapshot();
+        feedSnapshot = createFeedSnapshot(nowMicros);
     }
 
     public BackupState getState() {
@@ -91,17 +98,38 @@ public final class RestoredCluster {
                 nodeDisk,
                 FeedSettings.createDefault(),
                 offsets.history().getGenerationsList(),
-                offsets.toStored(feedSnapshot.getFloorOffset()));
-        readEvents(feedSnapshot.getFloorOffset(), batch -> importer.appendEvents(offsets.toStoredBatch(batch)));
+                offsets.toStored(feedSnapshot.getFloorOffset()), state.getFloorLineage().getLineage(), findFirstEdge());
+        readEvents(feedSnapshot.getFloorOffset(), state.getFeed().getEndOffset(), batch -> importer.appendEvents(offsets.toStoredBatch(batch)));
         importer.appendEvents(offsets.toStoredBatch(closingEvents));
         importer.finishImport(offsets.toStored(feedSnapshot.getEndOffset()));
     }
 
-    private List<LiveCall> computeLiveCalls() {
+    /** Returns the subscriptions that follow calls, if the backup lacks the joins and splits that had expired. */
+public List<SubscriptionState> findSubscriptionsWithoutLineage() {
+boolean hasLineage = state.hasFloorLineage() || new OffsetMap(state.getFeed().getOffsetHistory()).toStored(state.getFeed().getFloorOffset()) == 0;
+return state.getFeed().getSubscriptionsList().stream()
+.filter(subscription -> !hasLineage && subscription.getFilter().getCallIdsCount() + subscription.getFilter().getInteractionIdsCount() > 0).toList();
+}
+
+/** Returns the first retained join or split that the backup's lineage has too. */
+private @Nullable EventBatch findFirstEdge() {
+long floorOffset = state.getFeed().getFloorOffset();
+long endOffset = Math.min(floorOffset + state.getFloorLineage().getLaterEventCount(), state.getFeed().getEndOffset());
+List<EventBatch> edges = new ArrayList<>();
+readEvents(floorOffset, endOffset, batch -> {
+for (int index = 0; index < batch.getEventCount() && edges.isEmpty(); index++) {
+var event = batch.readHeader(index);
+if (event.isJoin() || event.isSplit()) { edges.add(batch.sliceAfter(batch.getFirstOffset() + index - 1)); }
+}
+});
+return edges.isEmpty() ? null : edges.getFirst();
+}
+
+private List<LiveCall> computeLiveCalls() {
         var calls = new LiveCalls();
         state.getLiveCallsList().forEach(calls::applyEvent);
         readEvents(
-                state.getLiveCallsOffset(),
+                state.getLiveCallsOffset(), state.getFeed().getEndOffset(),
                 batch -> batch.getEvents().forEach(encoded -> {
                     Event event = Messages.parseMessage(Event.parser(), encoded);
                     // As on a gateway, a call stays unknown if every replica has lost its first event.
@@ -125,7 +153,7 @@ public final class RestoredCluster {
     }
 
     /** The generation starts at the backup's end, so no later offset of the original is translated to a closing event. */
-    private FeedSnapshot createFeedSnapshot() {
+    private FeedSnapshot createFeedSnapshot(long nowMicros) {
         FeedSnapshot original = state.getFeed();
         OffsetHistory history = original.getOffsetHistory();
         var start = FeedGeneration.newBuilder()
@@ -135,7 +163,7 @@ public final class RestoredCluster {
         FeedSnapshot.Builder restored = original.toBuilder();
         restored.getSubscriptionsBuilderList().forEach(RestoredCluster::clearConnections);
         return restored.clearSequencer()
-                .clearBatchCounts()
+                .clearBatchCounts().setLastConsumerEpoch(generation.getFirstTerm() + Math.floorMod((nowMicros - state.getTimeMicros()) / EPOCH_TICK_MICROS, EPOCH_TICK_LIMIT))
                 .setEndOffset(closingEvents.getLastOffset())
                 .setOffsetHistory(history.toBuilder().addGenerations(start).setBasePending(true))
                 .build();
@@ -146,9 +174,8 @@ public final class RestoredCluster {
         subscription.getPartitionsBuilderList().forEach(RestoredCluster::clearConnections);
     }
 
-    /** Passes the events from {@code afterOffset} to the backup's end to {@code consumer}, each once. */
-    private void readEvents(long afterOffset, Consumer<EventBatch> consumer) {
-        long endOffset = state.getFeed().getEndOffset();
+    /** Passes the events from {@code afterOffset} to {@code endOffset} to {@code consumer}, each once. */
+private void readEvents(long afterOffset, long endOffset, Consumer<EventBatch> consumer) {
         var readOffset = new AtomicLong(afterOffset);
         for (BackupDirectory.EventFile file : directory.listEventFiles()) {
             long expectedOffset = Math.min(file.lastOffset(), endOffset);

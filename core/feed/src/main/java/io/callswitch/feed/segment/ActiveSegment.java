@@ -239,7 +239,10 @@ final class ActiveSegment implements Segment {
         return lineage.captureEdges();
     }
 
-    private void addClosedCall(long callKey) {
+    /** Keeps every edge out of the next segment. No call may be live. */
+void endAllLineages() { lineage.endAllCalls(); }
+
+private void addClosedCall(long callKey) {
         closedCalls.addCallKeys(callKey).addOffsets(lastOffset);
     }
 

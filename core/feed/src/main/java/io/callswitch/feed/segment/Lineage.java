@@ -1,5 +1,6 @@
 package io.callswitch.feed.segment;
 
+import org.jspecify.annotations.Nullable;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.codec.EventHeader;
@@ -37,14 +38,23 @@ final class Lineage {
         return new Lineage(checkpoint.getLineage());
     }
 
-    static Descendants findDescendants(LineageState state, Filter filter) {
+    /** Returns what a segment's {@code state} holds before {@code nextEdge}, a join or split, or all of it if that is null. */
+static Lineage restoreBefore(LineageState state, @Nullable EventHeader nextEdge) {
+var boundary = new PackedEdges();
+if (nextEdge != null) { boundary.addEdge(nextEdge.readSources(), nextEdge.readTargets()); }
+return new Lineage(LineageState.newBuilder().setPackedEdges(PackedEdges.decodeEdges(state).encodeEdgesBefore(boundary)).build());
+}
+
+static Descendants findDescendants(LineageState state, Filter filter) {
         PackedEdges edges = PackedEdges.decodeEdges(state);
         Set<String> ofCallIds = edges.findSuccessors(filter.getCallIdsList(), List.of());
         ofCallIds.addAll(filter.getCallIdsList());
         return new Descendants(ofCallIds, edges.findSuccessors(List.of(), filter.getInteractionIdsList()));
     }
 
-    void applyEnd(long callKey) {
+    void endAllCalls() { liveTargetKeys.clear(); }
+
+void applyEnd(long callKey) {
         liveTargetKeys.remove(callKey);
     }
 

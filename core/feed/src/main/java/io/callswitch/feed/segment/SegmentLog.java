@@ -1,5 +1,6 @@
 package io.callswitch.feed.segment;
 
+import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedSettings;
@@ -140,7 +141,13 @@ public final class SegmentLog {
         return Lineage.findDescendants(run.findSegment(afterOffset + 1).readLineage(), filter);
     }
 
-    public ReplayPlanner getPlanner() {
+    /** Returns the lineage of the segment that holds, or will hold, the event after {@code afterOffset}. */
+public SegmentLineage readLineage(long afterOffset) {
+Segment segment = run.findSegment(afterOffset + 1);
+return SegmentLineage.newBuilder().setLineage(segment.readLineage()).setLaterEventCount(segment.getLastOffset() - afterOffset).build();
+}
+
+public ReplayPlanner getPlanner() {
         var _ = run.getActive();
         return planner;
     }
@@ -193,20 +200,22 @@ public final class SegmentLog {
                     "No replica holds offsets {} to {}; every cursor before them expires",
                     getLastOffset() + 1,
                     firstOffset - 1);
-            restartWithoutCalls(firstOffset);
+            restartWithoutCalls(firstOffset, new Lineage());
         }
     }
 
-    void restartWithoutCalls(long firstOffset) {
+    void restartWithoutCalls(long firstOffset, Lineage lineage) {
         checkpoints.installEmptyIfAbsent(firstOffset);
         run.restartAt(
                 firstOffset,
-                firstOffset == run.getDetachedOffset() ? null : new Lineage(),
+                firstOffset == run.getDetachedOffset() ? null : lineage,
                 directory::quarantineSegment);
     }
 
     /** Also records that no call is live at the end, which spares the first start a replay of every event. */
     void closeWithoutCalls() {
+// An imported lineage may lead to calls whose ends had expired.
+run.getActive().endAllLineages();
         if (getLastOffset() >= run.getActive().getFirstOffset()) {
             run.startNextSegment();
         }
