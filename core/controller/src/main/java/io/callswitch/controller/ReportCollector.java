@@ -1,5 +1,6 @@
 package io.callswitch.controller;
 
+import java.util.function.Supplier;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
@@ -24,6 +25,7 @@ public final class ReportCollector {
     private final LongFunction<ControllerMessage.Builder> queryFactory;
     private final List<Consumer<Map<String, NodeReport>>> waitingCallbacks = new ArrayList<>();
     private @Nullable Query query;
+private Supplier<List<String>> additionalNodeIds = List::of;
 
     ReportCollector(
             Environment environment,
@@ -38,7 +40,10 @@ public final class ReportCollector {
         this.settings = settings;
     }
 
-    /** Passes reports that were created after this call, by node id. A node that does not answer is absent. */
+    /** Makes each query include these nodes, although they may not be members. */
+public void setAdditionalNodeIds(Supplier<List<String>> nodeIds) { additionalNodeIds = nodeIds; }
+
+/** Passes reports that were created after this call, by node id. A node that does not answer is absent. */
     public void collectReports(Consumer<Map<String, NodeReport>> callback) {
         waitingCallbacks.add(callback);
         startQuery();
@@ -77,7 +82,8 @@ public final class ReportCollector {
                 nodeIds.add(Topologies.getId(member));
             }
         }
-        long deadlineMicros = environment.scheduler().getMonotonicMicros() + settings.reportTimeoutMicros();
+        nodeIds.addAll(additionalNodeIds.get());
+long deadlineMicros = environment.scheduler().getMonotonicMicros() + settings.reportTimeoutMicros();
         query = new Query(
                 environment.scheduler().getRandom().nextLong(),
                 deadlineMicros,

@@ -23,7 +23,10 @@ public interface GroupRecovery {
     /** Returns the cause of a recovered group's latest generation. */
     RecoveryCause getCause(int groupId);
 
-    /** Returns whether the witness check has finished. Some or all replicas may still be closed. */
+    /** Returns the peers that exchange heartbeats with this node, also those that it does not know as members. */
+List<String> listReachablePeerIds();
+
+/** Returns whether the witness check has finished. Some or all replicas may still be closed. */
 boolean isStarted();
 
 /** Returns whether the node has started, but its replicas stay closed because its directory is a copy or outdated. */

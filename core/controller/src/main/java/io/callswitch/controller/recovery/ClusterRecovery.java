@@ -55,6 +55,7 @@ public final class ClusterRecovery {
         this.groups = replication.getRecovery();
         this.state = state;
         this.collector = collectorFactory.apply(this::createQuery);
+collector.setAdditionalNodeIds(groups::listReachablePeerIds);
     }
 
     /** Returns the lowest version that the controller's state may have in the generation of {@code log}. */
@@ -64,13 +65,12 @@ public final class ClusterRecovery {
 
     /** Inspects every reachable node, and changes nothing. A {@code forced} plan also has the groups that seem intact. */
     public void readPlan(boolean forced, Consumer<RecoveryPlan> callback) {
-        collector.collectReports(reports -> callback.accept(createPlan(reports, forced)));
+        collectReports(members -> callback.accept(members.createPlan(forced)));
     }
 
     /** Recovers the groups of the plan {@code planId}, unless the plan has changed. Succeeds too if every group is known to be intact. */
     public void executePlan(String planId, boolean forced, Consumer<Result<RecoveryPlan>> callback) {
-        collector.collectReports(reports -> {
-            RecoveryPlan plan = createPlan(reports, forced);
+        collectReports(members -> { Map<String, NodeReport> reports = members.reports(); RecoveryPlan plan = members.createPlan(forced);
             var lastGeneration = new Generation(reports.values().stream()
                     .mapToInt(report -> report.getStorage().getReservation().getGeneration())
                     .max()
@@ -81,7 +81,7 @@ callback.accept(describeChangedPlan(planId));
 callback.accept(plan.warnings().isEmpty() ? Result.of(plan) : Result.ofError(ErrorCode.INVALID_STATE, "nothing was recovered: " + plan.warnings().getFirst()));
             } else if (reservation != null) {
                 callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another recovery is starting"));
-            } else if (!SwitchMajority.isMajorityReachable(state.get().getTopology(), reports::containsKey)) {
+            } else if (!SwitchMajority.isMajorityReachable(members.topology(), reports::containsKey)) {
                 callback.accept(Result.ofError(
                         ErrorCode.INVALID_STATE, "a recovery needs a majority of the switch nodes to be running"));
             } else if (!lastGeneration.hasNext()) {
@@ -94,9 +94,9 @@ callback.accept(plan.warnings().isEmpty() ? Result.of(plan) : Result.ofError(Err
                         .setOwnerId(scheduler.getRandom().nextLong())
                         .build();
                 reservation = requested;
-                collector.collectReports(votes -> {
+                collectReports(votes -> {
                     reservation = null;
-                    callback.accept(seedGroups(planId, createPlan(votes, forced), requested, votes));
+                    callback.accept(seedGroups(planId, votes.createPlan(forced), requested, votes));
                 });
             }
         });
@@ -104,11 +104,9 @@ callback.accept(plan.warnings().isEmpty() ? Result.of(plan) : Result.ofError(Err
 
     /** Opens the copied data directories as they are, and passes the ids of their nodes. No data is discarded. */
     public void confirmMove(Consumer<Result<List<String>>> callback) {
-        collector.collectReports(reports -> {
-            List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
+        collectReports(members -> { Map<String, NodeReport> reports = members.reports(); List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
             List<String> outdatedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getOutdatedCopy);
-            List<String> unresponsiveNodeIds = RecoveryPlanner.findUnresponsiveNodeIds(state.get().getTopology(), reports);
-if (!outdatedNodeIds.isEmpty()) {
+            List<String> unresponsiveNodeIds = RecoveryPlanner.findUnresponsiveNodeIds(members.topology(), reports); if (members.blocker() != null) { callback.accept(Result.ofError(ErrorCode.INVALID_STATE, members.blocker())); } else if (!outdatedNodeIds.isEmpty()) {
                 callback.accept(Result.ofError(
                         ErrorCode.INVALID_STATE,
                         "another node has seen a later state of " + String.join(", ", outdatedNodeIds)
@@ -165,15 +163,15 @@ callback.accept(Result.ofError(ErrorCode.INVALID_STATE, String.join(", ", unresp
 
     /** Two majorities intersect, so two concurrent recoveries never use one generation with different seeds. */
     private Result<RecoveryPlan> seedGroups(
-            String planId, RecoveryPlan plan, Reservation requested, Map<String, NodeReport> reports) {
+            String planId, RecoveryPlan plan, Reservation requested, MemberReports members) {
         if (!plan.getId().equals(planId)) {
             return describeChangedPlan(planId);
         }
-        Predicate<String> hasReserved = nodeId -> reports.getOrDefault(nodeId, NodeReport.getDefaultInstance())
+        Predicate<String> hasReserved = nodeId -> members.reports().getOrDefault(nodeId, NodeReport.getDefaultInstance())
                 .getStorage()
                 .getReservation()
                 .equals(requested);
-        if (!SwitchMajority.isMajorityReachable(state.get().getTopology(), hasReserved)) {
+        if (!SwitchMajority.isMajorityReachable(members.topology(), hasReserved)) {
             return Result.ofError(
                     ErrorCode.UNAVAILABLE,
                     "no majority of the switch nodes reserved generation " + requested.getGeneration());
@@ -202,9 +200,7 @@ callback.accept(Result.ofError(ErrorCode.INVALID_STATE, String.join(", ", unresp
         }
     }
 
-    private RecoveryPlan createPlan(Map<String, NodeReport> reports, boolean forced) {
-        return RecoveryPlanner.createPlan(state.get().getTopology(), reports, forced);
-    }
+    private void collectReports(Consumer<MemberReports> callback) { collector.collectReports(answers -> callback.accept(MemberReports.selectNewest(state.get(), answers))); }
 
     private ControllerMessage.Builder createQuery(long queryId) {
         var query = RecoveryQuery.newBuilder().setQueryId(queryId).addAllMovedStorageIds(movedStorageIds);

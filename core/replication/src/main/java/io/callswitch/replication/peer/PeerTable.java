@@ -26,7 +26,9 @@ public final class PeerTable {
         return peersById.get(nodeId);
     }
 
-    /** Returns the peers in the order of their addition. A later addition does not change the returned list. */
+    public List<String> listReachableIds() { return peers.stream().filter(Peer::isReachable).map(Peer::getNodeId).toList(); }
+
+/** Returns the peers in the order of their addition. A later addition does not change the returned list. */
     List<Peer> getPeers() {
         return peers;
     }

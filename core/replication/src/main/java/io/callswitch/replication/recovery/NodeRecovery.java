@@ -78,6 +78,9 @@ public final class NodeRecovery implements GroupRecovery {
     }
 
     @Override
+public List<String> listReachablePeerIds() { return host.getExchange().getPeers().listReachableIds(); }
+
+@Override
     public boolean isStarted() { return host.getExchange().isStarted(); }
 
 @Override
