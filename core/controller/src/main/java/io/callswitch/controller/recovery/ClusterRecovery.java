@@ -55,6 +55,7 @@ public final class ClusterRecovery {
         this.groups = replication.getRecovery();
         this.state = state;
         this.collector = collectorFactory.apply(this::createQuery);
+collector.setAdditionalNodeIds(groups::listReachablePeerIds);
     }
 
     /** Returns the lowest version that the controller's state may have in the generation of {@code log}. */
@@ -64,24 +65,23 @@ public final class ClusterRecovery {
 
     /** Inspects every reachable node, and changes nothing. A {@code forced} plan also has the groups that seem intact. */
     public void readPlan(boolean forced, Consumer<RecoveryPlan> callback) {
-        collector.collectReports(reports -> callback.accept(createPlan(reports, forced)));
+        collectReports(members -> callback.accept(members.createPlan(forced)));
     }
 
-    /** Recovers the groups of the plan {@code planId}, unless the plan has changed. Succeeds too if no group is lost. */
+    /** Recovers the groups of the plan {@code planId}, unless the plan has changed. Succeeds too if every group is known to be intact. */
     public void executePlan(String planId, boolean forced, Consumer<Result<RecoveryPlan>> callback) {
-        collector.collectReports(reports -> {
-            RecoveryPlan plan = createPlan(reports, forced);
+        collectReports(members -> { Map<String, NodeReport> reports = members.reports(); RecoveryPlan plan = members.createPlan(forced);
             var lastGeneration = new Generation(reports.values().stream()
                     .mapToInt(report -> report.getStorage().getReservation().getGeneration())
                     .max()
                     .orElse(0));
-            if (plan.groups().isEmpty()) {
-                callback.accept(Result.of(plan));
-            } else if (!plan.getId().equals(planId)) {
-                callback.accept(describeChangedPlan(planId));
+            if (!plan.getId().equals(planId)) {
+callback.accept(describeChangedPlan(planId));
+} else if (plan.groups().isEmpty()) {
+callback.accept(plan.warnings().isEmpty() ? Result.of(plan) : Result.ofError(ErrorCode.INVALID_STATE, "nothing was recovered: " + plan.warnings().getFirst()));
             } else if (reservation != null) {
                 callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another recovery is starting"));
-            } else if (!SwitchMajority.isMajorityReachable(state.get().getTopology(), reports::containsKey)) {
+            } else if (!SwitchMajority.isMajorityReachable(members.topology(), reports::containsKey)) {
                 callback.accept(Result.ofError(
                         ErrorCode.INVALID_STATE, "a recovery needs a majority of the switch nodes to be running"));
             } else if (!lastGeneration.hasNext()) {
@@ -94,9 +94,9 @@ public final class ClusterRecovery {
                         .setOwnerId(scheduler.getRandom().nextLong())
                         .build();
                 reservation = requested;
-                collector.collectReports(votes -> {
+                collectReports(votes -> {
                     reservation = null;
-                    callback.accept(seedGroups(planId, createPlan(votes, forced), requested, votes));
+                    callback.accept(seedGroups(planId, votes.createPlan(forced), requested, votes));
                 });
             }
         });
@@ -104,15 +104,17 @@ public final class ClusterRecovery {
 
     /** Opens the copied data directories as they are, and passes the ids of their nodes. No data is discarded. */
     public void confirmMove(Consumer<Result<List<String>>> callback) {
-        collector.collectReports(reports -> {
-            List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
+        collectReports(members -> { Map<String, NodeReport> reports = members.reports(); List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
             List<String> outdatedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getOutdatedCopy);
-            if (!outdatedNodeIds.isEmpty()) {
+            List<String> unresponsiveNodeIds = RecoveryPlanner.findUnresponsiveNodeIds(members.topology(), reports); if (members.blocker() != null) { callback.accept(Result.ofError(ErrorCode.INVALID_STATE, members.blocker())); } else if (!outdatedNodeIds.isEmpty()) {
                 callback.accept(Result.ofError(
                         ErrorCode.INVALID_STATE,
                         "another node has seen a later state of " + String.join(", ", outdatedNodeIds)
                                 + ", so the copies need a recovery"));
-            } else if (!movedStorageIds.isEmpty()) {
+            } else if (!copiedNodeIds.isEmpty() && !unresponsiveNodeIds.isEmpty()) {
+callback.accept(Result.ofError(ErrorCode.INVALID_STATE, String.join(", ", unresponsiveNodeIds)
++ " did not answer, and may have seen a later state of a copy; start every node first"));
+} else if (!movedStorageIds.isEmpty()) {
                 callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another move is being confirmed"));
             } else {
                 movedStorageIds = reports.values().stream()
@@ -135,7 +137,7 @@ public final class ClusterRecovery {
     public List<String> getWarnings() {
         return groups.isWaitingAsCopy()
                 ? List.of(
-                        "A node keeps its replicas closed, because its data directory is a copy. Run 'callswitch recover'.")
+                        "A node keeps its replicas closed, because its data directory is a copy or was rolled back. Run 'callswitch recover'.")
                 : List.of();
     }
 
@@ -161,15 +163,15 @@ public final class ClusterRecovery {
 
     /** Two majorities intersect, so two concurrent recoveries never use one generation with different seeds. */
     private Result<RecoveryPlan> seedGroups(
-            String planId, RecoveryPlan plan, Reservation requested, Map<String, NodeReport> reports) {
+            String planId, RecoveryPlan plan, Reservation requested, MemberReports members) {
         if (!plan.getId().equals(planId)) {
             return describeChangedPlan(planId);
         }
-        Predicate<String> hasReserved = nodeId -> reports.getOrDefault(nodeId, NodeReport.getDefaultInstance())
+        Predicate<String> hasReserved = nodeId -> members.reports().getOrDefault(nodeId, NodeReport.getDefaultInstance())
                 .getStorage()
                 .getReservation()
                 .equals(requested);
-        if (!SwitchMajority.isMajorityReachable(state.get().getTopology(), hasReserved)) {
+        if (!SwitchMajority.isMajorityReachable(members.topology(), hasReserved)) {
             return Result.ofError(
                     ErrorCode.UNAVAILABLE,
                     "no majority of the switch nodes reserved generation " + requested.getGeneration());
@@ -198,9 +200,7 @@ public final class ClusterRecovery {
         }
     }
 
-    private RecoveryPlan createPlan(Map<String, NodeReport> reports, boolean forced) {
-        return RecoveryPlanner.createPlan(state.get().getTopology(), reports, forced);
-    }
+    private void collectReports(Consumer<MemberReports> callback) { collector.collectReports(answers -> callback.accept(MemberReports.selectNewest(state.get(), answers))); }
 
     private ControllerMessage.Builder createQuery(long queryId) {
         var query = RecoveryQuery.newBuilder().setQueryId(queryId).addAllMovedStorageIds(movedStorageIds);
