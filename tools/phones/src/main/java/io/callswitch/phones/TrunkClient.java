@@ -1,5 +1,6 @@
 package io.callswitch.phones;
 
+import io.callswitch.protocol.Trunks;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveAck;
@@ -99,6 +100,8 @@ public final class TrunkClient {
             throw new IllegalStateException(
                     "leg " + leg.getLegId() + " is released and cannot send " + builder.getType());
         }
+int contentBytes = builder.build().getSerializedSize();
+if (contentBytes > Trunks.MAX_SIGNAL_CONTENT_BYTES) { throw new IllegalArgumentException("the " + builder.getType() + " signal of leg " + leg.getLegId() + " has " + contentBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES); }
         Signal signal = leg.addSignal(builder, scheduler.getWallMicros());
         if (unconfirmedLegs.add(leg)) {
             leg.lastSendMicros = scheduler.getMonotonicMicros();

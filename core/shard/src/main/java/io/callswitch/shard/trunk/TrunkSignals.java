@@ -1,5 +1,8 @@
 package io.callswitch.shard.trunk;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
@@ -18,7 +21,12 @@ import java.util.function.Consumer;
  */
 final class TrunkSignals {
 
-    private final Scheduler scheduler;
+    private static final Logger LOGGER = LoggerFactory.getLogger(TrunkSignals.class);
+
+/** A trunk checks a signal's content against its limit, and then adds its ids, number and time. */
+private static final int MAX_SIGNAL_BYTES = Trunks.MAX_SIGNAL_CONTENT_BYTES + 1024;
+
+private final Scheduler scheduler;
     private final Consumer<Attempt> localOwners;
     private final RequestRouter router;
     private final Outbox<TrunkMessage.Builder> outbox;
@@ -39,7 +47,11 @@ final class TrunkSignals {
     }
 
     /** If too many local attempts are unanswered, the signal goes to the router, which has timeouts and its own limit. */
-    void handleSignal(String trunkName, String peerId, Signal signal) {
+    void handleSignal(String trunkName, String peerId, Signal received) {
+Signal signal = received.getSerializedSize() <= MAX_SIGNAL_BYTES ? received : removeContent(trunkName, received);
+if (signal.getSerializedSize() > MAX_SIGNAL_BYTES) {
+// No leg has such an id.
+return; }
         var attempt = new LocalAttempt(ShardRequest.ofSignal(signal, trunkName), peerId);
         pendingBytes += attempt.sizeBytes;
         if (pendingBytes <= maxPendingBytes) {
@@ -49,7 +61,16 @@ final class TrunkSignals {
         }
     }
 
-    /** The result sends the acknowledgment and subtracts {@code releasedBytes} from {@link #pendingBytes}. */
+    /**
+ * The protocol has no rejection of one signal, and the leg's later signals wait for this number. So an answer, hold or hangup applies without its {@code user_data}, and any other signal only consumes its number.
+ */
+private static Signal removeContent(String trunkName, Signal signal) {
+LOGGER.warn("Trunk {} sent a {} signal of {} bytes, and the limit is {}; its content is discarded", trunkName, signal.getType(), signal.getSerializedSize(), Trunks.MAX_SIGNAL_CONTENT_BYTES);
+Signal.Builder reduced = signal.toBuilder().clearText().clearUserData().clearDigit().clearPlaybackId();
+return (signal.getType() == Signal.Type.SPEECH ? reduced.clearType() : reduced).build();
+}
+
+/** The result sends the acknowledgment and subtracts {@code releasedBytes} from {@link #pendingBytes}. */
     private Runnable prepareAck(String peerId, SignalAck.Builder builder, int releasedBytes) {
         SignalAck ack = builder.build();
         int ackBytes = ack.getSerializedSize();
