@@ -81,7 +81,7 @@ public final class ShardHost implements StateMachine.Factory {
                         replication,
                         progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress)),
                         request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))),
-                new NodeBudget(environment, cluster, settings.limits(), diskBudget));
+                new NodeBudget(environment, cluster, settings.limits(), diskBudget), environment.network().getFormats());
         requests.setLocalShards(new AttemptDispatcher());
         cluster.addChangeListener(this::updateServing);
         replication.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));

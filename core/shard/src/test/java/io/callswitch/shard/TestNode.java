@@ -1,5 +1,6 @@
 package io.callswitch.shard;
 
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
@@ -24,6 +25,7 @@ final class TestNode implements ClusterView {
     final Replication replication;
     final CallRequests requests;
     final ShardHost host;
+final PeerFormats formats;
     final Map<Integer, ShardReplica> replicas = new TreeMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private ClusterSettings clusterSettings;
@@ -40,7 +42,8 @@ final class TestNode implements ClusterView {
                 environment,
                 WalStorage.open(environment, StorageSettings.createSmall()),
                 ReplicationSettings.createSmall());
-        requests = new CallRequests(environment, replication, this, settings);
+        formats = environment.network().getFormats();
+requests = new CallRequests(environment, replication, this, settings);
         host = new ShardHost(environment, replication, this, requests, new DiskBudget(environment), settings);
         replication.setClusterNodes(TestCluster.NODE_IDS);
         replication.start(log -> {

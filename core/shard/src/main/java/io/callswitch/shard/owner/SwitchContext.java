@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Scheduler;
@@ -22,7 +23,7 @@ public record SwitchContext(
         JoinChannel joins,
         TrunkEndpoint trunks,
         FeedChannel feed,
-        NodeBudget budget) {
+        NodeBudget budget, PeerFormats formats) {
 
     /** Returns whether this node may propose call entries and answer reads. */
     public boolean isServing() {

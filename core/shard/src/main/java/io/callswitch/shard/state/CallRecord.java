@@ -1,5 +1,6 @@
 package io.callswitch.shard.state;
 
+import io.callswitch.protocol.proto.CallState;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.wire.ResizableBytes;
@@ -126,7 +127,9 @@ public final class CallRecord extends ResizableBytes {
         return secondParent;
     }
 
-    Inheritance getInheritance() {
+    public boolean hasAncestorIds() { return !inheritance.ancestorIds().encoded().isEmpty(); }
+
+Inheritance getInheritance() {
         return inheritance;
     }
 
@@ -200,7 +203,8 @@ public final class CallRecord extends ResizableBytes {
 
     void closeCall(long clockMicros) {
         closedAtMicros = clockMicros;
-        inheritance = inheritance.reduceToHashes();
+        // A superseded call refers a resend to its successors, which have the ancestor ids.
+inheritance = inheritance.reduceToHashes(inheritance.ancestorIds().encoded().isEmpty() || wrapState().getStatus() == CallState.Status.SUPERSEDED ? AncestorIds.NONE : inheritance.ancestorIds().reduceForEndedCall(clockMicros));
     }
 
     /** Returns an active call with the same outcomes, whose state the next change replaces. */

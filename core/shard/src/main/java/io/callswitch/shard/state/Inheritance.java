@@ -16,12 +16,11 @@ import java.util.List;
  * @param outcomes the latest outcomes of the lineage, oldest first; empty once the call is closed
  * @param hashes a 32-bit hash of each of those outcomes, once the call is closed
  */
-record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds) {
+record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds, AncestorIds ancestorIds) {
     /** Of a call without sources, and of a successor that release 0.1.0 created. */
-    static final Inheritance NONE = new Inheritance(OutcomeLog.EMPTY, ByteString.EMPTY, new DroppedIds());
+    static final Inheritance NONE = new Inheritance(OutcomeLog.EMPTY, ByteString.EMPTY, new DroppedIds(), AncestorIds.NONE);
 
-    Inheritance(List<OutcomeLog.Entry> outcomes, DroppedIds droppedIds) {
-        this(OutcomeLog.packOutcomes(outcomes), ByteString.EMPTY, droppedIds);
+    Inheritance(List<OutcomeLog.Entry> outcomes, DroppedIds droppedIds, AncestorIds ancestorIds) { this(OutcomeLog.packOutcomes(outcomes), ByteString.EMPTY, droppedIds, ancestorIds);
     }
 
     static Inheritance decodeInheritance(ByteString encoded) {
@@ -32,11 +31,8 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
         OutcomeLog outcomes = OutcomeLog.decodeLog(input.readBytes(StoredInheritance.OUTCOMES_FIELD_NUMBER));
         // A copy, so that a restored call does not retain its snapshot.
         byte[] hashes = input.readMessage(StoredInheritance.HASHES_FIELD_NUMBER).toByteArray();
-        List<DroppedIdRange> ranges = input.getRemainingBytes() == 0
-                ? List.of()
-                : Messages.parseMessage(StoredInheritance.parser(), input.toByteString())
-                        .getDroppedIdsList();
-        return new Inheritance(outcomes, UnsafeByteOperations.unsafeWrap(hashes), DroppedIds.decodeRanges(ranges));
+        StoredInheritance remainder = input.getRemainingBytes() == 0 ? StoredInheritance.getDefaultInstance() : Messages.parseMessage(StoredInheritance.parser(), UnsafeByteOperations.unsafeWrap(input.toByteArray()));
+        return new Inheritance(outcomes, UnsafeByteOperations.unsafeWrap(hashes), DroppedIds.decodeRanges(remainder.getDroppedIdsList()), new AncestorIds(remainder.getAncestorIds()));
     }
 
     ByteString encodeInheritance() {
@@ -53,11 +49,11 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
         }
         for (DroppedIdRange range : droppedIds.encodeRanges()) {
             output.writeMessage(StoredInheritance.DROPPED_IDS_FIELD_NUMBER, range);
-        }
+        } if (!ancestorIds.encoded().isEmpty()) { output.writeContent(StoredInheritance.ANCESTOR_IDS_FIELD_NUMBER, ancestorIds.encoded()); }
     }
 
     int getSizeBytes() {
-        return outcomes.getSizeBytes() + hashes.size();
+        return outcomes.getSizeBytes() + hashes.size() + ancestorIds.encoded().size();
     }
 
     boolean hasOutcomes() {
@@ -65,11 +61,11 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
     }
 
     /** Returns the form for a closed call, whose ancestors store the outcomes themselves. */
-    Inheritance reduceToHashes() {
+    Inheritance reduceToHashes(AncestorIds keptAncestorIds) {
         if (!hasOutcomes()) {
             return this;
         }
-        return new Inheritance(OutcomeLog.EMPTY, UnsafeByteOperations.unsafeWrap(outcomes.hashCommands()), droppedIds);
+        return new Inheritance(OutcomeLog.EMPTY, UnsafeByteOperations.unsafeWrap(outcomes.hashCommands()), droppedIds, keptAncestorIds);
     }
 
     boolean containsHash(long key, int fingerprint) {

@@ -15,11 +15,10 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the latest outcomes of a lineage to each successor. No operation reads more than a constant number of outcomes
- * or calls, whatever the lineage's length.
+ * Passes the latest outcomes of a lineage to each successor. No operation reads more than a source's own outcomes and a constant number of other outcomes or calls, whatever the lineage's length.
  */
 public final class InheritedOutcomes {
-    /** What each source passes on. The contract is 128; the rest allows for the order within one second. */
+    /** What each source passes on. {@link AncestorIds} and {@link DroppedIds} keep the earlier commands from running again. */
     static final int MAX_OUTCOME_COUNT = 160;
 
     /** A call inherits from two sources, and each outcome closed at most two ancestors. */
@@ -29,8 +28,9 @@ public final class InheritedOutcomes {
 
     private final int shard;
     private final CallTable calls;
+private final ShardClock clock;
 
-    InheritedOutcomes(int shard, CallTable calls) {
+    InheritedOutcomes(int shard, CallTable calls, ShardClock clock) { this.clock = clock;
         this.shard = shard;
         this.calls = calls;
     }
@@ -58,10 +58,16 @@ public final class InheritedOutcomes {
         return outcome;
     }
 
-    /** Returns the encoded inheritance that {@code source} passes to a successor in another shard. */
-    public ByteString exportInheritance(CallRecord source) {
+    /** Returns the id of the ancestor of {@code call} that stores the outcome of a command whose request id is no UUIDv7. */
+public @Nullable String findAncestorId(CallRecord call, long key, int fingerprint) { return call.getInheritance().ancestorIds().findCallId(key, fingerprint); }
+
+/** Returns whether {@link #findAncestorId} may miss an outcome that is still stored at {@code clockMicros}. */
+public boolean mayLackAncestorIds(CallRecord call, boolean addressesConference, long clockMicros) { return call.getInheritance().ancestorIds().hasOverflowed(addressesConference, clock.getOutcomeCutoffMicros(clockMicros)); }
+
+/** Returns the encoded inheritance that {@code source} passes to a successor in another shard. */
+    public ByteString exportInheritance(CallRecord source, boolean passesAncestorIds) {
         var droppedIds = new DroppedIds();
-        return new Inheritance(collectLatest(source, droppedIds), droppedIds).encodeInheritance();
+        return new Inheritance(collectLatest(source, droppedIds), droppedIds, AncestorIds.mergeAll(listAncestorIds(source, passesAncestorIds), clock)).encodeInheritance();
     }
 
     /**
@@ -69,8 +75,8 @@ public final class InheritedOutcomes {
      *
      * @param secondParent the number of the second source in this shard, or 0
      * @param exported the result of {@link #exportInheritance} for a source in another shard, or empty
-     */
-    CallOrigin createOrigin(long firstParent, long secondParent, ByteString exported, long clockMicros) {
+ * @param passesAncestorIds whether the sources in this shard are added to the {@link AncestorIds}
+ */ CallOrigin createOrigin(long firstParent, long secondParent, ByteString exported, boolean passesAncestorIds) {
         var droppedIds = new DroppedIds();
         List<Entry> first = collectLatest(calls.getCall(firstParent), droppedIds);
         Inheritance remote = Inheritance.decodeInheritance(exported);
@@ -80,13 +86,17 @@ public final class InheritedOutcomes {
                 : collectLatest(calls.getCall(secondParent), droppedIds);
         var identities = new LongOpenHashSet(first.size() + second.size());
         removeRepeats(first, identities);
-        removeRepeats(second, identities);
+        removeRepeats(second, identities); var ancestorIds = new ArrayList<>(listAncestorIds(calls.getCall(firstParent), passesAncestorIds));
+ancestorIds.addAll(secondParent == 0 ? List.of(remote.ancestorIds()) : listAncestorIds(calls.getCall(secondParent), passesAncestorIds));
         return new CallOrigin(
                 firstParent,
                 secondParent,
                 secondParent == 0 ? OutcomeLog.packOutcomes(second) : OutcomeLog.EMPTY,
-                new Inheritance(mergeByTime(first, second, Outcome.toSeconds(clockMicros)), droppedIds));
-    }
+                new Inheritance(mergeByTime(first, second, Outcome.toSeconds(clock.getClockMicros())), droppedIds, AncestorIds.mergeAll(ancestorIds, clock))); }
+
+private List<AncestorIds> listAncestorIds(CallRecord source, boolean includesSource) {
+return List.of(includesSource ? AncestorIds.describeCall(CallIds.formatCallId(shard, source.getNumber()), source, clock.getClockMicros()) : AncestorIds.NONE, source.getInheritance().ancestorIds());
+}
 
     /** Returns the latest outcomes of {@code source} and its ancestors, and adds the others to {@code droppedIds}. */
     private List<Entry> collectLatest(CallRecord source, DroppedIds droppedIds) {

@@ -1,5 +1,6 @@
 package io.callswitch.shard.state;
 
+import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.protocol.wire.Wire;
@@ -164,7 +165,15 @@ public final class OutcomeLog {
         return hashes.array();
     }
 
-    /** Returns a log of at least {@code minBytes} without the oldest expired outcomes, which it adds to {@code droppedIds}. */
+    /** Passes the {@link AncestorIds#hashCommand} of each inheritable outcome whose request id is no UUIDv7 to {@code consumer}. */
+void forEachUntimedHash(LongConsumer consumer) {
+for (int offset = 0; offset < size; offset = getNextOffset(offset)) {
+boolean rejected = (getLengthField(offset) & REJECTED_FLAG) != 0;
+if ((getLengthField(offset) & UUID_FLAG) == 0 && (!rejected || readOutcome(offset).isInheritable())) {
+consumer.accept(AncestorIds.hashCommand(getKey(offset), (int) INTS.get(bytes, offset + FINGERPRINT_OFFSET), rejected));
+} } }
+
+/** Returns a log of at least {@code minBytes} without the oldest expired outcomes, which it adds to {@code droppedIds}. */
     OutcomeLog dropOldestOutcomes(Predicate<Outcome> isExpired, int minBytes, DroppedIds droppedIds) {
         int offset = 0;
         while (size - getNextOffset(offset) >= minBytes && isExpired.test(readOutcome(offset))) {

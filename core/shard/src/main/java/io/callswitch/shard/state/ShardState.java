@@ -43,7 +43,7 @@ public final class ShardState {
     public ShardState(int shard, ShardSettings.Retention retention) {
         this.shard = shard;
         this.clock = new ShardClock(retention);
-        this.inheritedOutcomes = new InheritedOutcomes(shard, calls);
+        this.inheritedOutcomes = new InheritedOutcomes(shard, calls, clock);
         this.creations = new CreationTable(clock, generations, calls.getMemoryUsage());
     }
 
@@ -293,8 +293,7 @@ public final class ShardState {
                 : inheritedOutcomes.createOrigin(
                         firstParent,
                         secondParent,
-                        decide == null ? ByteString.EMPTY : decide.inheritance(),
-                        getClockMicros());
+                        decide == null ? ByteString.EMPTY : decide.inheritance(), entry.getControl().getPassesAncestorIds());
     }
 
     private void closeIfInactive(CallRecord call, WireCall state) {
