@@ -1,5 +1,6 @@
 package io.callswitch.feed.segment;
 
+import io.callswitch.protocol.wire.ResizableBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -128,7 +129,7 @@ final class EncodedCall {
 
     private void setState(ByteString state) {
         size = state.size();
-        if (shared || buffer.length < size) {
+        if (shared || buffer.length < size || ResizableBytes.isOversized(buffer.length, size)) {
             buffer = new byte[size + SPARE_BYTES];
             shared = false;
         }

@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 public class ResizableBytes {
     private static final int SPARE_BYTES = 64;
 
-    /** A patch that leaves more spare capacity than this plus a quarter of the content shrinks the array. */
+    
     private static final int MAX_SPARE_BYTES = 320;
 
     byte[] bytes;
@@ -19,7 +19,10 @@ public class ResizableBytes {
         this.size = size;
     }
 
-    public final int getSizeBytes() {
+    /** Returns whether a long-lived array must shrink, because memory budgets count only {@code sizeBytes}. */
+public static boolean isOversized(int capacityBytes, int sizeBytes) { return capacityBytes - sizeBytes > MAX_SPARE_BYTES + sizeBytes / 4; }
+
+public final int getSizeBytes() {
         return size;
     }
 
@@ -81,7 +84,7 @@ public class ResizableBytes {
         while (position < patch.limit) {
             position = applyEdit(patch.bytes, position);
         }
-        if (bytes.length - size > MAX_SPARE_BYTES + size / 4) {
+        if (isOversized(bytes.length, size)) {
             bytes = Arrays.copyOf(bytes, size + SPARE_BYTES);
         }
     }

@@ -56,13 +56,15 @@ ancestors.addAll(stored.getAncestorsList());
 overflowMicros = Math.max(overflowMicros, stored.getOverflowMicros());
 callOverflowMicros = Math.max(callOverflowMicros, stored.getCallOverflowMicros());
 } }
-ancestors.sort(Comparator.comparingLong(StoredAncestor::getClosedAtMicros).reversed());
+// A conference id needs only the ancestors with call commands. After an overflow, the others spare no command its 410.
+boolean keepsConferenceCommands = overflowMicros <= Math.max(0, cutoffMicros);
+ancestors.sort(Comparator.comparing(StoredAncestor::getHasCallCommands).thenComparingLong(StoredAncestor::getClosedAtMicros).reversed());
 var merged = StoredAncestorIds.newBuilder();
 var callIds = new HashSet<String>();
 int sizeBytes = 0;
 for (StoredAncestor ancestor : ancestors) {
 if (ancestor.getClosedAtMicros() <= cutoffMicros || !callIds.add(ancestor.getCallId())) { continue; }
-if (sizeBytes + ancestor.getSerializedSize() <= MAX_BYTES) {
+if (sizeBytes + ancestor.getSerializedSize() <= MAX_BYTES && (keepsConferenceCommands || ancestor.getHasCallCommands())) {
 sizeBytes += ancestor.getSerializedSize();
 // A time that a wrong clock wrote would otherwise never expire.
 merged.addAncestors(ancestor.getClosedAtMicros() <= nowMicros ? ancestor : ancestor.toBuilder().setClosedAtMicros(nowMicros).build());
