@@ -37,6 +37,10 @@ final class CallEditor {
         return transition.getNowMicros();
     }
 
+    boolean canWriteFormat3() {
+        return transition.canWriteFormat3();
+    }
+
     /** Returns the time of what causes the following releases: by default now, and never after the call's expiry. */
     EndTime getReleaseCause() {
         EndTime cause = releaseCause == null ? new EndTime(getNowMicros(), false) : releaseCause;

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import java.util.List;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
@@ -141,7 +142,7 @@ public final class CallEngine {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
         if (call.getLegs().isEmpty()) {
-            Hangups.completeHangup(editor, /* targetFailed= */ false, Reason.DATA_LOSS);
+            Hangups.completeHangup(editor, List.of(), Reason.DATA_LOSS);
         } else {
             releaseLostLegs(editor, _ -> true, getLastLiveMicros, Reason.DATA_LOSS);
         }

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import java.util.ArrayList;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.CallState;
@@ -75,7 +76,13 @@ final class CallPatch {
         WireMessage newLeg = event.getMessage(Event.NEW_LEG_FIELD_NUMBER, NewLeg.ATTRIBUTES_FIELD_NUMBER);
         editor.setVarint(CallState.CREATED_LEG_COUNT_FIELD_NUMBER, call.getCreatedLegCount() + 1);
         editor.appendElement(CallState.LEGS_FIELD_NUMBER, newLeg, NewLeg.LEG_FIELD_NUMBER);
-        if (!newLeg.getString(NewLeg.CALLER_FIELD_NUMBER).equals(call.getCaller())) {
+        boolean customerDeparted = Customers.isFromDepartedCustomer(call);
+        if (customerDeparted) {
+            var legs = new ArrayList<>(call.getLegs());
+            legs.add(new WireLeg(newLeg.getMessage(NewLeg.LEG_FIELD_NUMBER, WireLeg.LAST_FIELD)));
+            copyAddressesIfCustomer(Customers.selectLeg(legs));
+        }
+        if (customerDeparted || !newLeg.getString(NewLeg.CALLER_FIELD_NUMBER).equals(call.getCaller())) {
             editor.setField(CallState.CALLER_FIELD_NUMBER, newLeg, NewLeg.CALLER_FIELD_NUMBER);
         }
     }
@@ -96,6 +103,14 @@ final class CallPatch {
     /** This patch must not be used afterwards. */
     WireCall toCall() {
         return new WireCall(editor.toMessage(), call.getNumber());
+    }
+
+    private void copyAddressesIfCustomer(WireLeg leg) {
+        if (Customers.isCustomer(leg)) {
+            editor.setField(CallState.FROM_FIELD_NUMBER, leg, Leg.FROM_FIELD_NUMBER);
+            editor.setField(CallState.TO_FIELD_NUMBER, leg, Leg.TO_FIELD_NUMBER);
+            editor.setVarint(CallState.FROM_CUSTOMER_FIELD_NUMBER, leg.isInbound() ? 1 : 0);
+        }
     }
 
     /** Both lists are sorted by key. A change with an empty value removes its key. */

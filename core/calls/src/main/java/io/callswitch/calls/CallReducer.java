@@ -212,7 +212,11 @@ public final class CallReducer {
     }
 
     private static void recordUnmasking(WireEvent event, LegPatch changes) {
-        if (event.getGather().getSensitive() && event.hasReason(Reason.STOPPED)) {
+        Gather gather = event.getGather();
+        if (gather.getSensitive() && gather.getStartedAtMicros() != 0) {
+            changes.setMaskingEndedAtMicros(event.getTimeMicros());
+        }
+        if (gather.getSensitive() && event.hasReason(Reason.STOPPED)) {
             changes.setUnmaskedAtMicros(event.getTimeMicros());
         }
     }

@@ -98,10 +98,7 @@ final class CallWriter {
         return this;
     }
 
-    CallWriter copyAddresses(WireCall source) {
-        output.copyFields(source, CallState.FROM_FIELD_NUMBER, CallState.TO_FIELD_NUMBER);
-        return this;
-    }
+    
 
     CallWriter setQueue(String queue) {
         output.writeString(CallState.QUEUE_FIELD_NUMBER, queue);
@@ -135,6 +132,16 @@ final class CallWriter {
 
     CallWriter setCaller(String caller) {
         output.writeString(CallState.CALLER_FIELD_NUMBER, caller);
+        return this;
+    }
+
+    CallWriter setFromCustomer(boolean fromCustomer) {
+        output.writeBoolean(CallState.FROM_CUSTOMER_FIELD_NUMBER, fromCustomer);
+        return this;
+    }
+
+    CallWriter setSupervised(boolean supervised) {
+        output.writeBoolean(CallState.SUPERVISED_FIELD_NUMBER, supervised);
         return this;
     }
 

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.proto.Command;
 import java.util.List;
 
 /** Finds a call's customer, whose number an agent or the target of a transfer sees. */
@@ -20,8 +21,28 @@ final class Customers {
     /** Returns the number of the customer among {@code legs}, or {@code defaultNumber} if there is none. */
     static String selectNumber(List<WireLeg> legs, String defaultNumber) {
         WireLeg leg = selectLeg(legs);
-        String number = isCustomer(leg) ? leg.getPhoneNumber() : "";
-        return number.isEmpty() ? defaultNumber : number;
+        return isCustomer(leg) ? leg.getPhoneNumber() : defaultNumber;
+    }
+
+    /** Returns whether the {@code from} of {@code call} is the number of a customer who has left it. */
+    static boolean isFromDepartedCustomer(WireCall call) {
+        return call.isFromCustomer() && call.getLegs().stream().noneMatch(leg -> leg.getPhoneNumber().equals(call.getFrom()));
+    }
+
+    /** Returns the {@code from} of {@code call}, or the number that its customer had called if that customer has left. */
+    static String selectDefaultFrom(WireCall call) {
+        return isFromDepartedCustomer(call) ? call.getTo() : call.getFrom();
+    }
+
+    /** Returns the {@code caller} of {@code call} after the {@code dial} command {@code command}. */
+    static String selectCallerAfterDial(WireCall call, Command command) {
+        String caller = call.getCaller();
+        if (!command.getAgentId().isEmpty()) {
+            return selectNumber(call.getLegs(), caller);
+        }
+        boolean callerDeparted = (call.isFromCustomer() || !caller.equals(call.getFrom()))
+                && call.getLegs().stream().noneMatch(leg -> leg.getPhoneNumber().equals(caller));
+        return callerDeparted ? selectNumber(call.getLegs(), command.getTo()) : caller;
     }
 
     static boolean isCustomer(WireLeg leg) {

@@ -18,6 +18,9 @@ public final class Digits {
 
     private static final int DEFAULT_GATHER_TIMEOUT_MILLIS = 30_000;
 
+    /** The delay that is assumed for a signal whose time is impossible. It equals the default trunk timeout. */
+    private static final long MAX_UNKNOWN_DELAY_MICROS = 60_000_000;
+
     private Digits() {}
 
     /** Returns whether {@code digit} is one key, or the mask. */
@@ -48,6 +51,7 @@ public final class Digits {
                 .setMaxDigits(command.getMaxDigits())
                 .setTerminator(command.getTerminator())
                 .setSensitive(command.getSensitive())
+.setStartedAtMicros(editor.canWriteFormat3() ? editor.getNowMicros() : 0)
                 .setInterDigitTimeoutMs(command.getInterDigitTimeoutMs())
                 .setDeadlineMicros(editor.getNowMicros() + TimeUnit.MILLISECONDS.toMicros(timeoutMillis))
                 .build();
@@ -78,17 +82,45 @@ public final class Digits {
     }
 
     static String maskSpeech(WireLeg leg, String text, long occurredAtMicros, long nowMicros) {
-        return leg.isMasked() || precedesUnmasking(leg, occurredAtMicros, nowMicros) ? MASK : text;
+        // Unlike a digit, a transcript can follow the key that ended the masking although it occurred earlier.
+        boolean masked = leg.isMasked() || precedesUnmasking(leg, occurredAtMicros, nowMicros)
+                || mayPrecede(leg, occurredAtMicros, nowMicros, leg.getMaskingEndedAtMicros());
+        return masked ? MASK : text;
     }
 
     /** Returns whether a digit belongs to the current gather or masking of {@code leg}. */
     static boolean isCounted(WireLeg leg, long occurredAtMicros, long nowMicros) {
-        return (leg.hasGather() || leg.hasMasking()) && !precedesUnmasking(leg, occurredAtMicros, nowMicros);
+        return (leg.hasGather() || leg.hasMasking()) && !precedesUnmasking(leg, occurredAtMicros, nowMicros) && !precedesGather(leg, occurredAtMicros, nowMicros);
+    }
+
+    /** A sensitive gather tolerates no clock skew, because an earlier key would end its masking too soon. */
+    private static boolean precedesGather(WireLeg leg, long occurredAtMicros, long nowMicros) {
+        Gather gather = leg.getCountingGather();
+        long toleranceMicros = gather.getSensitive() ? 0 : SignalTime.MAX_CLOCK_SKEW_MICROS;
+        return gather.getStartedAtMicros() <= nowMicros
+                && SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros() < gather.getStartedAtMicros() - toleranceMicros;
+    }
+
+    /** Returns whether a signal may have occurred before {@code limitMicros}, given the error of its trunk's clock. */
+    private static boolean mayPrecede(WireLeg leg, long occurredAtMicros, long nowMicros, long limitMicros) {
+        if (limitMicros == 0 || limitMicros > nowMicros + SignalTime.MAX_CLOCK_SKEW_MICROS) {
+            return false;
+        }
+        SignalTime time = SignalTime.resolveTime(leg, occurredAtMicros, nowMicros);
+        if (time.clockCorrectionMicros() != leg.getClockCorrectionMicros()) {
+            return nowMicros < limitMicros + MAX_UNKNOWN_DELAY_MICROS;
+        }
+        boolean timedByOwner = occurredAtMicros == SignalTime.toTrunkMicros(leg, nowMicros);
+        return time.billedMicros() < limitMicros + (timedByOwner ? 0 : SignalTime.MAX_CLOCK_SKEW_MICROS);
     }
 
     /** Returns whether a delayed signal occurred before a command ended the masking. A future time is from a wrong clock. */
     private static boolean precedesUnmasking(WireLeg leg, long occurredAtMicros, long nowMicros) {
         long unmaskedAtMicros = leg.getUnmaskedAtMicros();
+        if (leg.getMaskingEndedAtMicros() != 0) {
+            return mayPrecede(leg, occurredAtMicros, nowMicros, unmaskedAtMicros);
+        }
+        // The events of a gather of format 2 must reduce to the same state in every release.
         return unmaskedAtMicros != 0
                 && unmaskedAtMicros <= nowMicros + SignalTime.MAX_CLOCK_SKEW_MICROS
                 && SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros() < unmaskedAtMicros;

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import java.util.List;
 import static io.callswitch.calls.EventDraft.createEvent;
 import static io.callswitch.calls.EventDraft.createLegEvent;
 
@@ -25,22 +26,15 @@ final class Hangups {
         }
         WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         editor.emitResult(command, prepareCommandHangup(editor, leg, command));
-        completeHangup(editor, leg.isUnansweredTarget(), Reason.HANGUP);
+        completeHangup(editor, List.of(leg), Reason.HANGUP);
     }
 
     /** Hangs up the legs that match {@code selector} on the switch's own initiative. */
     static void releaseLegs(CallEditor editor, Predicate<WireLeg> selector, HangupCause cause, Reason reason) {
-        boolean released = false;
-        boolean targetFailed = true;
-        for (WireLeg leg : editor.getCall().getLegs()) {
-            if (selector.test(leg)) {
-                releaseLeg(editor, leg, cause, reason);
-                released = true;
-                targetFailed &= leg.isUnansweredTarget();
-            }
-        }
-        if (released) {
-            completeHangup(editor, targetFailed, reason);
+        List<WireLeg> legs = Calls.filterLegs(editor.getCall().getLegs(), selector);
+        legs.forEach(leg -> releaseLeg(editor, leg, cause, reason));
+        if (!legs.isEmpty()) {
+            completeHangup(editor, legs, reason);
         }
     }
 
@@ -55,13 +49,9 @@ final class Hangups {
                 .setReason(reason);
     }
 
-    /**
-     * Releases the legs that have nobody left to talk to, and ends a call with no leg.
-     *
-     * @param targetFailed as for {@link Releases#selectLegs}
-     */
-    static void completeHangup(CallEditor editor, boolean targetFailed, Reason reason) {
-        for (WireLeg leg : Releases.selectLegs(editor.getCall(), targetFailed)) {
+    /** Releases the legs that have nobody left to talk to, and ends a call with no leg. */
+    static void completeHangup(CallEditor editor, List<WireLeg> departedLegs, Reason reason) {
+        for (WireLeg leg : Releases.selectLegs(editor.getCall(), departedLegs)) {
             releaseLeg(editor, leg, HangupCause.NORMAL_CLEARING, Reason.PEER_HANGUP);
         }
         if (editor.getCall().getLegs().isEmpty()) {

@@ -1,5 +1,7 @@
 package io.callswitch.calls;
 
+import org.jspecify.annotations.Nullable;
+import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.CallIds;
@@ -27,7 +29,7 @@ final class Joins {
 
         String targetId = transition.allocateCallId();
         WireCall target = createTarget(
-                targetId, addressed, assignRole(other, command), attributeSource, command, transition.getNowMicros());
+                targetId, addressed, assignRole(other, command), attributeSource, command, transition);
         for (WireCall source : List.of(addressed, other)) {
             transition.editCall(CallReducer.supersedeByJoin(source, targetId, transition.getNowMicros()));
         }
@@ -81,9 +83,10 @@ final class Joins {
             }
         }
         for (WireCall source : List.of(addressed, other)) {
-            if (!dropLegIds.isEmpty() && dropLegIds.containsAll(source.getLegIds())) {
+            List<WireLeg> legs = source.isPartyConference() ? source.getLegs() : source.listParties();
+            if (!dropLegIds.isEmpty() && legs.stream().allMatch(leg -> dropLegIds.contains(leg.getLegId()))) {
                 throw Calls.createInvalidState(
-                        "Call " + source.getCallId() + " has no leg besides those in drop_leg_ids.");
+                        "Call " + source.getCallId() + " has no party besides those in drop_leg_ids.");
             }
         }
     }
@@ -93,9 +96,9 @@ final class Joins {
             WireCall addressed,
             WireCall other,
             WireCall attributeSource,
-            Command command,
-            long nowMicros) {
-        String conferenceId = addressed.getConferenceId();
+            Command command, TransitionBuilder transition) {
+long nowMicros = transition.getNowMicros();
+String conferenceId = addressed.getConferenceId();
         if (conferenceId.isEmpty()
                 && (command.getType() == Command.Type.CONFERENCE
                         || !other.getConferenceId().isEmpty())) {
@@ -112,8 +115,14 @@ final class Joins {
         var keptLegs = new ArrayList<>(addressed.getLegs());
         keptLegs.addAll(other.getLegs());
         keptLegs.removeIf(leg -> command.getDropLegIdsList().contains(leg.getLegId()));
-        WireCall callerSide = hasInboundLeg(other) && !hasInboundLeg(addressed) ? other : addressed;
-        target.copyAddresses(callerSide);
+        WireCall callerSide = selectCallerSide(addressed, other);
+        // Without a transfer or an agent, nothing tells which party is the customer.
+        String caller = command.getDropLegIdsCount() > 0 || keptLegs.stream().anyMatch(WireLeg::hasAgent)
+                ? Customers.selectNumber(keptLegs, callerSide.getCaller())
+                : callerSide.getCaller();
+        // An absent caller reads as from, so a withheld number needs both to be absent.
+        String from = caller.isEmpty() ? "" : callerSide.getFrom();
+        target.setAddresses(from, callerSide.getTo());
         if (QueueStays.prefersOther(addressed, other)) {
             writeQueue(target, other, addressed, keptLegs, nowMicros);
         } else {
@@ -124,17 +133,33 @@ final class Joins {
                 .copyPlaybacks(other)
                 .setEndDeadlineMicros(
                         Calls.selectEarlierDeadline(addressed.getEndDeadlineMicros(), other.getEndDeadlineMicros()));
-        if (conferenceId.isEmpty()) {
-            target.setReleasePolicy(Hangups.selectReleasePolicy(command));
+        WireCall supervisedSource = findSupervisedSource(addressed, other);
+        boolean partyConference = supervisedSource == null
+                ? command.getType() == Command.Type.CONFERENCE || addressed.isPartyConference() || other.isPartyConference()
+                : supervisedSource.isPartyConference();
+        ReleasePolicy newPolicy = partyConference ? ReleasePolicy.KEEP : Hangups.selectReleasePolicy(command);
+        return target.setReleasePolicy(supervisedSource == null ? newPolicy : supervisedSource.getReleasePolicy())
+                .setCaller(caller.equals(from) ? "" : caller)
+                .setFromCustomer(callerSide.isFromCustomer())
+                .setSupervised(transition.canWriteFormat3() && !conferenceId.isEmpty() && !partyConference)
+                .toCall(CallIds.parseCallNumber(targetId));
+    }
+
+    /** Returns the source to which the join adds only monitors and whisperers, and whose release rules therefore continue. */
+    private static @Nullable WireCall findSupervisedSource(WireCall addressed, WireCall other) {
+        if (other.listParties().isEmpty()) {
+            return addressed;
         }
-        // Without a transfer or an agent, nothing tells which party is the customer.
-        String caller = command.getDropLegIdsCount() > 0 || keptLegs.stream().anyMatch(WireLeg::hasAgent)
-                ? Customers.selectNumber(keptLegs, callerSide.getCaller())
-                : callerSide.getCaller();
-        if (!caller.equals(callerSide.getFrom())) {
-            target.setCaller(caller);
+        return addressed.listParties().isEmpty() ? other : null;
+    }
+
+    /** Returns the source whose addresses the target takes. */
+    private static WireCall selectCallerSide(WireCall addressed, WireCall other) {
+        boolean addressedOutdated = Customers.isFromDepartedCustomer(addressed);
+        if (addressedOutdated != Customers.isFromDepartedCustomer(other)) {
+            return addressedOutdated ? other : addressed;
         }
-        return target.toCall(CallIds.parseCallNumber(targetId));
+        return hasInboundLeg(other) && !hasInboundLeg(addressed) ? other : addressed;
     }
 
     private static WireCall assignRole(WireCall other, Command command) {

@@ -36,7 +36,8 @@ final class LegCommands {
         }
         call.setAddresses(command.getFrom(), command.getTo())
                 .setQueue(command.getQueue())
-                .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()));
+                .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()))
+.setFromCustomer(transition.canWriteFormat3() && leg.isInbound() && command.getAgentId().isEmpty());
         var event = createLegEvent(EventType.CALL_CREATED, leg.legId())
                 .setReason(leg.isInbound() ? Reason.INCOMING : Reason.ORIGINATE);
         transition
@@ -49,14 +50,14 @@ final class LegCommands {
         WireCall call = editor.getCall();
         requireLegCount(call.getLegs().size() + 1);
         boolean dialsAgent = !command.getAgentId().isEmpty();
-        String caller = dialsAgent ? Customers.selectNumber(call.getLegs(), call.getCaller()) : call.getCaller();
+        String caller = Customers.selectCallerAfterDial(call, command);
         // An agent who dials a further customer must not present the previous customer's number.
         boolean presentsCaller =
                 dialsAgent || call.getLegs().getFirst().getPhoneNumber().equals(caller);
         LegDraft leg = createLeg(
                 CallIds.formatLegId(call.getCallId(), call.getCreatedLegCount() + 1),
                 command,
-                presentsCaller ? caller : call.getFrom(),
+                presentsCaller ? caller : Customers.selectDefaultFrom(call),
                 call.getLegs().getFirst().getTrunk(),
                 editor.getNowMicros());
         boolean newAgent = editor.addAgent(command.getAgentId());

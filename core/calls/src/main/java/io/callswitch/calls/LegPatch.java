@@ -44,6 +44,10 @@ record LegPatch(WireLeg leg, WireEditor editor) {
         editor.setFixed64(Leg.UNMASKED_AT_MICROS_FIELD_NUMBER, timeMicros);
     }
 
+    void setMaskingEndedAtMicros(long timeMicros) {
+        editor.setFixed64(Leg.MASKING_ENDED_AT_MICROS_FIELD_NUMBER, timeMicros);
+    }
+
     void clearRingDeadline() {
         editor.clearField(Leg.RING_DEADLINE_MICROS_FIELD_NUMBER);
     }

@@ -12,6 +12,10 @@ final class QueueStays {
         return call.hasQueueStay() && call.getQueueStay().getAnsweredAtMicros() == 0;
     }
 
+    static boolean isWaiting(WireCall call, WireLeg leg) {
+        return isWaiting(call) && leg.hasId(call.getQueueStay().getLegId());
+    }
+
     /** Returns the leg that the stay of {@code call} is for. */
     static String getLegId(WireCall call) {
         String legId = call.getQueueStay().getLegId();

@@ -7,27 +7,47 @@ import java.util.List;
 final class Releases {
     private Releases() {}
 
-    /**
-     * Returns the legs of {@code call} that have nobody left to talk to.
-     *
-     * @param targetFailed whether only legs for which {@link WireLeg#isUnansweredTarget} holds have left
-     */
-    static List<WireLeg> selectLegs(WireCall call, boolean targetFailed) {
-        if ((targetFailed && call.getReleasePolicy() == ReleasePolicy.RELEASE_IF_ANSWERED) || canContinue(call)) {
+    /** Returns the legs of {@code call} that have nobody left to talk to after {@code departedLegs} have hung up. */
+    static List<WireLeg> selectLegs(WireCall call, List<WireLeg> departedLegs) {
+        List<WireLeg> parties = call.listParties();
+        List<WireLeg> departedParties = Calls.filterLegs(departedLegs, WireLeg::isParty);
+        boolean targetFailed = departedParties.stream().allMatch(WireLeg::isUnansweredTarget);
+        boolean keepsParties = departedParties.isEmpty()
+                || (targetFailed && call.getReleasePolicy() == ReleasePolicy.RELEASE_IF_ANSWERED);
+        if (keepsParties ? !parties.isEmpty() : canContinue(call, parties, targetFailed)) {
             return List.of();
         }
         return Calls.filterLegs(call.getLegs(), leg -> !leg.isKeptAlone());
     }
 
-    /** Returns whether the parties of {@code call} can talk, or may wait for another party. */
-    static boolean canContinue(WireCall call) {
-        List<WireLeg> parties = Calls.filterLegs(call.getLegs(), WireLeg::isParty);
+    /** Returns whether the legs that a blind transfer leaves behind in {@code call} stay. */
+    static boolean canContinueAfterTransfer(WireCall call, boolean partyMoved) {
+        List<WireLeg> parties = call.listParties();
+        if (!partyMoved) {
+            return !parties.isEmpty();
+        }
+        return parties.size() == 1 && !call.isPartyConference()
+                ? staysAlone(call, parties.getFirst())
+                : canContinue(call, parties, /* targetFailed= */ false);
+    }
+
+    /** Returns whether {@code parties} can talk, or may wait for another party. */
+    private static boolean canContinue(WireCall call, List<WireLeg> parties, boolean targetFailed) {
+        boolean bridged = call.getReleasePolicy() != ReleasePolicy.KEEP;
         if (parties.size() == 1) {
             WireLeg party = parties.getFirst();
-            return party.isKeptAlone() || (call.getReleasePolicy() == ReleasePolicy.KEEP && !party.isDialed());
+            return staysAlone(call, party) || (!bridged && !party.isDialed());
         }
+        // Without a customer, the targets of a bridge or transfer count as dialed parties.
+        boolean onlyTargets = bridged && !targetFailed
+                && parties.stream().noneMatch(leg -> QueueStays.isWaiting(call, leg))
+                && (parties.stream().allMatch(WireLeg::hasAgent) || parties.stream().allMatch(WireLeg::isUnansweredTarget));
         // Dialed parties continue if two of them talk, or if a customer waits for one that rings.
-        return parties.stream().anyMatch(leg -> !leg.isDialed() || (leg.isAnswered() && !leg.hasAgent()))
+        return (!onlyTargets && parties.stream().anyMatch(leg -> !leg.isDialed() || (leg.isAnswered() && !leg.hasAgent())))
                 || parties.stream().filter(WireLeg::isAnswered).count() >= 2;
+    }
+
+    private static boolean staysAlone(WireCall call, WireLeg party) {
+        return party.isKeptAlone() || QueueStays.isWaiting(call, party);
     }
 }

@@ -24,4 +24,9 @@ record SignalTime(long billedMicros, long clockCorrectionMicros) {
                 Math.clamp(occurredAtMicros + correctionMicros, earliestMicros, CallLimits.MAX_TIME_MICROS),
                 correctionMicros);
     }
+
+    /** Returns the {@code occurred_at} that {@link #resolveTime} bills as the owner's time {@code ownerMicros}. */
+    static long toTrunkMicros(WireLeg leg, long ownerMicros) {
+        return Math.clamp(ownerMicros - leg.getClockCorrectionMicros(), 1, CallLimits.MAX_TIME_MICROS);
+    }
 }

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import java.util.List;
 import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.proto.Bill;
@@ -28,7 +29,7 @@ final class Signals {
         CallEditor editor = transition.editCall(call);
         long occurredAtMicros = signal.getOccurredAtMicros();
         if (occurredAtMicros <= 0 || occurredAtMicros > CallLimits.MAX_TIME_MICROS) {
-            occurredAtMicros = transition.getNowMicros();
+            occurredAtMicros = SignalTime.toTrunkMicros(leg, transition.getNowMicros());
         }
         if (signal.getType() == Signal.Type.HANGUP
                 && isAfterDeadline(call, leg, occurredAtMicros, context.getNowMicros())) {
@@ -47,7 +48,7 @@ final class Signals {
         editor.emitEvent(
                 event.setLegId(signal.getLegId()).setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
         if (signal.getType() == Signal.Type.HANGUP) {
-            Hangups.completeHangup(editor, leg.isUnansweredTarget(), Reason.HANGUP);
+            Hangups.completeHangup(editor, List.of(leg), Reason.HANGUP);
         } else if (signal.getType() == Signal.Type.DTMF
                 && Digits.isCounted(leg, occurredAtMicros, editor.getNowMicros())) {
             Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit());

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import static io.callswitch.calls.EventDraft.createEvent;
 import static io.callswitch.calls.EventDraft.createLegEvent;
 
@@ -26,6 +27,7 @@ final class Splits {
     private final CallState source;
     private final Command command;
     private final Reason reason;
+    private final boolean movesParty;
     private final CallState.Builder moved;
     private final CallState.@Nullable Builder remainder;
 
@@ -34,13 +36,14 @@ final class Splits {
         this.sourceEditor = sourceEditor;
         this.source = sourceEditor.getCall().decodeState();
         this.command = command;
+this.movesParty = leg.isParty();
         this.reason = Reason.valueOf(command.getType().name());
         this.moved = createTarget(
                 transition,
                 source,
                 List.of(leg.decodeLeg().toBuilder().clearRole().clearDialed().build()));
         if (Customers.isCustomer(leg) && leg.isInbound()) {
-            moved.setFrom(leg.getPhoneNumber()).setTo(moved.getLegs(0).getTo()).clearCaller();
+            moved.setFrom(leg.getPhoneNumber()).setTo(moved.getLegs(0).getTo()).clearCaller().setFromCustomer(transition.canWriteFormat3());
         } else if (Customers.isCustomer(leg)) {
             moved.setCaller(leg.getPhoneNumber());
         }
@@ -50,7 +53,7 @@ final class Splits {
         this.remainder = otherLegs.isEmpty()
                 ? null
                 : createTarget(transition, source, otherLegs)
-                        .setConferenceId(source.getConferenceId())
+                        .setConferenceId(source.getConferenceId()).setSupervised(source.getSupervised())
                         .setReleasePolicy(source.getReleasePolicy());
         CallState.Builder primary =
                 remainder != null && !source.getConferenceId().isEmpty() ? remainder : moved;
@@ -66,12 +69,17 @@ final class Splits {
     static void transferLeg(TransitionBuilder transition, CallEditor editor, Command command) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         var split = new Splits(transition, editor, command, leg);
+        split.moved.setReleasePolicy(ReleasePolicy.RELEASE_IF_ANSWERED);
+        if (split.remainder != null && leg.isParty() && !editor.getCall().isPartyConference()
+                && split.remainder.getReleasePolicy() == ReleasePolicy.KEEP) {
+            split.remainder.setReleasePolicy(ReleasePolicy.RELEASE_IF_ANSWERED);
+        }
         String newLegId = "";
         if (!command.getTo().isEmpty()) {
             Leg newLeg = LegCommands.createLeg(
                             CallIds.formatLegId(split.moved.getCallId(), 1),
                             command,
-                            Customers.isCustomer(leg) ? leg.getPhoneNumber() : split.moved.getFrom(),
+                            Customers.isCustomer(leg) ? leg.getPhoneNumber() : Customers.selectDefaultFrom(editor.getCall()),
                             leg.getTrunk(),
                             transition.getNowMicros())
                     .toLeg();
@@ -96,7 +104,7 @@ final class Splits {
                 .addAllAttributes(source.getAttributesList())
                 .setFrom(source.getFrom())
                 .setTo(source.getTo())
-                .setCaller(source.getCaller())
+                .setCaller(source.getCaller()).setFromCustomer(source.getFromCustomer())
                 .setQueue(source.getQueue())
                 .setEndDeadlineMicros(source.getEndDeadlineMicros());
         for (Playback playback : source.getPlaybacksList()) {
@@ -151,12 +159,8 @@ final class Splits {
     private void startRemainingCall(CallEditor editor) {
         editor.emitEvent(createFirstEvent());
         // A leg that only leaves a conference may return, so that releases nobody.
-        if (reason == Reason.BLIND_TRANSFER) {
-            WireCall call = editor.getCall();
-            boolean alone = source.getConferenceId().isEmpty() && call.getLegs().size() == 1;
-            if (alone || !Releases.canContinue(call)) {
-                Hangups.releaseLegs(editor, leg -> !leg.isKeptAlone(), HangupCause.NORMAL_CLEARING, reason);
-            }
+        if (reason == Reason.BLIND_TRANSFER && !Releases.canContinueAfterTransfer(editor.getCall(), movesParty)) {
+            Hangups.releaseLegs(editor, leg -> !leg.isKeptAlone(), HangupCause.NORMAL_CLEARING, reason);
         }
         if (editor.getCall().isActive()) {
             continueRecording(editor);

@@ -27,6 +27,10 @@ final class TransitionBuilder {
         return context.getNowMicros();
     }
 
+    boolean canWriteFormat3() {
+        return context.canWriteFormat3();
+    }
+
     CommandResult.Builder getResult() {
         if (result == null) {
             result = CommandResult.newBuilder();

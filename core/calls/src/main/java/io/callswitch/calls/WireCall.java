@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An encoded {@link CallState}. */
 public final class WireCall extends WireMessage {
-    public static final int LAST_FIELD = CallState.CALLER_FIELD_NUMBER;
+    public static final int LAST_FIELD = CallState.SUPERVISED_FIELD_NUMBER;
 
     /** The result of {@link #getNextDeadlineMicros} for a call with no timer. */
     public static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -149,6 +149,23 @@ public final class WireCall extends WireMessage {
 
     String getFrom() {
         return getString(CallState.FROM_FIELD_NUMBER);
+    }
+
+    String getTo() {
+        return getString(CallState.TO_FIELD_NUMBER);
+    }
+
+    boolean isFromCustomer() {
+        return hasField(CallState.FROM_CUSTOMER_FIELD_NUMBER);
+    }
+
+    /** Returns false for a call that is a conference only because a monitor or whisperer joined it. */
+    boolean isPartyConference() {
+        return isConference() && !hasField(CallState.SUPERVISED_FIELD_NUMBER);
+    }
+
+    List<WireLeg> listParties() {
+        return Calls.filterLegs(getLegs(), WireLeg::isParty);
     }
 
     /** Returns the field of an encoded {@link CallState} that has the customer's number. */

@@ -8,7 +8,7 @@ import io.callswitch.protocol.wire.WireReader;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    static final int LAST_FIELD = Leg.UNMASKED_AT_MICROS_FIELD_NUMBER;
+    static final int LAST_FIELD = Leg.MASKING_ENDED_AT_MICROS_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -123,6 +123,10 @@ public final class WireLeg extends WireMessage {
 
     long getUnmaskedAtMicros() {
         return getLong(Leg.UNMASKED_AT_MICROS_FIELD_NUMBER);
+    }
+
+    long getMaskingEndedAtMicros() {
+        return getLong(Leg.MASKING_ENDED_AT_MICROS_FIELD_NUMBER);
     }
 
     long getClockCorrectionMicros() {

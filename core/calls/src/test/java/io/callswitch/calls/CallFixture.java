@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import java.time.Instant;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
@@ -50,6 +51,12 @@ abstract class CallFixture {
         long sequence = node.getCall(callId).findLeg(legId).getLastSignalSequence() + 1;
         node.sendSignal(
                 callId, "{'leg_id':'" + legId + "','signal_sequence':" + sequence + ",'type':" + typeAndFields + "}");
+    }
+
+    /** Sends a signal whose {@code occurred_at} is {@code offsetMillis} after the owner's time. */
+    void sendSignalAt(String legId, String typeAndFields, long offsetMillis) {
+        Instant time = Instant.ofEpochMilli(node.getNowMicros() / 1000 + offsetMillis);
+        sendSignal(legId, typeAndFields + ",'occurred_at':'" + time + "'");
     }
 
     JsonNode readCall(String legId) {

@@ -50,6 +50,41 @@ class CustomersTest extends CallFixture {
         assertThat(node.findValues("call.joined", "/data/caller")).containsExactly(NUMBER);
     }
 
+    @Test
+    void showsNoNumberForAnonymousCustomer() {
+        String inboundAgent = answerLeg(createLeg("'incoming','from':'2043','to':'800','agent_id':'a3','keep_alone':true"));
+        String first = createCaller();
+        joinCalls(inboundAgent, "'bridge'", first);
+        sendSignal(first, "'hangup'");
+        joinCalls(inboundAgent, "'bridge'", createLeg("'incoming','to':'800'"));
+
+        assertThat(node.directives.get(dialAgent(inboundAgent, "a4")).getFrom()).isEmpty();
+        assertThat(readCall(inboundAgent).has("caller")).isFalse();
+    }
+
+    @Test
+    void presentsCompanyNumberAfterInboundCustomerHasLeft() {
+        serveInboundCustomer();
+
+        assertThat(node.directives.get(dialLeg(agent, "'to':'+15550178'")).getFrom()).isEqualTo("800");
+        assertThat(readCall(agent).toString()).doesNotContain("+15550100");
+    }
+
+    @Test
+    void dropsPreviousCustomerInBridgeToOutboundCustomer() {
+        serveInboundCustomer();
+        joinCalls(agent, "'bridge'", createLeg("'originate','from':'800','to':'+15550178'"));
+
+        assertThat(readCall(agent).toString()).doesNotContain("+15550100");
+    }
+
+    private void serveInboundCustomer() {
+        sendSignal(customer, "'hangup'");
+        String inbound = createCaller();
+        joinCalls(agent, "'bridge'", inbound);
+        sendSignal(inbound, "'hangup'");
+    }
+
     private void assertPresentsCustomer(String target) {
         assertThat(node.directives.get(target).getFrom()).isEqualTo(NUMBER);
         assertThat(readCall(target).get("caller").asString()).isEqualTo(NUMBER);

@@ -51,6 +51,11 @@ final class InMemorySwitch implements CallContext {
     }
 
     @Override
+    public boolean canWriteFormat3() {
+        return true;
+    }
+
+    @Override
     public long getEpoch() {
         return 3;
     }
@@ -110,8 +115,13 @@ final class InMemorySwitch implements CallContext {
         return result;
     }
 
-    void advanceTime(long millis) {
+    /** Fires no timer, as during an outage. */
+    void advanceClock(long millis) {
         nowMicros += millis * 1000;
+    }
+
+    void advanceTime(long millis) {
+        advanceClock(millis);
         for (var liveCall : liveCalls.copyCalls()) {
             WireCall call = getCall(liveCall.decodeState().getCallId());
             if (call.getNextDeadlineMicros() <= nowMicros) {

@@ -77,4 +77,47 @@ class PrivacyTest extends CallFixture {
     private void sendDigits(String digits) {
         digits.chars().forEach(digit -> sendSignal(caller, "'dtmf','digit':'" + (char) digit + "'"));
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#", "1"})
+    void masksTranscriptThatFollowsLastKey(String key) {
+        sendLegCommand(caller, "'gather','max_digits':1,'terminator':'#','sensitive':true");
+        node.advanceTime(1000);
+        sendDigits(key);
+        node.advanceTime(2000);
+        sendSignalAt(caller, "'speech','text':'4111'", -2500);
+        sendSignalAt(caller, "'speech','text':'thanks'", -500);
+
+        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X", "thanks");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-60_000, -900, 0, 900, 60_000})
+    void masksDelayedInputDespiteClockError(long clockErrorMillis) {
+        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
+        node.advanceTime(1300);
+        sendLegCommand(caller, "'stop_gather'");
+        sendLegCommand(caller, "'gather','max_digits':1,'timeout_ms':300000");
+        node.advanceTime(2000);
+        sendSignalAt(caller, "'dtmf','digit':'7'", clockErrorMillis - 2300);
+        sendSignalAt(caller, "'speech','text':'seven'", clockErrorMillis - 2300);
+        node.advanceTime(70_000);
+        sendSignalAt(caller, "'dtmf','digit':'2'", clockErrorMillis - 10);
+
+        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "2");
+        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X");
+        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly("", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'#',true,2000,XXXX", "'#',true,100,XXXX", "9,true,100,XXXX", "9,false,2000,1234"})
+    void ignoresKeyThatPrecedesGather(String key, boolean sensitive, long delayMillis, String expectedDigits) {
+        node.advanceTime(5000);
+        sendLegCommand(caller, "'gather','max_digits':4,'terminator':'#','sensitive':" + sensitive);
+        sendSignalAt(caller, "'dtmf','digit':'" + key + "'", -delayMillis);
+        sendDigits("1234");
+
+        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly(expectedDigits);
+        assertThat(String.join("", node.findValues("dtmf.received", "/data/digit"))).endsWith(expectedDigits);
+    }
 }

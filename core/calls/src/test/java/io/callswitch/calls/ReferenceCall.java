@@ -26,6 +26,7 @@ final class ReferenceCall {
 
     String recording = "none";
     boolean conference;
+    boolean partyConference;
     boolean bridged;
     boolean keepOnFailure;
     long deadlineMillis = Long.MAX_VALUE;
@@ -38,16 +39,32 @@ final class ReferenceCall {
 
     /** Returns the legs that are released after {@code departedLegs} have left. */
     List<ReferenceLeg> selectReleasedLegs(List<ReferenceLeg> departedLegs) {
-        boolean failure = departedLegs.stream().noneMatch(leg -> leg.inbound || leg.isAnswered() || leg.call != null);
+        boolean failure = departedLegs.stream().filter(ReferenceLeg::isAudible).noneMatch(leg -> leg.inbound || leg.isAnswered() || leg.call != null);
         List<ReferenceLeg> parties =
                 legs.stream().filter(ReferenceLeg::isAudible).toList();
         List<ReferenceLeg> answered =
                 parties.stream().filter(ReferenceLeg::isAnswered).toList();
         boolean hasCaller = parties.stream().anyMatch(leg -> !leg.origin.equals("dial"));
+        if (parties.isEmpty()) {
+            return listReleasableLegs();
+        }
+        if (departedLegs.stream().noneMatch(ReferenceLeg::isAudible)) {
+            return List.of();
+        }
+        boolean lacksCustomer = parties.stream().allMatch(leg -> leg.agent)
+                || (answered.isEmpty() && parties.stream().noneMatch(leg -> leg.inbound));
+        if (bridged && !failure && lacksCustomer && parties.size() > 1 && !parties.contains(waitingLeg)) {
+            return answered.size() > 1 ? List.of() : listReleasableLegs();
+        }
         boolean continues = parties.size() == 1
-                ? parties.getFirst().keepAlone || (hasCaller && !bridged)
+                ? parties.getFirst().keepAlone || parties.contains(waitingLeg) || (hasCaller && !bridged)
                 : hasCaller || answered.size() > 1 || (answered.size() == 1 && !answered.getFirst().agent);
         return continues || (failure && keepOnFailure) ? List.of() : listReleasableLegs();
+    }
+
+    /** Returns the legs of which an attended transfer must keep one. */
+    List<ReferenceLeg> listTransferableLegs() {
+        return legs.stream().filter(leg -> partyConference || leg.isAudible()).toList();
     }
 
     List<ReferenceLeg> listReleasableLegs() {

@@ -203,10 +203,12 @@ final class ReferenceModel {
                 .map(id -> legs.get(id.asString()))
                 .toList();
         requireState(dropped.stream().allMatch(leg -> addressed.legs.contains(leg) || other.legs.contains(leg)));
-        requireState(!dropped.containsAll(addressed.legs) && !dropped.containsAll(other.legs));
+        requireState(dropped.isEmpty() || (!dropped.containsAll(addressed.listTransferableLegs()) && !dropped.containsAll(other.listTransferableLegs())));
         if (!command.path("role").asString("participant").equals("participant")) {
             other.legs.forEach(leg -> leg.role = command.get("role").asString());
         }
+        boolean otherListens = other.legs.stream().noneMatch(ReferenceLeg::isAudible);
+        boolean addressedListens = addressed.legs.stream().noneMatch(ReferenceLeg::isAudible);
         boolean keepsOtherStay = other.getStayPriority() > addressed.getStayPriority();
         ReferenceCall peer = keepsOtherStay ? addressed : other;
         List<ReferenceLeg> peerLegs = List.copyOf(peer.legs);
@@ -219,9 +221,16 @@ final class ReferenceModel {
         target.conference = addressed.conference
                 || other.conference
                 || command.get("type").asString().equals("conference");
-        target.bridged = !target.conference;
+        target.partyConference = addressed.partyConference || other.partyConference || command.get("type").asString().equals("conference");
+        target.bridged = !target.partyConference;
         target.recording = addressed.recording.equals("none") ? other.recording : addressed.recording;
         target.keepOnFailure = target.bridged && command.has("keep_on_failure");
+        if (otherListens || addressedListens) {
+            ReferenceCall supervised = otherListens ? addressed : other;
+            target.partyConference = supervised.partyConference;
+            target.bridged = supervised.bridged;
+            target.keepOnFailure = supervised.keepOnFailure;
+        }
         target.inheritStay(keepsOtherStay ? other : addressed, peer, peerLegs, dropped);
         emitEvent(target, "call.joined", "");
         target.legs.stream().filter(dropped::contains).toList().forEach(this::endLeg);
@@ -239,7 +248,9 @@ final class ReferenceModel {
 
     private void splitCall(ReferenceCall source, ReferenceLeg leg, JsonNode command) {
         emitEvent(source, "call.split", leg.id);
-        leg.role = "participant";
+        boolean transfer = command.get("type").asString().equals("blind_transfer");
+boolean partyMoves = leg.isAudible();
+leg.role = "participant";
         leg.origin = "split";
         ReferenceCall moved = addCall();
         moved.inheritState(source, List.of(leg));
@@ -247,17 +258,18 @@ final class ReferenceModel {
         if (remainder != null) {
             remainder.inheritState(source, source.legs);
             remainder.conference = source.conference;
-            remainder.bridged = source.bridged;
-            remainder.keepOnFailure = source.keepOnFailure;
+            remainder.partyConference = source.partyConference;
+            remainder.bridged = source.bridged || (transfer && partyMoves && !source.partyConference);
+            remainder.keepOnFailure = source.bridged ? source.keepOnFailure : remainder.bridged;
         }
         ReferenceCall primary = source.conference && remainder != null ? remainder : moved;
         primary.playbacks.putAll(source.playbacks);
         ReferenceCall queued = source.waitingLeg == null ? primary : source.waitingLeg.call;
         queued.enqueued = source.enqueued;
         queued.waitingLeg = source.waitingLeg;
-        moved.keepOnFailure = command.has("keep_on_failure") && command.has("to");
+        moved.keepOnFailure = transfer && (command.has("keep_on_failure") || !command.has("to"));
         primary.recording = source.recording;
-        moved.bridged = command.has("to");
+        moved.bridged = transfer;
         emitEvent(moved, "call.created", command.has("to") ? addLeg(moved, command).id : "");
         copyRecording(moved, source);
         if (command.has("queue")) {
@@ -265,10 +277,12 @@ final class ReferenceModel {
         }
         if (remainder != null) {
             emitEvent(remainder, "call.created", "");
-            if (remainder.legs.size() == 1 && !remainder.conference) {
-                endLegs(remainder, remainder.listReleasableLegs());
-            } else if (command.get("type").asString().equals("blind_transfer")) {
-                endLegs(remainder, remainder.selectReleasedLegs(List.of(leg)));
+            List<ReferenceLeg> parties = remainder.legs.stream().filter(ReferenceLeg::isAudible).toList();
+            if (transfer && partyMoves && parties.size() == 1 && !remainder.partyConference) {
+                boolean stays = parties.getFirst().keepAlone || parties.contains(remainder.waitingLeg);
+                endLegs(remainder, stays ? List.of() : remainder.listReleasableLegs());
+            } else if (transfer) {
+                endLegs(remainder, remainder.selectReleasedLegs(partyMoves ? List.of(leg) : List.of()));
             }
             if (remainder.status.equals("active")) {
                 copyRecording(remainder, source);

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -75,5 +76,86 @@ class ReleasesTest extends CallFixture {
         sendSignal(unanswered, "'hangup'");
 
         assertThat(listLiveLegs()).containsExactly(caller);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"monitor,true", "monitor,false", "whisper,false"})
+    void releasesBridgedPartyDespiteSupervisor(String role, boolean supervisorLeaves) {
+        String agent = answerLeg(createAgent("a1"));
+        joinCalls(caller, "'bridge'", agent);
+        String supervisor = addSupervisor(caller, role);
+        if (supervisorLeaves) {
+            sendSignal(supervisor, "'hangup'");
+        }
+        assertThat(listLiveLegs()).contains(caller, agent);
+        sendSignal(agent, "'hangup'");
+
+        assertThat(listLiveLegs()).isEmpty();
+    }
+
+    @Test
+    void keepsMonitoredCustomerAfterFailedTransferAndDepartureOfMonitor() {
+        String agent = answerLeg(createAgent("a1"));
+        String customer = answerLeg(dialLeg(agent, "'to':'+15550177'"));
+        String supervisor = addSupervisor(agent, "monitor");
+        String consulting = answerLeg(createAgent("a1"));
+        String target = dialAgent(consulting, "a2");
+        transferCall(agent, consulting);
+        sendSignal(target, "'hangup','cause':17");
+        assertThat(listLiveLegs()).contains(customer);
+        sendSignal(supervisor, "'hangup'");
+
+        assertThat(listLiveLegs()).containsExactly(caller, customer);
+    }
+
+    @Test
+    void rejectsTransferOfCallThatKeepsOnlyMonitor() {
+        String agent = answerLeg(createAgent("a1"));
+        addSupervisor(agent, "monitor");
+        String consulting = answerLeg(createAgent("a1"));
+        dialAgent(consulting, "a2");
+
+        assertThatThrownBy(() -> transferCall(agent, consulting)).hasMessageContaining("drop_leg_ids");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'ringing'", "'answer'"})
+    void releasesAgentsAfterTransferredCustomer(String targetSignal) {
+        sendSignal(sendLegCommand(caller, "'blind_transfer','agent_id':'a1'").get("leg_id").asString(), targetSignal);
+        dialAgent(caller, "a2");
+        sendSignal(caller, "'hangup'");
+
+        assertThat(listLiveLegs()).isEmpty();
+    }
+
+    @Test
+    void releasesCustomerWhoWasTransferredToQueueUnlessWaiting() {
+        sendLegCommand(caller, "'blind_transfer','queue':'sales'");
+        String first = answerLeg(dialAgent(caller, "a1"));
+        sendCommand(caller, "'enqueue','queue':'support'");
+        sendSignal(first, "'hangup'");
+        assertThat(listLiveLegs()).containsExactly(caller);
+        sendSignal(answerLeg(dialAgent(caller, "a2")), "'hangup'");
+
+        assertThat(listLiveLegs()).isEmpty();
+    }
+
+    @Test
+    void releasesLastPartyThatTransferLeavesBehind() {
+        String remaining = answerLeg(dialAgent(caller, "a1"));
+        sendLegCommand(answerLeg(dialAgent(caller, "a2")), "'blind_transfer','to':'200'");
+        sendSignal(remaining, "'hangup'");
+
+        assertThat(listLiveLegs()).hasSize(2).doesNotContain(caller);
+    }
+
+    private String addSupervisor(String legId, String role) {
+        String supervisor = answerLeg(createAgent("supervisor"));
+        joinCalls(legId, "'conference','role':'" + role + "'", supervisor);
+        return supervisor;
+    }
+
+    private void transferCall(String agent, String consulting) {
+        joinCalls(agent, "'attended_transfer','keep_on_failure':true,'drop_leg_ids':['%s','%s']".formatted(agent, consulting), consulting);
     }
 }

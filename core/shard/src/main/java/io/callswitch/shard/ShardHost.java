@@ -57,6 +57,7 @@ public final class ShardHost implements StateMachine.Factory {
                 scheduler,
                 replication,
                 cluster,
+environment.network().getFormats(),
                 settings,
                 new OwnerCounters(environment, replication),
                 lanes,

@@ -91,6 +91,11 @@ final class Proposer implements CallContext {
         return liveness.getLastLiveMicros(leg);
     }
 
+    @Override
+    public boolean canWriteFormat3() {
+        return node.formats().canWriteFormat3();
+    }
+
     LegLiveness getLiveness() {
         return liveness;
     }

@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Scheduler;
@@ -14,6 +15,7 @@ public record SwitchContext(
         Scheduler scheduler,
         Replication replication,
         ClusterView cluster,
+PeerFormats formats,
         ShardSettings settings,
         OwnerCounters counters,
         Lanes lanes,
