@@ -15,6 +15,7 @@ public record SwitchContext(
         Scheduler scheduler,
         Replication replication,
         ClusterView cluster,
+PeerFormats formats,
         ShardSettings settings,
         OwnerCounters counters,
         Lanes lanes,
