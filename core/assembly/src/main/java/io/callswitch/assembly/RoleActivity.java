@@ -38,10 +38,12 @@ record RoleActivity(
     }
 
     @Override
-    public boolean isFeedAvailable() { return feed == null || feed.isAvailable(); }
+    public boolean isFeedAvailable() {
+        return feed == null || feed.isAvailable();
+    }
 
-@Override
-public long getDeliveredOffset() {
+    @Override
+    public long getDeliveredOffset() {
         return gateway == null ? getFeedOffset() : gateway.getDeliveredOffset();
     }
 

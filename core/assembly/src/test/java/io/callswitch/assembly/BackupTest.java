@@ -307,13 +307,18 @@ class BackupTest {
         String firstCallId = traffic.createCall().getCallId();
         String conferenceId = addParticipant(firstCallId);
         cluster.simulation.runFor(40 * SECOND);
-        TestCluster.getValue(cluster.sendCommand(conferenceId, traffic.createCommand(Command.Type.START_RECORDING).build()));
+        TestCluster.getValue(cluster.sendCommand(
+                conferenceId,
+                traffic.createCommand(Command.Type.START_RECORDING).build()));
         addParticipant(conferenceId);
         cluster.simulation.runFor(35 * SECOND);
-        var source = new StreamRequest.Ephemeral(Filter.newBuilder().addCallIds(firstCallId).build());
+        var source = new StreamRequest.Ephemeral(
+                Filter.newBuilder().addCallIds(firstCallId).build());
         var floorOffset = OptionalLong.of(getFeed().getFloorOffset());
         List<Event> expectedEvents = List.copyOf(TestStream.openStream(cluster, source, floorOffset).events);
-        assertThat(expectedEvents).isNotEmpty().noneMatch(event -> event.getCallId().equals(firstCallId));
+        assertThat(expectedEvents)
+                .isNotEmpty()
+                .noneMatch(event -> event.getCallId().equals(firstCallId));
         runBackup();
 
         restoreCluster();
@@ -325,8 +330,9 @@ class BackupTest {
 
     @Test
     void usesOtherConsumerEpochsInEachRestoreOfOneBackup() {
-        cluster.<Subscription>waitForValue(callback ->
-                getFeed().getSubscriptions().put(BILLING, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
+        cluster.<Subscription>waitForValue(callback -> getFeed()
+                .getSubscriptions()
+                .put(BILLING, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
         runBackup();
         restoreCluster();
         long firstEpoch = openSubscription(BILLING).consumerEpoch;
@@ -338,7 +344,9 @@ class BackupTest {
 
     /** Returns the conference id. */
     private String addParticipant(String targetId) {
-        Command join = traffic.createCommand(Command.Type.CONFERENCE).setOtherCallId(traffic.createCall().getCallId()).build();
+        Command join = traffic.createCommand(Command.Type.CONFERENCE)
+                .setOtherCallId(traffic.createCall().getCallId())
+                .build();
         return TestCluster.getValue(cluster.sendCommand(targetId, join)).getConferenceId();
     }
 

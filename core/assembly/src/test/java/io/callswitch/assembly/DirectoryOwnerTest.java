@@ -2,6 +2,7 @@ package io.callswitch.assembly;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.protobuf.ByteString;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.storage.Storage;
@@ -23,7 +24,8 @@ class DirectoryOwnerTest {
         cluster.clusterId = "other";
 
         assertThatThrownBy(() -> cluster.startNode("switch-3"))
-                .hasStackTraceContaining("belongs to node switch-3 of cluster test, but this is node switch-3 of cluster other");
+                .hasStackTraceContaining(
+                        "belongs to node switch-3 of cluster test, but this is node switch-3 of cluster other");
 
         cluster.simulation.getMachine("switch-3").crash();
         cluster.clusterId = "test";
@@ -39,7 +41,8 @@ class DirectoryOwnerTest {
                 ? cluster.simulation.getMachine("switch-2").getDisk().createBackup()
                 : copyWithoutOwner(cluster, "switch-2");
 
-        assertThatThrownBy(() -> cluster.restoreDisk("switch-3", copy)).hasStackTraceContaining("belongs to node switch-2");
+        assertThatThrownBy(() -> cluster.restoreDisk("switch-3", copy))
+                .hasStackTraceContaining("belongs to node switch-2");
     }
 
     @ParameterizedTest
@@ -53,7 +56,8 @@ class DirectoryOwnerTest {
         cluster.simulation.runFor(15 * TestCluster.SECOND);
 
         assertThat(cluster.getNode(nodeId).getReplication().getLogs()).isEmpty();
-        assertThat(cluster.getNode(nodeId).getController().getState().getVersion()).isZero();
+        assertThat(cluster.getNode(nodeId).getController().getState().getVersion())
+                .isZero();
         assertThat(cluster.readStatus().offlineShardCount()).isZero();
     }
 
@@ -61,12 +65,19 @@ class DirectoryOwnerTest {
     private static SimulatedDisk.Backup copyWithoutOwner(TestCluster source, String nodeId) {
         source.simulation.getMachine(nodeId).crash();
         SimulatedDisk disk = source.simulation.getMachine(nodeId).getDisk();
-        WalStorage.editOffline(disk, source.simulation.getRandom(), StorageSettings.createSmall(),
+        WalStorage.editOffline(
+                disk,
+                source.simulation.getRandom(),
+                StorageSettings.createSmall(),
                 storage -> storage.putValue(Storage.OWNER_KEY, ByteString.EMPTY));
         return disk.createBackup();
     }
 
     private long getStorageId(String nodeId) {
-        return cluster.getNode(nodeId).getReplication().getRecovery().inspectStorage().getStorageId();
+        return cluster.getNode(nodeId)
+                .getReplication()
+                .getRecovery()
+                .inspectStorage()
+                .getStorageId();
     }
 }

@@ -1,7 +1,5 @@
 package io.callswitch.assembly;
 
-import io.callswitch.protocol.proto.Role;
-import io.callswitch.protocol.proto.ClusterNode;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
@@ -18,10 +16,12 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.ReplicatedLog;
@@ -305,9 +305,14 @@ class RecoveryTest {
         for (String nodeId : List.of("switch-4", "switch-5", "switch-6")) {
             simulation.addMachine(nodeId);
             simulation.getNetwork().isolate("gateway-4");
-            var node = ClusterNode.newBuilder().setId(nodeId).addRoles(Role.SWITCH).setPeerAddress(nodeId + ":1").build();
+            var node = ClusterNode.newBuilder()
+                    .setId(nodeId)
+                    .addRoles(Role.SWITCH)
+                    .setPeerAddress(nodeId + ":1")
+                    .build();
             cluster.startNode(nodeId, node.getRolesList());
-            Long _ = cluster.waitForValue(callback -> cluster.getNode("gateway-1").getController().getAdmin().putNode(node, callback));
+            Long _ = cluster.waitForValue(callback ->
+                    cluster.getNode("gateway-1").getController().getAdmin().putNode(node, callback));
             simulation.runFor(20 * SECOND);
         }
         simulation.getMachine("gateway-4").crash();
@@ -318,8 +323,8 @@ class RecoveryTest {
         simulation.runFor(5 * SECOND);
         assertThat(cluster.getNode("gateway-4").getController().getNodes()).hasSize(7);
 
-        RecoveryPlan expectedPlan = cluster.waitForCallback(
-                callback -> cluster.getNode("gateway-1").getController().getRecovery().readPlan(/* forced= */ false, callback));
+        RecoveryPlan expectedPlan = cluster.waitForCallback(callback ->
+                cluster.getNode("gateway-1").getController().getRecovery().readPlan(/* forced= */ false, callback));
 
         assertThat(cluster.readPlan()).isEqualTo(expectedPlan);
     }
@@ -333,7 +338,8 @@ class RecoveryTest {
         simulation.getMachine("gateway-1").pause();
 
         assertThat(getErrorCode(cluster.executePlan(planId))).isEqualTo(ErrorCode.INVALID_STATE);
-        assertThat(getErrorCode(cluster.executePlan(cluster.readPlan().getId()))).isEqualTo(ErrorCode.INVALID_STATE);
+        assertThat(getErrorCode(cluster.executePlan(cluster.readPlan().getId())))
+                .isEqualTo(ErrorCode.INVALID_STATE);
     }
 
     /** Returns the conference id. */

@@ -1,9 +1,5 @@
 package io.callswitch.assembly;
 
-import io.callswitch.replication.proto.RecoveryCause;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Consumer;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
@@ -20,13 +16,17 @@ import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.testkit.SimulatedDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@link DeliveredEvents} also fails each of these tests if one offset ever names two events. */
 class RestoreTest {
@@ -214,12 +214,14 @@ class RestoreTest {
     @ValueSource(booleans = {false, true})
     void ignoresWitnessFromBeforeRecovery(boolean usesSnapshots) {
         String lateNodeId = "gateway-4";
-        List<String> earlyNodeIds = nodeIds.stream().filter(nodeId -> !nodeId.equals(lateNodeId)).toList();
+        List<String> earlyNodeIds =
+                nodeIds.stream().filter(nodeId -> !nodeId.equals(lateNodeId)).toList();
         Map<String, SimulatedDisk.Backup> earlyCopies = copyDisks(earlyNodeIds);
         createAndEndCalls(200);
         Map<String, SimulatedDisk.Backup> lateCopy = copyDisks(List.of(lateNodeId));
         stopNodes(nodeIds);
-        Consumer<Map<String, SimulatedDisk.Backup>> restorer = usesSnapshots ? this::startFromSnapshots : this::startFromCopies;
+        Consumer<Map<String, SimulatedDisk.Backup>> restorer =
+                usesSnapshots ? this::startFromSnapshots : this::startFromCopies;
         restorer.accept(earlyCopies);
         recoverGroups(/* forced= */ usesSnapshots);
         stopNodes(earlyNodeIds);
@@ -231,7 +233,9 @@ class RestoreTest {
         cluster.waitUntilServing();
 
         assertThat(earlyNodeIds).noneMatch(nodeId -> getDisk(nodeId).exists("quarantine"));
-        assertThat(cluster.readLiveCalls(lateNodeId)).extracting(CallState::getCallId).containsExactly(callId);
+        assertThat(cluster.readLiveCalls(lateNodeId))
+                .extracting(CallState::getCallId)
+                .containsExactly(callId);
         traffic.verifyAndEndCalls();
     }
 
@@ -271,14 +275,17 @@ class RestoreTest {
         restartNodes();
         assertThat(cluster.readFeed("gateway-1")).containsExactlyInAnyOrderElementsOf(events);
         assertThat(TestStream.openAfter(cluster, copiedOffset).errors).isEmpty();
-        assertThat(cluster.readLiveCalls("gateway-1")).extracting(CallState::getCallId).containsExactly(callId);
+        assertThat(cluster.readLiveCalls("gateway-1"))
+                .extracting(CallState::getCallId)
+                .containsExactly(callId);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesMoveOfOutdatedCopiesAfterRestarts(boolean witnessRuns) {
         List<String> witnessIds = List.of("gateway-4");
-        List<String> outdatedNodeIds = nodeIds.stream().filter(nodeId -> !witnessIds.contains(nodeId)).toList();
+        List<String> outdatedNodeIds =
+                nodeIds.stream().filter(nodeId -> !witnessIds.contains(nodeId)).toList();
         Map<String, SimulatedDisk.Backup> copies = copyDisks(outdatedNodeIds);
         createAndEndCalls(1);
         Map<String, SimulatedDisk.Backup> witnessCopy = copyDisks(witnessIds);
@@ -313,7 +320,8 @@ class RestoreTest {
 
     private RecoveryPlan recoverGroups(boolean forced) {
         RecoveryPlan plan = cluster.waitForCallback(callback -> getRecovery().readPlan(forced, callback));
-        RecoveryPlan executed = cluster.waitForValue(callback -> getRecovery().executePlan(plan.getId(), forced, callback));
+        RecoveryPlan executed =
+                cluster.waitForValue(callback -> getRecovery().executePlan(plan.getId(), forced, callback));
         cluster.simulation.runFor(5 * SECOND);
         cluster.waitUntilServing();
         return executed;

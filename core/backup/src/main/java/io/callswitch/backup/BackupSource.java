@@ -1,6 +1,5 @@
 package io.callswitch.backup;
 
-import io.callswitch.feed.proto.SegmentLineage;
 import com.google.protobuf.ByteString;
 import io.callswitch.backup.proto.BackupOrigin;
 import io.callswitch.backup.proto.BackupState;
@@ -10,6 +9,7 @@ import io.callswitch.controller.Controller;
 import io.callswitch.feed.FeedReplica;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.FeedSnapshot;
+import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
@@ -82,12 +82,17 @@ public final class BackupSource {
     }
 
     private void readLineage(LiveCallsSnapshot liveCalls, Consumer<Result<byte[]>> callback) {
-long floorOffset = feed.getFloorOffset();
-Consumer<Result<SegmentLineage>> nextStep = continueRead(callback, lineage -> captureState(liveCalls, lineage, callback));
-feed.readFloorLineage(result -> nextStep.accept(floorOffset == feed.getFloorOffset() ? result : Result.ofError(ErrorCode.UNAVAILABLE, "Events expired during the request.")));
-}
+        long floorOffset = feed.getFloorOffset();
+        Consumer<Result<SegmentLineage>> nextStep =
+                continueRead(callback, lineage -> captureState(liveCalls, lineage, callback));
+        feed.readFloorLineage(result -> nextStep.accept(
+                floorOffset == feed.getFloorOffset()
+                        ? result
+                        : Result.ofError(ErrorCode.UNAVAILABLE, "Events expired during the request.")));
+    }
 
-private void captureState(LiveCallsSnapshot liveCalls, SegmentLineage floorLineage, Consumer<Result<byte[]>> callback) {
+    private void captureState(
+            LiveCallsSnapshot liveCalls, SegmentLineage floorLineage, Consumer<Result<byte[]>> callback) {
         if (!controller.hasCurrentSettings() || !feed.isAvailable() || liveCalls.offset() > feed.getEndOffset()) {
             callback.accept(Result.ofError(
                     ErrorCode.UNAVAILABLE, "This gateway has not caught up with the controller and the feed."));
@@ -104,7 +109,8 @@ private void captureState(LiveCallsSnapshot liveCalls, SegmentLineage floorLinea
                 .setShardCount(controller.getShardCount())
                 .addAllTokens(controller.getState().getTokensList())
                 .addAllSettings(controller.getState().getSettingsList())
-                .setFloorLineage(floorLineage).setLiveCallsOffset(liveCalls.offset());
+                .setFloorLineage(floorLineage)
+                .setLiveCallsOffset(liveCalls.offset());
         Supplier<ByteString> snapshot = feed.captureSnapshot();
         worker.submit(
                 () -> {

@@ -1,6 +1,5 @@
 package io.callswitch.backup;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.callswitch.backup.proto.BackupState;
 import io.callswitch.backup.proto.EventChunk;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first state of a cluster that is restored from a backup. Its feed and shards start a new generation, as after a
@@ -38,12 +38,12 @@ import java.util.stream.Stream;
  */
 public final class RestoredCluster {
     /** Consumer epochs start with the backup's age in these ticks, so that two restores of it use different ones. */
-private static final long EPOCH_TICK_MICROS = 10_000;
+    private static final long EPOCH_TICK_MICROS = 10_000;
 
-/** Half of a generation's epochs. */
-private static final long EPOCH_TICK_LIMIT = 500_000_000;
+    /** Half of a generation's epochs. */
+    private static final long EPOCH_TICK_LIMIT = 500_000_000;
 
-private final BackupDirectory directory;
+    private final BackupDirectory directory;
     private final BackupState state;
     private final Generation generation;
     private final int endedCallCount;
@@ -98,38 +98,55 @@ private final BackupDirectory directory;
                 nodeDisk,
                 FeedSettings.createDefault(),
                 offsets.history().getGenerationsList(),
-                offsets.toStored(feedSnapshot.getFloorOffset()), state.getFloorLineage().getLineage(), findFirstEdge());
-        readEvents(feedSnapshot.getFloorOffset(), state.getFeed().getEndOffset(), batch -> importer.appendEvents(offsets.toStoredBatch(batch)));
+                offsets.toStored(feedSnapshot.getFloorOffset()),
+                state.getFloorLineage().getLineage(),
+                findFirstEdge());
+        readEvents(
+                feedSnapshot.getFloorOffset(),
+                state.getFeed().getEndOffset(),
+                batch -> importer.appendEvents(offsets.toStoredBatch(batch)));
         importer.appendEvents(offsets.toStoredBatch(closingEvents));
         importer.finishImport(offsets.toStored(feedSnapshot.getEndOffset()));
     }
 
     /** Returns the subscriptions that follow calls, if the backup lacks the joins and splits that had expired. */
-public List<SubscriptionState> findSubscriptionsWithoutLineage() {
-boolean hasLineage = state.hasFloorLineage() || new OffsetMap(state.getFeed().getOffsetHistory()).toStored(state.getFeed().getFloorOffset()) == 0;
-return state.getFeed().getSubscriptionsList().stream()
-.filter(subscription -> !hasLineage && subscription.getFilter().getCallIdsCount() + subscription.getFilter().getInteractionIdsCount() > 0).toList();
-}
+    public List<SubscriptionState> findSubscriptionsWithoutLineage() {
+        boolean hasLineage = state.hasFloorLineage()
+                || new OffsetMap(state.getFeed().getOffsetHistory())
+                                .toStored(state.getFeed().getFloorOffset())
+                        == 0;
+        return state.getFeed().getSubscriptionsList().stream()
+                .filter(subscription -> !hasLineage
+                        && subscription.getFilter().getCallIdsCount()
+                                        + subscription.getFilter().getInteractionIdsCount()
+                                > 0)
+                .toList();
+    }
 
-/** Returns the first retained join or split that the backup's lineage has too. */
-private @Nullable EventBatch findFirstEdge() {
-long floorOffset = state.getFeed().getFloorOffset();
-long endOffset = Math.min(floorOffset + state.getFloorLineage().getLaterEventCount(), state.getFeed().getEndOffset());
-List<EventBatch> edges = new ArrayList<>();
-readEvents(floorOffset, endOffset, batch -> {
-for (int index = 0; index < batch.getEventCount() && edges.isEmpty(); index++) {
-var event = batch.readHeader(index);
-if (event.isJoin() || event.isSplit()) { edges.add(batch.sliceAfter(batch.getFirstOffset() + index - 1)); }
-}
-});
-return edges.isEmpty() ? null : edges.getFirst();
-}
+    /** Returns the first retained join or split that the backup's lineage has too. */
+    private @Nullable EventBatch findFirstEdge() {
+        long floorOffset = state.getFeed().getFloorOffset();
+        long endOffset = Math.min(
+                floorOffset + state.getFloorLineage().getLaterEventCount(),
+                state.getFeed().getEndOffset());
+        List<EventBatch> edges = new ArrayList<>();
+        readEvents(floorOffset, endOffset, batch -> {
+            for (int index = 0; index < batch.getEventCount() && edges.isEmpty(); index++) {
+                var event = batch.readHeader(index);
+                if (event.isJoin() || event.isSplit()) {
+                    edges.add(batch.sliceAfter(batch.getFirstOffset() + index - 1));
+                }
+            }
+        });
+        return edges.isEmpty() ? null : edges.getFirst();
+    }
 
-private List<LiveCall> computeLiveCalls() {
+    private List<LiveCall> computeLiveCalls() {
         var calls = new LiveCalls();
         state.getLiveCallsList().forEach(calls::applyEvent);
         readEvents(
-                state.getLiveCallsOffset(), state.getFeed().getEndOffset(),
+                state.getLiveCallsOffset(),
+                state.getFeed().getEndOffset(),
                 batch -> batch.getEvents().forEach(encoded -> {
                     Event event = Messages.parseMessage(Event.parser(), encoded);
                     // As on a gateway, a call stays unknown if every replica has lost its first event.
@@ -163,7 +180,9 @@ private List<LiveCall> computeLiveCalls() {
         FeedSnapshot.Builder restored = original.toBuilder();
         restored.getSubscriptionsBuilderList().forEach(RestoredCluster::clearConnections);
         return restored.clearSequencer()
-                .clearBatchCounts().setLastConsumerEpoch(generation.getFirstTerm() + Math.floorMod((nowMicros - state.getTimeMicros()) / EPOCH_TICK_MICROS, EPOCH_TICK_LIMIT))
+                .clearBatchCounts()
+                .setLastConsumerEpoch(generation.getFirstTerm()
+                        + Math.floorMod((nowMicros - state.getTimeMicros()) / EPOCH_TICK_MICROS, EPOCH_TICK_LIMIT))
                 .setEndOffset(closingEvents.getLastOffset())
                 .setOffsetHistory(history.toBuilder().addGenerations(start).setBasePending(true))
                 .build();
@@ -175,7 +194,7 @@ private List<LiveCall> computeLiveCalls() {
     }
 
     /** Passes the events from {@code afterOffset} to {@code endOffset} to {@code consumer}, each once. */
-private void readEvents(long afterOffset, long endOffset, Consumer<EventBatch> consumer) {
+    private void readEvents(long afterOffset, long endOffset, Consumer<EventBatch> consumer) {
         var readOffset = new AtomicLong(afterOffset);
         for (BackupDirectory.EventFile file : directory.listEventFiles()) {
             long expectedOffset = Math.min(file.lastOffset(), endOffset);

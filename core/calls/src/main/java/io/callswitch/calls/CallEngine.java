@@ -1,6 +1,5 @@
 package io.callswitch.calls;
 
-import java.util.List;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
@@ -8,6 +7,7 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 

@@ -1,6 +1,5 @@
 package io.callswitch.calls;
 
-import java.util.ArrayList;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.CallState;
@@ -11,6 +10,7 @@ import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.wire.WireEditor;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Changes the fields of a copy of an encoded call. A method that takes an event copies the new value from its payload. */

@@ -98,8 +98,6 @@ final class CallWriter {
         return this;
     }
 
-    
-
     CallWriter setQueue(String queue) {
         output.writeString(CallState.QUEUE_FIELD_NUMBER, queue);
         return this;

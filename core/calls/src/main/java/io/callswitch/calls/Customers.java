@@ -26,7 +26,8 @@ final class Customers {
 
     /** Returns whether the {@code from} of {@code call} is the number of a customer who has left it. */
     static boolean isFromDepartedCustomer(WireCall call) {
-        return call.isFromCustomer() && call.getLegs().stream().noneMatch(leg -> leg.getPhoneNumber().equals(call.getFrom()));
+        return call.isFromCustomer()
+                && call.getLegs().stream().noneMatch(leg -> leg.getPhoneNumber().equals(call.getFrom()));
     }
 
     /** Returns the {@code from} of {@code call}, or the number that its customer had called if that customer has left. */

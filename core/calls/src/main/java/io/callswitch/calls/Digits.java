@@ -51,7 +51,7 @@ public final class Digits {
                 .setMaxDigits(command.getMaxDigits())
                 .setTerminator(command.getTerminator())
                 .setSensitive(command.getSensitive())
-.setStartedAtMicros(editor.canWriteFormat3() ? editor.getNowMicros() : 0)
+                .setStartedAtMicros(editor.canWriteFormat3() ? editor.getNowMicros() : 0)
                 .setInterDigitTimeoutMs(command.getInterDigitTimeoutMs())
                 .setDeadlineMicros(editor.getNowMicros() + TimeUnit.MILLISECONDS.toMicros(timeoutMillis))
                 .build();
@@ -83,14 +83,17 @@ public final class Digits {
 
     static String maskSpeech(WireLeg leg, String text, long occurredAtMicros, long nowMicros) {
         // Unlike a digit, a transcript can follow the key that ended the masking although it occurred earlier.
-        boolean masked = leg.isMasked() || precedesUnmasking(leg, occurredAtMicros, nowMicros)
+        boolean masked = leg.isMasked()
+                || precedesUnmasking(leg, occurredAtMicros, nowMicros)
                 || mayPrecede(leg, occurredAtMicros, nowMicros, leg.getMaskingEndedAtMicros());
         return masked ? MASK : text;
     }
 
     /** Returns whether a digit belongs to the current gather or masking of {@code leg}. */
     static boolean isCounted(WireLeg leg, long occurredAtMicros, long nowMicros) {
-        return (leg.hasGather() || leg.hasMasking()) && !precedesUnmasking(leg, occurredAtMicros, nowMicros) && !precedesGather(leg, occurredAtMicros, nowMicros);
+        return (leg.hasGather() || leg.hasMasking())
+                && !precedesUnmasking(leg, occurredAtMicros, nowMicros)
+                && !precedesGather(leg, occurredAtMicros, nowMicros);
     }
 
     /** A sensitive gather tolerates no clock skew, because an earlier key would end its masking too soon. */
@@ -98,7 +101,8 @@ public final class Digits {
         Gather gather = leg.getCountingGather();
         long toleranceMicros = gather.getSensitive() ? 0 : SignalTime.MAX_CLOCK_SKEW_MICROS;
         return gather.getStartedAtMicros() <= nowMicros
-                && SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros() < gather.getStartedAtMicros() - toleranceMicros;
+                && SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros()
+                        < gather.getStartedAtMicros() - toleranceMicros;
     }
 
     /** Returns whether a signal may have occurred before {@code limitMicros}, given the error of its trunk's clock. */

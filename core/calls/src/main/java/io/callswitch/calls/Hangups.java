@@ -1,6 +1,5 @@
 package io.callswitch.calls;
 
-import java.util.List;
 import static io.callswitch.calls.EventDraft.createEvent;
 import static io.callswitch.calls.EventDraft.createLegEvent;
 
@@ -9,6 +8,7 @@ import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Ends legs and calls, after closing whatever they have open. */

@@ -1,19 +1,19 @@
 package io.callswitch.calls;
 
-import org.jspecify.annotations.Nullable;
-import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Merges two calls into a new one: {@code bridge}, {@code attended_transfer} and {@code conference}. */
 final class Joins {
@@ -28,8 +28,8 @@ final class Joins {
         Attributes.requireWithinLimit(attributeSource, ErrorCode.INVALID_STATE);
 
         String targetId = transition.allocateCallId();
-        WireCall target = createTarget(
-                targetId, addressed, assignRole(other, command), attributeSource, command, transition);
+        WireCall target =
+                createTarget(targetId, addressed, assignRole(other, command), attributeSource, command, transition);
         for (WireCall source : List.of(addressed, other)) {
             transition.editCall(CallReducer.supersedeByJoin(source, targetId, transition.getNowMicros()));
         }
@@ -96,9 +96,10 @@ final class Joins {
             WireCall addressed,
             WireCall other,
             WireCall attributeSource,
-            Command command, TransitionBuilder transition) {
-long nowMicros = transition.getNowMicros();
-String conferenceId = addressed.getConferenceId();
+            Command command,
+            TransitionBuilder transition) {
+        long nowMicros = transition.getNowMicros();
+        String conferenceId = addressed.getConferenceId();
         if (conferenceId.isEmpty()
                 && (command.getType() == Command.Type.CONFERENCE
                         || !other.getConferenceId().isEmpty())) {
@@ -135,7 +136,9 @@ String conferenceId = addressed.getConferenceId();
                         Calls.selectEarlierDeadline(addressed.getEndDeadlineMicros(), other.getEndDeadlineMicros()));
         WireCall supervisedSource = findSupervisedSource(addressed, other);
         boolean partyConference = supervisedSource == null
-                ? command.getType() == Command.Type.CONFERENCE || addressed.isPartyConference() || other.isPartyConference()
+                ? command.getType() == Command.Type.CONFERENCE
+                        || addressed.isPartyConference()
+                        || other.isPartyConference()
                 : supervisedSource.isPartyConference();
         ReleasePolicy newPolicy = partyConference ? ReleasePolicy.KEEP : Hangups.selectReleasePolicy(command);
         return target.setReleasePolicy(supervisedSource == null ? newPolicy : supervisedSource.getReleasePolicy())

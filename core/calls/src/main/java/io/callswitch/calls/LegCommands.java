@@ -37,7 +37,9 @@ final class LegCommands {
         call.setAddresses(command.getFrom(), command.getTo())
                 .setQueue(command.getQueue())
                 .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()))
-.setFromCustomer(transition.canWriteFormat3() && leg.isInbound() && command.getAgentId().isEmpty());
+                .setFromCustomer(transition.canWriteFormat3()
+                        && leg.isInbound()
+                        && command.getAgentId().isEmpty());
         var event = createLegEvent(EventType.CALL_CREATED, leg.legId())
                 .setReason(leg.isInbound() ? Reason.INCOMING : Reason.ORIGINATE);
         transition

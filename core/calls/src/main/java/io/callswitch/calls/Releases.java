@@ -39,11 +39,14 @@ final class Releases {
             return staysAlone(call, party) || (!bridged && !party.isDialed());
         }
         // Without a customer, the targets of a bridge or transfer count as dialed parties.
-        boolean onlyTargets = bridged && !targetFailed
+        boolean onlyTargets = bridged
+                && !targetFailed
                 && parties.stream().noneMatch(leg -> QueueStays.isWaiting(call, leg))
-                && (parties.stream().allMatch(WireLeg::hasAgent) || parties.stream().allMatch(WireLeg::isUnansweredTarget));
+                && (parties.stream().allMatch(WireLeg::hasAgent)
+                        || parties.stream().allMatch(WireLeg::isUnansweredTarget));
         // Dialed parties continue if two of them talk, or if a customer waits for one that rings.
-        return (!onlyTargets && parties.stream().anyMatch(leg -> !leg.isDialed() || (leg.isAnswered() && !leg.hasAgent())))
+        return (!onlyTargets
+                        && parties.stream().anyMatch(leg -> !leg.isDialed() || (leg.isAnswered() && !leg.hasAgent())))
                 || parties.stream().filter(WireLeg::isAnswered).count() >= 2;
     }
 

@@ -1,6 +1,5 @@
 package io.callswitch.calls;
 
-import java.util.List;
 import static io.callswitch.calls.EventDraft.createEvent;
 
 import io.callswitch.protocol.proto.Bill;
@@ -8,6 +7,7 @@ import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Signal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies each of a leg's signals once, in order. A trunk's signals arrive unvalidated, so none of them throws. */

@@ -1,11 +1,11 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import static io.callswitch.calls.EventDraft.createEvent;
 import static io.callswitch.calls.EventDraft.createLegEvent;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event.Reason;
@@ -36,14 +36,17 @@ final class Splits {
         this.sourceEditor = sourceEditor;
         this.source = sourceEditor.getCall().decodeState();
         this.command = command;
-this.movesParty = leg.isParty();
+        this.movesParty = leg.isParty();
         this.reason = Reason.valueOf(command.getType().name());
         this.moved = createTarget(
                 transition,
                 source,
                 List.of(leg.decodeLeg().toBuilder().clearRole().clearDialed().build()));
         if (Customers.isCustomer(leg) && leg.isInbound()) {
-            moved.setFrom(leg.getPhoneNumber()).setTo(moved.getLegs(0).getTo()).clearCaller().setFromCustomer(transition.canWriteFormat3());
+            moved.setFrom(leg.getPhoneNumber())
+                    .setTo(moved.getLegs(0).getTo())
+                    .clearCaller()
+                    .setFromCustomer(transition.canWriteFormat3());
         } else if (Customers.isCustomer(leg)) {
             moved.setCaller(leg.getPhoneNumber());
         }
@@ -53,7 +56,8 @@ this.movesParty = leg.isParty();
         this.remainder = otherLegs.isEmpty()
                 ? null
                 : createTarget(transition, source, otherLegs)
-                        .setConferenceId(source.getConferenceId()).setSupervised(source.getSupervised())
+                        .setConferenceId(source.getConferenceId())
+                        .setSupervised(source.getSupervised())
                         .setReleasePolicy(source.getReleasePolicy());
         CallState.Builder primary =
                 remainder != null && !source.getConferenceId().isEmpty() ? remainder : moved;
@@ -70,7 +74,9 @@ this.movesParty = leg.isParty();
         WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         var split = new Splits(transition, editor, command, leg);
         split.moved.setReleasePolicy(ReleasePolicy.RELEASE_IF_ANSWERED);
-        if (split.remainder != null && leg.isParty() && !editor.getCall().isPartyConference()
+        if (split.remainder != null
+                && leg.isParty()
+                && !editor.getCall().isPartyConference()
                 && split.remainder.getReleasePolicy() == ReleasePolicy.KEEP) {
             split.remainder.setReleasePolicy(ReleasePolicy.RELEASE_IF_ANSWERED);
         }
@@ -79,7 +85,9 @@ this.movesParty = leg.isParty();
             Leg newLeg = LegCommands.createLeg(
                             CallIds.formatLegId(split.moved.getCallId(), 1),
                             command,
-                            Customers.isCustomer(leg) ? leg.getPhoneNumber() : Customers.selectDefaultFrom(editor.getCall()),
+                            Customers.isCustomer(leg)
+                                    ? leg.getPhoneNumber()
+                                    : Customers.selectDefaultFrom(editor.getCall()),
                             leg.getTrunk(),
                             transition.getNowMicros())
                     .toLeg();
@@ -104,7 +112,8 @@ this.movesParty = leg.isParty();
                 .addAllAttributes(source.getAttributesList())
                 .setFrom(source.getFrom())
                 .setTo(source.getTo())
-                .setCaller(source.getCaller()).setFromCustomer(source.getFromCustomer())
+                .setCaller(source.getCaller())
+                .setFromCustomer(source.getFromCustomer())
                 .setQueue(source.getQueue())
                 .setEndDeadlineMicros(source.getEndDeadlineMicros());
         for (Playback playback : source.getPlaybacksList()) {

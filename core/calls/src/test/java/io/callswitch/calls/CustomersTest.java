@@ -52,7 +52,8 @@ class CustomersTest extends CallFixture {
 
     @Test
     void showsNoNumberForAnonymousCustomer() {
-        String inboundAgent = answerLeg(createLeg("'incoming','from':'2043','to':'800','agent_id':'a3','keep_alone':true"));
+        String inboundAgent =
+                answerLeg(createLeg("'incoming','from':'2043','to':'800','agent_id':'a3','keep_alone':true"));
         String first = createCaller();
         joinCalls(inboundAgent, "'bridge'", first);
         sendSignal(first, "'hangup'");
@@ -66,7 +67,8 @@ class CustomersTest extends CallFixture {
     void presentsCompanyNumberAfterInboundCustomerHasLeft() {
         serveInboundCustomer();
 
-        assertThat(node.directives.get(dialLeg(agent, "'to':'+15550178'")).getFrom()).isEqualTo("800");
+        assertThat(node.directives.get(dialLeg(agent, "'to':'+15550178'")).getFrom())
+                .isEqualTo("800");
         assertThat(readCall(agent).toString()).doesNotContain("+15550100");
     }
 

@@ -118,6 +118,7 @@ class PrivacyTest extends CallFixture {
         sendDigits("1234");
 
         assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly(expectedDigits);
-        assertThat(String.join("", node.findValues("dtmf.received", "/data/digit"))).endsWith(expectedDigits);
+        assertThat(String.join("", node.findValues("dtmf.received", "/data/digit")))
+                .endsWith(expectedDigits);
     }
 }

@@ -39,7 +39,9 @@ final class ReferenceCall {
 
     /** Returns the legs that are released after {@code departedLegs} have left. */
     List<ReferenceLeg> selectReleasedLegs(List<ReferenceLeg> departedLegs) {
-        boolean failure = departedLegs.stream().filter(ReferenceLeg::isAudible).noneMatch(leg -> leg.inbound || leg.isAnswered() || leg.call != null);
+        boolean failure = departedLegs.stream()
+                .filter(ReferenceLeg::isAudible)
+                .noneMatch(leg -> leg.inbound || leg.isAnswered() || leg.call != null);
         List<ReferenceLeg> parties =
                 legs.stream().filter(ReferenceLeg::isAudible).toList();
         List<ReferenceLeg> answered =

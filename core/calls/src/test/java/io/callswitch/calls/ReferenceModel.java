@@ -203,7 +203,9 @@ final class ReferenceModel {
                 .map(id -> legs.get(id.asString()))
                 .toList();
         requireState(dropped.stream().allMatch(leg -> addressed.legs.contains(leg) || other.legs.contains(leg)));
-        requireState(dropped.isEmpty() || (!dropped.containsAll(addressed.listTransferableLegs()) && !dropped.containsAll(other.listTransferableLegs())));
+        requireState(dropped.isEmpty()
+                || (!dropped.containsAll(addressed.listTransferableLegs())
+                        && !dropped.containsAll(other.listTransferableLegs())));
         if (!command.path("role").asString("participant").equals("participant")) {
             other.legs.forEach(leg -> leg.role = command.get("role").asString());
         }
@@ -221,7 +223,9 @@ final class ReferenceModel {
         target.conference = addressed.conference
                 || other.conference
                 || command.get("type").asString().equals("conference");
-        target.partyConference = addressed.partyConference || other.partyConference || command.get("type").asString().equals("conference");
+        target.partyConference = addressed.partyConference
+                || other.partyConference
+                || command.get("type").asString().equals("conference");
         target.bridged = !target.partyConference;
         target.recording = addressed.recording.equals("none") ? other.recording : addressed.recording;
         target.keepOnFailure = target.bridged && command.has("keep_on_failure");
@@ -249,8 +253,8 @@ final class ReferenceModel {
     private void splitCall(ReferenceCall source, ReferenceLeg leg, JsonNode command) {
         emitEvent(source, "call.split", leg.id);
         boolean transfer = command.get("type").asString().equals("blind_transfer");
-boolean partyMoves = leg.isAudible();
-leg.role = "participant";
+        boolean partyMoves = leg.isAudible();
+        leg.role = "participant";
         leg.origin = "split";
         ReferenceCall moved = addCall();
         moved.inheritState(source, List.of(leg));
@@ -277,7 +281,8 @@ leg.role = "participant";
         }
         if (remainder != null) {
             emitEvent(remainder, "call.created", "");
-            List<ReferenceLeg> parties = remainder.legs.stream().filter(ReferenceLeg::isAudible).toList();
+            List<ReferenceLeg> parties =
+                    remainder.legs.stream().filter(ReferenceLeg::isAudible).toList();
             if (transfer && partyMoves && parties.size() == 1 && !remainder.partyConference) {
                 boolean stays = parties.getFirst().keepAlone || parties.contains(remainder.waitingLeg);
                 endLegs(remainder, stays ? List.of() : remainder.listReleasableLegs());

@@ -1,7 +1,7 @@
 package io.callswitch.calls;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,7 +121,11 @@ class ReleasesTest extends CallFixture {
     @ParameterizedTest
     @ValueSource(strings = {"'ringing'", "'answer'"})
     void releasesAgentsAfterTransferredCustomer(String targetSignal) {
-        sendSignal(sendLegCommand(caller, "'blind_transfer','agent_id':'a1'").get("leg_id").asString(), targetSignal);
+        sendSignal(
+                sendLegCommand(caller, "'blind_transfer','agent_id':'a1'")
+                        .get("leg_id")
+                        .asString(),
+                targetSignal);
         dialAgent(caller, "a2");
         sendSignal(caller, "'hangup'");
 
@@ -156,6 +160,9 @@ class ReleasesTest extends CallFixture {
     }
 
     private void transferCall(String agent, String consulting) {
-        joinCalls(agent, "'attended_transfer','keep_on_failure':true,'drop_leg_ids':['%s','%s']".formatted(agent, consulting), consulting);
+        joinCalls(
+                agent,
+                "'attended_transfer','keep_on_failure':true,'drop_leg_ids':['%s','%s']".formatted(agent, consulting),
+                consulting);
     }
 }

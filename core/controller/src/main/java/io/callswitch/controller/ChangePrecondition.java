@@ -1,12 +1,13 @@
 package io.callswitch.controller;
 
 import io.callswitch.controller.proto.ControllerChange;
-import java.util.function.BooleanSupplier;
-import java.util.OptionalLong;
-import io.callswitch.protocol.ErrorCode;
-import org.jspecify.annotations.Nullable;
 import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps a request that was delayed, as by a paused node, from undoing a later one.
  *
@@ -17,14 +18,21 @@ public record ChangePrecondition(OptionalLong expectedVersion, BooleanSupplier i
     static final ChangePrecondition NONE = new ChangePrecondition(OptionalLong.empty(), () -> true);
 
     /** Versions only rise, so a violation on a stale {@code state} is final. A change with no effect, such as a repeat, passes. */
-    @Nullable Problem findViolation(ControllerState state, ControllerChange change) {
+    @Nullable
+    Problem findViolation(ControllerState state, ControllerChange change) {
         if (!isCallerWaiting.getAsBoolean()) {
             return new Problem(ErrorCode.INVALID_STATE, "the client disconnected before the change was proposed");
         }
         if (state.getVersion() <= expectedVersion.orElse(Long.MAX_VALUE)
-                || ControllerReplica.applyChange(state, change).toBuilder().setVersion(state.getVersion()).build().equals(state)) {
+                || ControllerReplica.applyChange(state, change).toBuilder()
+                        .setVersion(state.getVersion())
+                        .build()
+                        .equals(state)) {
             return null;
         }
-        return new Problem(ErrorCode.INVALID_STATE, "expected_version %d is outdated; the cluster's state_version is %d".formatted(expectedVersion.getAsLong(), state.getVersion()));
+        return new Problem(
+                ErrorCode.INVALID_STATE,
+                "expected_version %d is outdated; the cluster's state_version is %d"
+                        .formatted(expectedVersion.getAsLong(), state.getVersion()));
     }
 }

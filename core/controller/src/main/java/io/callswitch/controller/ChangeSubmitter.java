@@ -1,12 +1,12 @@
 package io.callswitch.controller;
 
-import io.callswitch.protocol.Problem;
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.recovery.ClusterRecovery;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.replication.ReplicatedLog;
@@ -48,11 +48,14 @@ final class ChangeSubmitter {
     void submitChange(
             Function<ControllerState, ControllerChange.Builder> computeChange, Consumer<Result<Long>> callback) {
         submitChange(computeChange, ChangePrecondition.NONE, callback);
-}
+    }
 
-/** Checks {@code precondition} on each state that the change is computed from. */
-void submitChange(Function<ControllerState, ControllerChange.Builder> computeChange, ChangePrecondition precondition, Consumer<Result<Long>> callback) {
-if (requests.size() >= MAX_QUEUED_REQUESTS) {
+    /** Checks {@code precondition} on each state that the change is computed from. */
+    void submitChange(
+            Function<ControllerState, ControllerChange.Builder> computeChange,
+            ChangePrecondition precondition,
+            Consumer<Result<Long>> callback) {
+        if (requests.size() >= MAX_QUEUED_REQUESTS) {
             callback.accept(
                     Result.ofError(ErrorCode.OVERLOADED, MAX_QUEUED_REQUESTS + " cluster changes are already waiting"));
             return;
@@ -108,13 +111,13 @@ if (requests.size() >= MAX_QUEUED_REQUESTS) {
         }
         if (attempt == null) {
             Attempt created = createAttempt(requests.element(), replica.getState());
-Problem violation = requests.element().precondition.findViolation(replica.getState(), created.change);
-if (violation != null) {
-requests.remove().callback.accept(new Result.Failure<>(violation));
-environment.scheduler().execute(this::sendAttempt);
-return;
-}
-attempt = created;
+            Problem violation = requests.element().precondition.findViolation(replica.getState(), created.change);
+            if (violation != null) {
+                requests.remove().callback.accept(new Result.Failure<>(violation));
+                environment.scheduler().execute(this::sendAttempt);
+                return;
+            }
+            attempt = created;
         }
         String leaderId = replication.getLeaderId(Groups.CONTROLLER);
         if (leaderId != null) {
@@ -146,7 +149,9 @@ attempt = created;
 
     private record Request(
             Function<ControllerState, ControllerChange.Builder> computeChange,
-            ChangePrecondition precondition, Consumer<Result<Long>> callback, long deadlineMicros) {}
+            ChangePrecondition precondition,
+            Consumer<Result<Long>> callback,
+            long deadlineMicros) {}
 
     private record Attempt(ControllerChange change, Result<Long> result) {}
 }

@@ -1,7 +1,5 @@
 package io.callswitch.controller;
 
-import java.util.List;
-import io.callswitch.protocol.proto.Role;
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.NodeReport;
@@ -11,11 +9,13 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,8 +33,8 @@ public final class ClusterAdmin {
     private static final long MAX_POLL_INTERVAL_MICROS = 200_000;
 
     private final Environment environment;
-private final ChangePrecondition precondition;
-private final String localNodeId;
+    private final ChangePrecondition precondition;
+    private final String localNodeId;
     private final Scheduler scheduler;
     private final PeerFormats formats;
     private final ControllerReplica replica;
@@ -49,9 +49,10 @@ private final String localNodeId;
             ChangeSubmitter submitter,
             ReportCollector collector,
             ControllerSettings settings,
-            IntSupplier shardCount, ChangePrecondition precondition) {
-this.environment = environment;
-this.precondition = precondition;
+            IntSupplier shardCount,
+            ChangePrecondition precondition) {
+        this.environment = environment;
+        this.precondition = precondition;
         this.localNodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
         this.formats = environment.network().getFormats();
@@ -63,11 +64,11 @@ this.precondition = precondition;
     }
 
     /** Returns the same operations, with changes that take effect only while {@code required} holds. */
-public ClusterAdmin withPrecondition(ChangePrecondition required) {
-return new ClusterAdmin(environment, replica, submitter, collector, settings, shardCount, required);
-}
+    public ClusterAdmin withPrecondition(ChangePrecondition required) {
+        return new ClusterAdmin(environment, replica, submitter, collector, settings, shardCount, required);
+    }
 
-/** Asks every reachable node for its current figures. Works without the controller's majority. */
+    /** Asks every reachable node for its current figures. Works without the controller's majority. */
     public void readStatus(Consumer<ClusterStatus> callback) {
         collector.collectReports(reports -> callback.accept(
                 ClusterStatus.create(replica.getState(), shardCount.getAsInt(), formats.getWriteFormat(), reports)));
@@ -83,7 +84,12 @@ return new ClusterAdmin(environment, replica, submitter, collector, settings, sh
             String blocker = NodeReports.findStopBlocker(nodeId, replica.getTopology(), reports);
             return blocker == null ? null : "node " + nodeId + " is marked drained but is not safe to stop: " + blocker;
         };
-        evacuateNode(nodeId, ErrorCode.INVALID_STATE, topology -> TopologyChanges.setDrained(topology, nodeId, true), completion, callback);
+        evacuateNode(
+                nodeId,
+                ErrorCode.INVALID_STATE,
+                topology -> TopologyChanges.setDrained(topology, nodeId, true),
+                completion,
+                callback);
     }
 
     public void undrainNode(String nodeId, Consumer<Result<Long>> callback) {
@@ -92,16 +98,23 @@ return new ClusterAdmin(environment, replica, submitter, collector, settings, sh
 
     /** Adds a node, or changes a member's addresses or failure domain. Replicas move to it once it is reachable. */
     public void putNode(ClusterNode node, Consumer<Result<Long>> callback) {
-        collector.collectReports(reports -> changeTopology(topology -> {
-Topology result = TopologyChanges.putNode(topology, node);
-if (formats.canWriteFormat3() && Topologies.findMember(topology, node.getId()) == null) {
-result = TopologyChanges.setJoining(result, node.getId(), true);
-}
-if (SwitchMajority.isOnline(topology, reports::containsKey) && !SwitchMajority.isOnline(result, reports::containsKey)) {
-throw new ProblemException(ErrorCode.INVALID_STATE, "adding node " + node.getId() + " would leave no majority of the switch nodes running; start the other nodes first");
-}
-return result;
-}, Completion.IMMEDIATE, callback));
+        collector.collectReports(reports -> changeTopology(
+                topology -> {
+                    Topology result = TopologyChanges.putNode(topology, node);
+                    if (formats.canWriteFormat3() && Topologies.findMember(topology, node.getId()) == null) {
+                        result = TopologyChanges.setJoining(result, node.getId(), true);
+                    }
+                    if (SwitchMajority.isOnline(topology, reports::containsKey)
+                            && !SwitchMajority.isOnline(result, reports::containsKey)) {
+                        throw new ProblemException(
+                                ErrorCode.INVALID_STATE,
+                                "adding node " + node.getId()
+                                        + " would leave no majority of the switch nodes running; start the other nodes first");
+                    }
+                    return result;
+                },
+                Completion.IMMEDIATE,
+                callback));
     }
 
     /** Succeeds once the node's replicas have moved and it is no longer a member. */
@@ -111,7 +124,12 @@ return result;
                 ? null
                 : "the replicas of node " + nodeId + " are still moving";
         // The refusal is temporary, because a removal usually follows the start of a replacement.
-evacuateNode(nodeId, ErrorCode.UNAVAILABLE, topology -> TopologyChanges.startRemoval(topology, nodeId), completion, callback);
+        evacuateNode(
+                nodeId,
+                ErrorCode.UNAVAILABLE,
+                topology -> TopologyChanges.startRemoval(topology, nodeId),
+                completion,
+                callback);
     }
 
     /** Sets the explicit values of {@code changes} together, and keeps the other settings. */
@@ -157,21 +175,32 @@ evacuateNode(nodeId, ErrorCode.UNAVAILABLE, topology -> TopologyChanges.startRem
     }
 
     /** Refuses with {@code refusalCode} if {@code edit} would end the streams of the only gateway that serves. */
-private void evacuateNode(String nodeId, ErrorCode refusalCode, UnaryOperator<Topology> edit, Completion completion, Consumer<Result<Long>> callback) {
-if (!Topologies.listIds(replica.getTopology(), Role.GATEWAY).contains(nodeId)) {
-changeTopology(edit, completion, callback);
-return;
-}
-collector.collectReports(reports -> changeTopology(topology -> {
-Topology result = edit.apply(topology);
-if (NodeReports.listServingGateways(topology, reports).equals(List.of(nodeId))) {
-throw new ProblemException(refusalCode, "node " + nodeId + " is the only gateway that serves streams; start, undrain or add another first");
-}
-return result;
-}, completion, callback));
-}
+    private void evacuateNode(
+            String nodeId,
+            ErrorCode refusalCode,
+            UnaryOperator<Topology> edit,
+            Completion completion,
+            Consumer<Result<Long>> callback) {
+        if (!Topologies.listIds(replica.getTopology(), Role.GATEWAY).contains(nodeId)) {
+            changeTopology(edit, completion, callback);
+            return;
+        }
+        collector.collectReports(reports -> changeTopology(
+                topology -> {
+                    Topology result = edit.apply(topology);
+                    if (NodeReports.listServingGateways(topology, reports).equals(List.of(nodeId))) {
+                        throw new ProblemException(
+                                refusalCode,
+                                "node " + nodeId
+                                        + " is the only gateway that serves streams; start, undrain or add another first");
+                    }
+                    return result;
+                },
+                completion,
+                callback));
+    }
 
-private void changeTopology(UnaryOperator<Topology> edit, Completion completion, Consumer<Result<Long>> callback) {
+    private void changeTopology(UnaryOperator<Topology> edit, Completion completion, Consumer<Result<Long>> callback) {
         changeState(
                 state -> ControllerChange.newBuilder().setTopology(edit.apply(state.getTopology())),
                 completion,

@@ -28,11 +28,14 @@ public record ClusterStatus(
         @Nullable String controllerLeaderId,
         @Nullable String feedLeaderId,
         long feedOffset,
-        int activeFormat, long stateVersion, List<String> warnings,
+        int activeFormat,
+        long stateVersion,
+        List<String> warnings,
         List<String> publicWarnings) {
 
-    static ClusterStatus create(ControllerState state, int shardCount, int activeFormat, Map<String, NodeReport> reports) {
-Topology topology = state.getTopology();
+    static ClusterStatus create(
+            ControllerState state, int shardCount, int activeFormat, Map<String, NodeReport> reports) {
+        Topology topology = state.getTopology();
         ReportedReleases releases = ReportedReleases.decodeReports(reports);
         Map<Integer, String> leaders = NodeReports.findLeaders(reports);
         Map<Integer, String> successorIds = NodeReports.findSuccessors(reports);
@@ -67,7 +70,9 @@ Topology topology = state.getTopology();
                 reports.values().stream()
                         .mapToLong(NodeReport::getFeedOffset)
                         .max()
-                        .orElse(0), activeFormat, state.getVersion(),
+                        .orElse(0),
+                activeFormat,
+                state.getVersion(),
                 Stream.concat(
                                 publicWarnings.stream(),
                                 reports.values().stream().flatMap(report -> report.getWarningsList().stream()))

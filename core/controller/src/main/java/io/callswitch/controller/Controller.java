@@ -40,7 +40,7 @@ public final class Controller implements ClusterView {
     private final MemberMonitor monitor;
     private final ActiveFormat activeFormat;
     private final ClusterAdmin admin;
-private final TokenLoader tokenLoader;
+    private final TokenLoader tokenLoader;
     private final ClusterRecovery recovery;
     private final TokenRegistry tokens = new TokenRegistry();
     private final List<Runnable> changeListeners = new ArrayList<>();
@@ -78,12 +78,19 @@ private final TokenLoader tokenLoader;
                 (nodeId, probe) ->
                         sendMessage(nodeId, ControllerMessage.newBuilder().setHealthProbe(probe)));
         tokenLoader = new TokenLoader(environment.nodeId(), replication, replica, collector, tokens);
-peers = new PeerAvailability(environment, replication, settings);
+        peers = new PeerAvailability(environment, replication, settings);
         local = new LocalAvailability(
-                environment, replication, peers, health, tokens, settings, () -> changeListeners.forEach(Runnable::run));
+                environment,
+                replication,
+                peers,
+                health,
+                tokens,
+                settings,
+                () -> changeListeners.forEach(Runnable::run));
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings);
         activeFormat = new ActiveFormat(environment.network().getFormats(), replica, submitter, collector);
-        admin = new ClusterAdmin(environment, replica, submitter, collector, settings, this::getShardCount, ChangePrecondition.NONE);
+        admin = new ClusterAdmin(
+                environment, replica, submitter, collector, settings, this::getShardCount, ChangePrecondition.NONE);
     }
 
     /** Connects to the stored peers. Call it before {@link Replication#start}, whose witness check needs them. */
@@ -147,16 +154,19 @@ peers = new PeerAvailability(environment, replication, settings);
     }
 
     /**
- * Returns whether the node would be ready but for groups that lack a majority. No other node can serve those either, so this
- * one must keep its traffic for the remaining groups. {@code feedAvailable} is true on a node with no feed replica.
- */
-public boolean isReadyExceptForOutages(boolean feedAvailable) {
-ReplicatedLog feedLog = replication.getLog(Groups.FEED);
-return tokens.isLoaded() && isOnline() && replication.getLogs().stream().anyMatch(ReplicatedLog::isIsolated)
-&& replication.isReady(ReplicatedLog::isIsolated) && (feedAvailable || (feedLog != null && feedLog.isIsolated()));
-}
+     * Returns whether the node would be ready but for groups that lack a majority. No other node can serve those either, so this
+     * one must keep its traffic for the remaining groups. {@code feedAvailable} is true on a node with no feed replica.
+     */
+    public boolean isReadyExceptForOutages(boolean feedAvailable) {
+        ReplicatedLog feedLog = replication.getLog(Groups.FEED);
+        return tokens.isLoaded()
+                && isOnline()
+                && replication.getLogs().stream().anyMatch(ReplicatedLog::isIsolated)
+                && replication.isReady(ReplicatedLog::isIsolated)
+                && (feedAvailable || (feedLog != null && feedLog.isIsolated()));
+    }
 
-/** Returns whether consumers belong on other gateways.  */
+    /** Returns whether consumers belong on other gateways.  */
     public boolean isRefusingStreams() {
         return local.isRefusingStreams();
     }
@@ -218,11 +228,13 @@ return tokens.isLoaded() && isOnline() && replication.getLogs().stream().anyMatc
     }
 
     private void handleMessage(String senderId, ControllerMessage message, NodeActivity activity) {
-        boolean changesCluster = message.hasChange() || message.getRecoveryQuery().hasReservation() || message.getRecoveryQuery().getMovedStorageIdsCount() > 0;
-if (changesCluster && !nodes.isEmpty() && Topologies.findMember(replica.getTopology(), senderId) == null) {
-return;
-}
-switch (message.getContentCase()) {
+        boolean changesCluster = message.hasChange()
+                || message.getRecoveryQuery().hasReservation()
+                || message.getRecoveryQuery().getMovedStorageIdsCount() > 0;
+        if (changesCluster && !nodes.isEmpty() && Topologies.findMember(replica.getTopology(), senderId) == null) {
+            return;
+        }
+        switch (message.getContentCase()) {
             case CHANGE -> submitter.proposeChange(message.getChange());
             case AVAILABILITY -> peers.onAvailability(senderId, message.getAvailability());
             case HEALTH_PROBE -> health.handleProbe(senderId, message.getHealthProbe());
@@ -280,7 +292,7 @@ switch (message.getContentCase()) {
         nodes = topology.getMembersList().stream().map(Member::getNode).toList();
         connectPeers(topology);
         tokenLoader.updateRegistry(environment.scheduler().getMonotonicMicros(), isOnline());
-local.setTopology(topology);
+        local.setTopology(topology);
         changeListeners.forEach(Runnable::run);
     }
 
@@ -299,11 +311,12 @@ local.setTopology(topology);
     private void runTick(NodeActivity activity) {
         long nowMicros = environment.scheduler().getMonotonicMicros();
         if (replication.getRecovery().isStarted() && replica.getState().getVersion() == 0) {
-            // The controller's replica is closed, but the other groups and the recovery API need the members and tokens.
+            // The controller's replica is closed, but the other groups and the recovery API need the members and
+            // tokens.
             replica.publishStoredState();
         }
         tokenLoader.updateRegistry(nowMicros, isOnline());
-health.onTick(activity, isReady(), nowMicros);
+        health.onTick(activity, isReady(), nowMicros);
         local.updateAvailability();
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);

@@ -40,7 +40,7 @@ final class LocalAvailability {
     private final Replication replication;
     private final PeerAvailability peers;
     private final HealthMonitor health;
-private final TokenRegistry tokens;
+    private final TokenRegistry tokens;
     private final long tickMicros;
     private final Runnable changeListener;
     private final GroupReconciler reconciler;
@@ -67,13 +67,15 @@ private final TokenRegistry tokens;
             Environment environment,
             Replication replication,
             PeerAvailability peers,
-            HealthMonitor health, TokenRegistry tokens, ControllerSettings settings,
+            HealthMonitor health,
+            TokenRegistry tokens,
+            ControllerSettings settings,
             Runnable changeListener) {
         this.environment = environment;
         this.replication = replication;
         this.peers = peers;
         this.health = health;
-this.tokens = tokens;
+        this.tokens = tokens;
         this.tickMicros = settings.tickMicros();
         this.changeListener = changeListener;
         this.reconciler = new GroupReconciler(environment.nodeId(), replication, settings);
@@ -147,7 +149,10 @@ this.tokens = tokens;
                 .setLinkedSwitchCount(checkPublisherLinks(nowMicros))
                 .setOnline(SwitchMajority.isOnline(topology, replication::isReachable))
                 .setReady(skipsGroupScan
-                        || (topology.getMembersCount() > 0 && tokens.isLoaded() && replication.isReady(this::isLearnerOfLeaderlessController) && reconciler.hasPlacedReplicas()))
+                        || (topology.getMembersCount() > 0
+                                && tokens.isLoaded()
+                                && replication.isReady(this::isLearnerOfLeaderlessController)
+                                && reconciler.hasPlacedReplicas()))
                 .build();
         if (availability.getDraining() && !previous.getDraining() && !handingOff) {
             handingOff = true;
@@ -173,12 +178,15 @@ this.tokens = tokens;
     }
 
     /** Calls and streams need no controller, and a learner has no part in its return. */
-private boolean isLearnerOfLeaderlessController(ReplicatedLog log) {
-return log.getGroupId() == Groups.CONTROLLER && log.isIsolated() && availability.getOnline()
-&& log.getMembers().stream().noneMatch(member -> member.voter() && member.nodeId().equals(environment.nodeId()));
-}
+    private boolean isLearnerOfLeaderlessController(ReplicatedLog log) {
+        return log.getGroupId() == Groups.CONTROLLER
+                && log.isIsolated()
+                && availability.getOnline()
+                && log.getMembers().stream()
+                        .noneMatch(member -> member.voter() && member.nodeId().equals(environment.nodeId()));
+    }
 
-private void updateFeedTrial(long nowMicros) {
+    private void updateFeedTrial(long nowMicros) {
         if (!environment.nodeId().equals(replication.getLeaderId(Groups.FEED))) {
             feedLeadershipStartMicros = nowMicros;
             ledFeedAtFullSpeed = false;

@@ -52,10 +52,10 @@ final class MemberMonitor {
         }
         for (Member member : replica.getTopology().getMembersList()) {
             updateLostMark(member, nowMicros);
-String nodeId = Topologies.getId(member);
-if (member.getJoining() && replication.isReachable(nodeId)) {
-changeTopology(topology -> TopologyChanges.setJoining(topology, nodeId, false), nodeId, "has joined");
-}
+            String nodeId = Topologies.getId(member);
+            if (member.getJoining() && replication.isReachable(nodeId)) {
+                changeTopology(topology -> TopologyChanges.setJoining(topology, nodeId, false), nodeId, "has joined");
+            }
             if (member.getRemoving() && !collecting) {
                 collecting = true;
                 collector.collectReports(this::finishRemovals);

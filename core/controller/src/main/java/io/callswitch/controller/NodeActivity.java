@@ -19,9 +19,11 @@ public interface NodeActivity {
     long getFeedOffset();
 
     /** Returns false while the node has a feed replica that cannot serve its events. */
-default boolean isFeedAvailable() { return true; }
+    default boolean isFeedAvailable() {
+        return true;
+    }
 
-/** Returns the last offset that the node has sent to its live streams. */
+    /** Returns the last offset that the node has sent to its live streams. */
     default long getDeliveredOffset() {
         return getFeedOffset();
     }

@@ -1,13 +1,12 @@
 package io.callswitch.controller;
 
-import java.util.function.Predicate;
-import io.callswitch.protocol.proto.Role;
 import io.callswitch.controller.proto.Availability;
 import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicatedLog.MemberStatus;
 import java.util.Collection;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a node's groups in its report, and draws conclusions from the reports of all nodes. */
@@ -89,7 +89,8 @@ final class NodeReports {
         List<NodeReport> dependentReports = reports.values().stream()
                 .filter(report -> report.getRequiredVoterIdsList().contains(nodeId))
                 .toList();
-        if (dependentReports.isEmpty()) { return own == null ? null : findRoleBlocker(nodeId, topology, reports);
+        if (dependentReports.isEmpty()) {
+            return own == null ? null : findRoleBlocker(nodeId, topology, reports);
         }
         List<String> awaitedIds = dependentReports.stream()
                 .flatMap(report -> report.getUnavailableVoterIdsList().stream())
@@ -103,27 +104,35 @@ final class NodeReports {
     }
 
     /** Returns the gateways that accept streams. */
-static List<String> listServingGateways(Topology topology, Map<String, NodeReport> reports) {
-return Topologies.listIds(topology, Role.GATEWAY).stream().filter(id -> {
-Availability availability = reports.getOrDefault(id, NodeReport.getDefaultInstance()).getAvailability();
-return availability.getReady() && !availability.getDraining() && !Topologies.isDrained(topology, id);
-}).toList();
-}
+    static List<String> listServingGateways(Topology topology, Map<String, NodeReport> reports) {
+        return Topologies.listIds(topology, Role.GATEWAY).stream()
+                .filter(id -> {
+                    Availability availability = reports.getOrDefault(id, NodeReport.getDefaultInstance())
+                            .getAvailability();
+                    return availability.getReady()
+                            && !availability.getDraining()
+                            && !Topologies.isDrained(topology, id);
+                })
+                .toList();
+    }
 
-/** Returns what the cluster needs a running node for, besides its groups. Other drained nodes may stop at any time. */
-private static @Nullable String findRoleBlocker(String nodeId, Topology topology, Map<String, NodeReport> reports) {
-Predicate<String> keepsRunning = id -> !id.equals(nodeId) && reports.containsKey(id) && !Topologies.isDrained(topology, id);
-if (!SwitchMajority.isOnline(topology, keepsRunning)
-&& (Topologies.listIds(topology, Role.SWITCH).contains(nodeId) || SwitchMajority.isOnline(topology, keepsRunning.or(nodeId::equals)))) {
-return "calls need a majority of the switch nodes, which the other running nodes are not";
-}
-if (Topologies.listIds(topology, Role.GATEWAY).contains(nodeId) && listServingGateways(topology, reports).isEmpty()) {
-return "no other gateway serves streams";
-}
-return null;
-}
+    /** Returns what the cluster needs a running node for, besides its groups. Other drained nodes may stop at any time. */
+    private static @Nullable String findRoleBlocker(String nodeId, Topology topology, Map<String, NodeReport> reports) {
+        Predicate<String> keepsRunning =
+                id -> !id.equals(nodeId) && reports.containsKey(id) && !Topologies.isDrained(topology, id);
+        if (!SwitchMajority.isOnline(topology, keepsRunning)
+                && (Topologies.listIds(topology, Role.SWITCH).contains(nodeId)
+                        || SwitchMajority.isOnline(topology, keepsRunning.or(nodeId::equals)))) {
+            return "calls need a majority of the switch nodes, which the other running nodes are not";
+        }
+        if (Topologies.listIds(topology, Role.GATEWAY).contains(nodeId)
+                && listServingGateways(topology, reports).isEmpty()) {
+            return "no other gateway serves streams";
+        }
+        return null;
+    }
 
-/** Returns whether every group that could have the node as a member reports that it has not. */
+    /** Returns whether every group that could have the node as a member reports that it has not. */
     static boolean hasLeftAllGroups(String nodeId, Topology topology, Map<String, NodeReport> reports) {
         return findStopBlocker(nodeId, topology, reports) == null
                 && reports.values().stream()

@@ -1,6 +1,5 @@
 package io.callswitch.controller;
 
-import java.util.function.Supplier;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Queries every reachable node for its report. One query runs at a time, and callers that wait share the next one. */
@@ -25,7 +25,7 @@ public final class ReportCollector {
     private final LongFunction<ControllerMessage.Builder> queryFactory;
     private final List<Consumer<Map<String, NodeReport>>> waitingCallbacks = new ArrayList<>();
     private @Nullable Query query;
-private Supplier<List<String>> additionalNodeIds = List::of;
+    private Supplier<List<String>> additionalNodeIds = List::of;
 
     ReportCollector(
             Environment environment,
@@ -41,9 +41,11 @@ private Supplier<List<String>> additionalNodeIds = List::of;
     }
 
     /** Makes each query include these nodes, although they may not be members. */
-public void setAdditionalNodeIds(Supplier<List<String>> nodeIds) { additionalNodeIds = nodeIds; }
+    public void setAdditionalNodeIds(Supplier<List<String>> nodeIds) {
+        additionalNodeIds = nodeIds;
+    }
 
-/** Passes reports that were created after this call, by node id. A node that does not answer is absent. */
+    /** Passes reports that were created after this call, by node id. A node that does not answer is absent. */
     public void collectReports(Consumer<Map<String, NodeReport>> callback) {
         waitingCallbacks.add(callback);
         startQuery();
@@ -83,7 +85,7 @@ public void setAdditionalNodeIds(Supplier<List<String>> nodeIds) { additionalNod
             }
         }
         nodeIds.addAll(additionalNodeIds.get());
-long deadlineMicros = environment.scheduler().getMonotonicMicros() + settings.reportTimeoutMicros();
+        long deadlineMicros = environment.scheduler().getMonotonicMicros() + settings.reportTimeoutMicros();
         query = new Query(
                 environment.scheduler().getRandom().nextLong(),
                 deadlineMicros,

@@ -1,8 +1,9 @@
 package io.callswitch.controller;
 
-import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.protocol.Groups;
+import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
+
 /**
  * Passes the replica's tokens to the {@link TokenRegistry}, except while this node may hold outdated ones: from its start or
  * its removal until it has caught up. If the controller has no leader to catch up with, calls must continue, so the node then
@@ -23,7 +24,12 @@ final class TokenLoader {
     /** The highest version that a member has reported. */
     private long reportedVersion;
 
-    TokenLoader(String nodeId, Replication replication, ControllerReplica replica, ReportCollector collector, TokenRegistry tokens) {
+    TokenLoader(
+            String nodeId,
+            Replication replication,
+            ControllerReplica replica,
+            ReportCollector collector,
+            TokenRegistry tokens) {
         this.nodeId = nodeId;
         this.replication = replication;
         this.replica = replica;

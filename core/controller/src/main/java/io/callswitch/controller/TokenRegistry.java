@@ -23,7 +23,7 @@ public final class TokenRegistry {
     private final List<Consumer<String>> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Map<ByteString, TokenRecord> tokensByHash = Map.of();
     private volatile boolean loaded;
-private volatile boolean complete = true;
+    private volatile boolean complete = true;
 
     /** Returns what is stored for {@code secret}, which must be random, since its hash has no salt. */
     public static TokenRecord createRecord(
@@ -44,13 +44,19 @@ private volatile boolean complete = true;
     }
 
     /** Returns false while the node may have missed the creation of a token, so that an unknown one may be valid. */
-public boolean isComplete() { return complete; }
+    public boolean isComplete() {
+        return complete;
+    }
 
-void setComplete(boolean complete) { this.complete = complete; }
+    void setComplete(boolean complete) {
+        this.complete = complete;
+    }
 
-void markUnloaded() { loaded = false; }
+    void markUnloaded() {
+        loaded = false;
+    }
 
-public @Nullable TokenRecord authenticate(String secret) {
+    public @Nullable TokenRecord authenticate(String secret) {
         return tokensByHash.get(hashSecret(secret));
     }
 

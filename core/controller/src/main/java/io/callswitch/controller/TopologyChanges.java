@@ -74,10 +74,12 @@ final class TopologyChanges {
     }
 
     static Topology setJoining(Topology topology, String nodeId, boolean joining) {
-return Topologies.putMember(topology, requireMember(topology, nodeId).toBuilder().setJoining(joining).build());
-}
+        return Topologies.putMember(
+                topology,
+                requireMember(topology, nodeId).toBuilder().setJoining(joining).build());
+    }
 
-static Topology startRemoval(Topology topology, String nodeId) {
+    static Topology startRemoval(Topology topology, String nodeId) {
         Member member = requireMember(topology, nodeId);
         if (member.getRemoving()) {
             return topology;

@@ -35,7 +35,7 @@ final class ControllerCluster {
     final Map<Integer, Controller> controllers = new HashMap<>();
 
     boolean feedAvailable = true;
-ClusterSettings seeds = ClusterSettings.DEFAULTS.withValue(ClusterSetting.LOST_NODE_TIMEOUT, 20_000_000);
+    ClusterSettings seeds = ClusterSettings.DEFAULTS.withValue(ClusterSetting.LOST_NODE_TIMEOUT, 20_000_000);
 
     ControllerCluster(int nodeCount) {
         this(nodeCount, nodeCount);
@@ -132,8 +132,11 @@ ClusterSettings seeds = ClusterSettings.DEFAULTS.withValue(ClusterSetting.LOST_N
     }
 
     private final class IdleRole implements StateMachine, NodeActivity {
-@Override
-public boolean isFeedAvailable() { return feedAvailable; }
+        @Override
+        public boolean isFeedAvailable() {
+            return feedAvailable;
+        }
+
         @Override
         public void applyEntry(long index, long term, ByteString payload) {}
 

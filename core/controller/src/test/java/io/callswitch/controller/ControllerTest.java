@@ -1,7 +1,5 @@
 package io.callswitch.controller;
 
-import io.callswitch.runtime.Release;
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.controller.ClusterStatus.State;
@@ -13,10 +11,12 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.message.Append;
 import io.callswitch.replication.message.MessageReader;
 import io.callswitch.replication.proto.PeerBatch;
+import io.callswitch.runtime.Release;
 import io.callswitch.testkit.DelayRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -107,8 +107,9 @@ class ControllerTest {
     }
 
     @Test
-    void namesCrashedPartnerAndFinishesDrainAsSoonAsItHasCaughtUp() { cluster = new ControllerCluster(3);
-cluster.waitForStatus(2, initial -> initial.activeFormat() == Release.CURRENT.maxFormat());
+    void namesCrashedPartnerAndFinishesDrainAsSoonAsItHasCaughtUp() {
+        cluster = new ControllerCluster(3);
+        cluster.waitForStatus(2, initial -> initial.activeFormat() == Release.CURRENT.maxFormat());
         var results = new ArrayList<Result<Long>>();
         cluster.getAdmin(2).drainNode("switch-1", results::add);
         cluster.simulation.runUntil(cluster.controllers.get(1)::isHandingOff, 1_000_000);
@@ -222,42 +223,53 @@ cluster.waitForStatus(2, initial -> initial.activeFormat() == Release.CURRENT.ma
     }
 
     @Test
-void refusesADelayedChangeThatWouldUndoALaterOne() {
-cluster = new ControllerCluster(3);
-var precondition = new ChangePrecondition(OptionalLong.of(cluster.controllers.get(1).getState().getVersion()), () -> true);
-for (int number : List.of(2, 3)) {
-assertSuccess(callback -> cluster.getAdmin(number).withPrecondition(precondition).drainNode("switch-3", callback));
-}
-assertSuccess(callback -> cluster.getAdmin(2).undrainNode("switch-3", callback));
-for (var violated : List.of(precondition, new ChangePrecondition(OptionalLong.empty(), () -> false))) {
-assertError(ErrorCode.INVALID_STATE, callback -> cluster.getAdmin(1).withPrecondition(violated).drainNode("switch-3", callback));
-}
-cluster.waitForStatus(1, ControllerCluster::isBalanced);
-}
+    void refusesADelayedChangeThatWouldUndoALaterOne() {
+        cluster = new ControllerCluster(3);
+        var precondition = new ChangePrecondition(
+                OptionalLong.of(cluster.controllers.get(1).getState().getVersion()), () -> true);
+        for (int number : List.of(2, 3)) {
+            assertSuccess(callback ->
+                    cluster.getAdmin(number).withPrecondition(precondition).drainNode("switch-3", callback));
+        }
+        assertSuccess(callback -> cluster.getAdmin(2).undrainNode("switch-3", callback));
+        for (var violated : List.of(precondition, new ChangePrecondition(OptionalLong.empty(), () -> false))) {
+            assertError(
+                    ErrorCode.INVALID_STATE,
+                    callback -> cluster.getAdmin(1).withPrecondition(violated).drainNode("switch-3", callback));
+        }
+        cluster.waitForStatus(1, ControllerCluster::isBalanced);
+    }
 
-@Test
-void countsAddedNodesOnlyOnceTheyHaveRun() {
-cluster = new ControllerCluster(3);
-cluster.simulation.runFor(3_000_000);
-for (int number : List.of(4, 5, 6, 7)) {
-assertSuccess(callback -> cluster.getAdmin(1).putNode(PlacementPlannerTest.createNode(number, number), callback));
-}
-cluster.simulation.runFor(30_000_000);
-assertThat(cluster.controllers.values()).allMatch(Controller::isOnline);
-cluster.startNode(4);
-cluster.simulation.runFor(5_000_000);
-assertThat(cluster.controllers.get(1).getState().getTopology().getMembers(3).getJoining()).isFalse();
-}
+    @Test
+    void countsAddedNodesOnlyOnceTheyHaveRun() {
+        cluster = new ControllerCluster(3);
+        cluster.simulation.runFor(3_000_000);
+        for (int number : List.of(4, 5, 6, 7)) {
+            assertSuccess(
+                    callback -> cluster.getAdmin(1).putNode(PlacementPlannerTest.createNode(number, number), callback));
+        }
+        cluster.simulation.runFor(30_000_000);
+        assertThat(cluster.controllers.values()).allMatch(Controller::isOnline);
+        cluster.startNode(4);
+        cluster.simulation.runFor(5_000_000);
+        assertThat(cluster.controllers
+                        .get(1)
+                        .getState()
+                        .getTopology()
+                        .getMembers(3)
+                        .getJoining())
+                .isFalse();
+    }
 
-@Test
-void reportsANodeWithAnUnavailableFeedAsCatchingUp() {
-cluster = new ControllerCluster(3);
-cluster.feedAvailable = false;
-ClusterStatus status = cluster.waitForResult(cluster.getAdmin(1)::readStatus);
-assertThat(status.nodes()).extracting(ClusterStatus.NodeStatus::state).containsOnly(State.CATCHING_UP);
-}
+    @Test
+    void reportsANodeWithAnUnavailableFeedAsCatchingUp() {
+        cluster = new ControllerCluster(3);
+        cluster.feedAvailable = false;
+        ClusterStatus status = cluster.waitForResult(cluster.getAdmin(1)::readStatus);
+        assertThat(status.nodes()).extracting(ClusterStatus.NodeStatus::state).containsOnly(State.CATCHING_UP);
+    }
 
-private void assertSuccess(Consumer<Consumer<Result<Long>>> operation) {
+    private void assertSuccess(Consumer<Consumer<Result<Long>>> operation) {
         assertThat(cluster.waitForResult(operation)).isInstanceOf(Result.Success.class);
     }
 

@@ -1,15 +1,16 @@
 package io.callswitch.controller;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
-import io.callswitch.protocol.proto.TokenRecord;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.callswitch.protocol.Result;
-import java.util.function.Consumer;
-import io.callswitch.protocol.proto.Scope;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.Scope;
+import io.callswitch.protocol.proto.TokenRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that lacks the controller's newest state gives no wrong answer about a token. */
 class StaleNodeTest {

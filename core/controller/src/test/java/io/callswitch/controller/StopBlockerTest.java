@@ -1,13 +1,14 @@
 package io.callswitch.controller;
 
-import java.util.HashMap;
-import io.callswitch.controller.proto.Topology;
-import io.callswitch.protocol.proto.Role;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.callswitch.controller.proto.Availability;
 import io.callswitch.controller.proto.NodeReport;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.proto.Role;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 class StopBlockerTest {
     @Test
@@ -27,9 +28,18 @@ class StopBlockerTest {
         Topology.Builder topology = Topology.newBuilder();
         Map<String, NodeReport> reports = new HashMap<>();
         for (int number = 1; number <= nodeCount; number++) {
-            topology.addMembersBuilder().getNodeBuilder().setId("node-" + number).addRoles(role).setDrained(number == 1);
+            topology.addMembersBuilder()
+                    .getNodeBuilder()
+                    .setId("node-" + number)
+                    .addRoles(role)
+                    .setDrained(number == 1);
             if (number <= runningCount) {
-                reports.put("node-" + number, NodeReport.newBuilder().setAvailability(Availability.newBuilder().setReady(true).setDraining(number == 1)).build());
+                reports.put(
+                        "node-" + number,
+                        NodeReport.newBuilder()
+                                .setAvailability(
+                                        Availability.newBuilder().setReady(true).setDraining(number == 1))
+                                .build());
             }
         }
         return NodeReports.findStopBlocker("node-1", topology.build(), reports);

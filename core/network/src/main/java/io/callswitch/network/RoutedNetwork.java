@@ -132,9 +132,12 @@ public final class RoutedNetwork implements Network {
                 .count();
     }
 
-    private boolean admitDirectMessage(String senderId, Channel.Id channelId) { PeerRoute route = routes.get(senderId); if (route == null) {
-// A removed node learns of no revocation, so it may not forward its clients' requests.
-return senderId.equals(environment.nodeId()) || (channelId != Channel.Id.REQUESTS && channelId != Channel.Id.FEED);
+    private boolean admitDirectMessage(String senderId, Channel.Id channelId) {
+        PeerRoute route = routes.get(senderId);
+        if (route == null) {
+            // A removed node learns of no revocation, so it may not forward its clients' requests.
+            return senderId.equals(environment.nodeId())
+                    || (channelId != Channel.Id.REQUESTS && channelId != Channel.Id.FEED);
         }
         route.inactivity.recordMessage();
         boolean admitted = route.inboundOrder.acceptsDirectMessages();

@@ -298,12 +298,12 @@ class RoutedNetworkTest {
         }));
     }
 
-@Test
-void dropsTheRequestsOfARemovedNode() {
-nodes.get("a").removePeer("b");
-simulation.runFor(SECOND);
-sendTimesByPair.clear();
-simulation.runFor(5 * SECOND);
-assertThat(sendTimesByPair).as("all pairs but b to a").hasSize(NODE_IDS.size() * (NODE_IDS.size() - 1) - 1);
-}
+    @Test
+    void dropsTheRequestsOfARemovedNode() {
+        nodes.get("a").removePeer("b");
+        simulation.runFor(SECOND);
+        sendTimesByPair.clear();
+        simulation.runFor(5 * SECOND);
+        assertThat(sendTimesByPair).as("all pairs but b to a").hasSize(NODE_IDS.size() * (NODE_IDS.size() - 1) - 1);
+    }
 }

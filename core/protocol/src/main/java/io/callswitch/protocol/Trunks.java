@@ -11,9 +11,9 @@ public final class Trunks {
     private static final String PEER_ID_PREFIX = "trunk:";
 
     /** The encoded size of a signal without its ids, number and time. It equals the limit of an HTTP request. */
-public static final int MAX_SIGNAL_CONTENT_BYTES = 64 * 1024;
+    public static final int MAX_SIGNAL_CONTENT_BYTES = 64 * 1024;
 
-private Trunks() {}
+    private Trunks() {}
 
     public static String toPeerId(String trunkName) {
         return PEER_ID_PREFIX + trunkName;

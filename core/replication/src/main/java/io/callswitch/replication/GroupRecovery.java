@@ -24,12 +24,12 @@ public interface GroupRecovery {
     RecoveryCause getCause(int groupId);
 
     /** Returns the peers that exchange heartbeats with this node, also those that it does not know as members. */
-List<String> listReachablePeerIds();
+    List<String> listReachablePeerIds();
 
-/** Returns whether the witness check has finished. Some or all replicas may still be closed. */
-boolean isStarted();
+    /** Returns whether the witness check has finished. Some or all replicas may still be closed. */
+    boolean isStarted();
 
-/** Returns whether the node has started, but its replicas stay closed because its directory is a copy or outdated. */
+    /** Returns whether the node has started, but its replicas stay closed because its directory is a copy or outdated. */
     boolean isWaitingAsCopy();
 
     /** Opens the replicas of a copy, of which the operator knows that it holds the original's last state. */

@@ -1,6 +1,5 @@
 package io.callswitch.replication;
 
-import java.util.function.Predicate;
 import io.callswitch.replication.health.LocalHealth;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
@@ -12,6 +11,7 @@ import io.callswitch.storage.Storage;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link Replication} with Raft. */

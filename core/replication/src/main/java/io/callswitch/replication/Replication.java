@@ -1,9 +1,9 @@
 package io.callswitch.replication;
 
-import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All Raft groups of one node, and what its heartbeats tell it about the other nodes. */
@@ -44,10 +44,12 @@ public interface Replication {
     void replaceLeader(int groupId, String leaderId);
 
     /** Returns whether the disk has passed its witness check and every local replica has caught up. */
-    default boolean isReady() { return isReady(_ -> false); }
+    default boolean isReady() {
+        return isReady(_ -> false);
+    }
 
-/** Like {@link #isReady()}, but a replica that satisfies {@code isExempt} need not have caught up. */
-boolean isReady(Predicate<ReplicatedLog> isExempt);
+    /** Like {@link #isReady()}, but a replica that satisfies {@code isExempt} need not have caught up. */
+    boolean isReady(Predicate<ReplicatedLog> isExempt);
 
     /** Returns the time since the Unix epoch. It is right while a majority of the reachable nodes' wall clocks are. */
     long getClusterTimeMicros();

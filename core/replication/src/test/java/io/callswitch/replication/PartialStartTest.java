@@ -3,6 +3,7 @@ package io.callswitch.replication;
 import static io.callswitch.replication.Scenario.GROUP;
 import static io.callswitch.replication.Scenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -57,7 +57,7 @@ public final class ShardHost implements StateMachine.Factory {
                 scheduler,
                 replication,
                 cluster,
-environment.network().getFormats(),
+                environment.network().getFormats(),
                 settings,
                 new OwnerCounters(environment, replication),
                 lanes,
@@ -82,7 +82,8 @@ environment.network().getFormats(),
                         replication,
                         progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress)),
                         request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))),
-                new NodeBudget(environment, cluster, settings.limits(), diskBudget), environment.network().getFormats());
+                new NodeBudget(environment, cluster, settings.limits(), diskBudget),
+                environment.network().getFormats());
         requests.setLocalShards(new AttemptDispatcher());
         cluster.addChangeListener(this::updateServing);
         replication.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));

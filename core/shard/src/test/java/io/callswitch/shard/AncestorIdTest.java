@@ -19,85 +19,112 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Resends to a successor of the commands that are not among its inherited outcomes. */
 class AncestorIdTest {
-private final TestCluster cluster = new TestCluster(1, TestCluster.SHORT_RETENTION);
+    private final TestCluster cluster = new TestCluster(1, TestCluster.SHORT_RETENTION);
 
-@AfterEach
-void verifyConvergence() { cluster.verifyConvergence(); }
+    @AfterEach
+    void verifyConvergence() {
+        cluster.verifyConvergence();
+    }
 
-@ParameterizedTest
-@ValueSource(ints = {0, 3})
-void returnsEveryOutcomeOfBothSourcesAfterFurtherJoinsAndRestart(int otherShard) {
-activateFormat3();
-CommandResult first = cluster.createCallIn(0);
-CommandResult second = cluster.createCallIn(otherShard);
-var firstUpdates = createUpdates(500);
-var secondUpdates = createUpdates(120);
-var firstResults = runCommands(first.getCallId(), firstUpdates);
-var secondResults = runCommands(second.getCallId(), secondUpdates);
-CommandResult joined = joinCalls(cluster.createCallIn(otherShard).getCallId(), joinCalls(first.getCallId(), second));
-TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).losePower());
-cluster.healFaults();
-cluster.awaitOwners();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void returnsEveryOutcomeOfBothSourcesAfterFurtherJoinsAndRestart(int otherShard) {
+        activateFormat3();
+        CommandResult first = cluster.createCallIn(0);
+        CommandResult second = cluster.createCallIn(otherShard);
+        var firstUpdates = createUpdates(500);
+        var secondUpdates = createUpdates(120);
+        var firstResults = runCommands(first.getCallId(), firstUpdates);
+        var secondResults = runCommands(second.getCallId(), secondUpdates);
+        CommandResult joined =
+                joinCalls(cluster.createCallIn(otherShard).getCallId(), joinCalls(first.getCallId(), second));
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).losePower());
+        cluster.healFaults();
+        cluster.awaitOwners();
 
-assertThat(runCommands(joined.getCallId(), firstUpdates)).isEqualTo(firstResults);
-assertThat(runCommands(joined.getConferenceId(), secondUpdates)).isEqualTo(secondResults);
-assertThat(cluster.getCall(joined.getCallId()).getSequence()).isEqualTo(joined.getSequence());
-}
+        assertThat(runCommands(joined.getCallId(), firstUpdates)).isEqualTo(firstResults);
+        assertThat(runCommands(joined.getConferenceId(), secondUpdates)).isEqualTo(secondResults);
+        assertThat(cluster.getCall(joined.getCallId()).getSequence()).isEqualTo(joined.getSequence());
+    }
 
-@Test
-void returnsOutcomesFromEndedSuccessor() {
-activateFormat3();
-CommandResult source = cluster.createCallIn(3);
-var updates = createUpdates(300);
-var results = runCommands(source.getCallId(), updates);
-String joinedId = joinCalls(cluster.createCallIn(0).getCallId(), source).getCallId();
-cluster.sendCommand(joinedId, cluster.createCommand(Command.Type.HANGUP)).awaitValue();
+    @Test
+    void returnsOutcomesFromEndedSuccessor() {
+        activateFormat3();
+        CommandResult source = cluster.createCallIn(3);
+        var updates = createUpdates(300);
+        var results = runCommands(source.getCallId(), updates);
+        String joinedId = joinCalls(cluster.createCallIn(0).getCallId(), source).getCallId();
+        cluster.sendCommand(joinedId, cluster.createCommand(Command.Type.HANGUP))
+                .awaitValue();
 
-assertThat(runCommands(joinedId, updates)).isEqualTo(results);
-}
+        assertThat(runCommands(joinedId, updates)).isEqualTo(results);
+    }
 
-@Test
-void returnsOutcomesThatLongLivedConferenceHasExpired() {
-activateFormat3();
-String conferenceId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(3)).getConferenceId();
-var updates = createUpdates(6000);
-var results = runCommands(conferenceId, updates);
-cluster.runFor(30 * SECOND);
-joinCalls(conferenceId, cluster.createCallIn(3));
+    @Test
+    void returnsOutcomesThatLongLivedConferenceHasExpired() {
+        activateFormat3();
+        String conferenceId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(3))
+                .getConferenceId();
+        var updates = createUpdates(6000);
+        var results = runCommands(conferenceId, updates);
+        cluster.runFor(30 * SECOND);
+        joinCalls(conferenceId, cluster.createCallIn(3));
 
-assertThat(runCommands(conferenceId, updates.subList(0, 10))).isEqualTo(results.subList(0, 10));
-}
+        assertThat(runCommands(conferenceId, updates.subList(0, 10))).isEqualTo(results.subList(0, 10));
+    }
 
-@Test
-void runsNoUncheckedIdUntilOmittedAncestorExpires() {
-activateFormat3();
-CommandResult source = cluster.createCallIn(3);
-var updates = createUpdates(17_000);
-runCommands(source.getCallId(), updates);
-String joinedId = joinCalls(cluster.createCallIn(0).getCallId(), source).getCallId();
+    @Test
+    void runsNoUncheckedIdUntilOmittedAncestorExpires() {
+        activateFormat3();
+        CommandResult source = cluster.createCallIn(3);
+        var updates = createUpdates(17_000);
+        runCommands(source.getCallId(), updates);
+        String joinedId = joinCalls(cluster.createCallIn(0).getCallId(), source).getCallId();
 
-assertThat(cluster.sendCommand(joinedId, updates.getFirst()).awaitError()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
-String legId = cluster.sendCommand(joinedId, cluster.createCommand(Command.Type.DIAL).setTo("200").setRequestId(cluster.createUuidV7(0))).awaitValue().getLegId();
-cluster.sendCommand(joinedId, cluster.createCommand(Command.Type.HANGUP).setLegId(legId)).awaitValue();
-cluster.runFor(21 * SECOND);
-cluster.sendCommand(joinedId, cluster.createUpdate()).awaitValue();
-}
+        assertThat(cluster.sendCommand(joinedId, updates.getFirst()).awaitError())
+                .isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        String legId = cluster.sendCommand(
+                        joinedId,
+                        cluster.createCommand(Command.Type.DIAL).setTo("200").setRequestId(cluster.createUuidV7(0)))
+                .awaitValue()
+                .getLegId();
+        cluster.sendCommand(joinedId, cluster.createCommand(Command.Type.HANGUP).setLegId(legId))
+                .awaitValue();
+        cluster.runFor(21 * SECOND);
+        cluster.sendCommand(joinedId, cluster.createUpdate()).awaitValue();
+    }
 
-@Test
-void storesNoAncestorIdsInFormat2() throws IOException {
-joinCalls(cluster.createCallIn(0).getCallId(), joinCalls(cluster.createCallIn(3).getCallId(), cluster.createCallIn(3)));
+    @Test
+    void storesNoAncestorIdsInFormat2() throws IOException {
+        joinCalls(
+                cluster.createCallIn(0).getCallId(),
+                joinCalls(cluster.createCallIn(3).getCallId(), cluster.createCallIn(3)));
 
-for (var encoded : ShardSnapshot.parseFrom(cluster.getOwnerState(0).captureSnapshot().get()).getCallsList()) {
-assertThat(StoredInheritance.parseFrom(StoredCall.parseFrom(encoded).getInheritance()).getAncestorIds()).isEmpty();
-} }
+        for (var encoded : ShardSnapshot.parseFrom(
+                        cluster.getOwnerState(0).captureSnapshot().get())
+                .getCallsList()) {
+            assertThat(StoredInheritance.parseFrom(StoredCall.parseFrom(encoded).getInheritance())
+                            .getAncestorIds())
+                    .isEmpty();
+        }
+    }
 
-private void activateFormat3() { TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3)); }
+    private void activateFormat3() {
+        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
+    }
 
-private List<Command.Builder> createUpdates(int count) { return Stream.generate(cluster::createUpdate).limit(count).toList(); }
+    private List<Command.Builder> createUpdates(int count) {
+        return Stream.generate(cluster::createUpdate).limit(count).toList();
+    }
 
-private List<CommandResult> runCommands(String targetId, List<Command.Builder> commands) {
-return commands.stream().map(command -> cluster.sendCommand(targetId, command).awaitValue()).toList();
-}
+    private List<CommandResult> runCommands(String targetId, List<Command.Builder> commands) {
+        return commands.stream()
+                .map(command -> cluster.sendCommand(targetId, command).awaitValue())
+                .toList();
+    }
 
-private CommandResult joinCalls(String targetId, CommandResult other) { return cluster.sendCommand(targetId, cluster.createJoin(Command.Type.CONFERENCE, other)).awaitValue(); }
+    private CommandResult joinCalls(String targetId, CommandResult other) {
+        return cluster.sendCommand(targetId, cluster.createJoin(Command.Type.CONFERENCE, other))
+                .awaitValue();
+    }
 }

@@ -1,74 +1,116 @@
 package io.callswitch.shard;
 
-import io.callswitch.shard.proto.JoinBatch;
-import io.callswitch.shard.owner.JoinMessage.Commit;
-import io.callswitch.shard.owner.JoinCodec;
-import io.callswitch.protocol.proto.Signal;
-import io.callswitch.protocol.proto.CommandResult;
-import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.Trunks;
-import io.callswitch.protocol.ErrorCode;
-import io.callswitch.testing.ExpectedFailure;
-import org.junit.jupiter.api.Test;
 import static io.callswitch.shard.TestCluster.GATEWAY;
 import static io.callswitch.shard.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.shard.owner.JoinCodec;
+import io.callswitch.shard.owner.JoinMessage.Commit;
+import io.callswitch.shard.proto.JoinBatch;
+import io.callswitch.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
 class ShardKnownIssuesTest {
-private final TestCluster cluster = new TestCluster(1, TestCluster.SHORT_RETENTION);
-private final CommandResult call = cluster.createCallIn(0);
+    private final TestCluster cluster = new TestCluster(1, TestCluster.SHORT_RETENTION);
+    private final CommandResult call = cluster.createCallIn(0);
 
-@Test @ExpectedFailure(bug = "J7", message = "REQUEST_EXPIRED")
-void returnsOutcomeOfDroppedUuidV7() {
-var update = cluster.createUpdate().setRequestId(cluster.createUuidV7(0));
-CommandResult result = runCommand(update);
-for (int index = 0; index < 200; index++) { runCommand(cluster.createUpdate()); }
-assertThat(cluster.sendCommand(bridgeCall().awaitValue().getCallId(), update).awaitValue()).isEqualTo(result);
-}
+    @Test
+    @ExpectedFailure(bug = "J7", message = "REQUEST_EXPIRED")
+    void returnsOutcomeOfDroppedUuidV7() {
+        var update = cluster.createUpdate().setRequestId(cluster.createUuidV7(0));
+        CommandResult result = runCommand(update);
+        for (int index = 0; index < 200; index++) {
+            runCommand(cluster.createUpdate());
+        }
+        assertThat(cluster.sendCommand(bridgeCall().awaitValue().getCallId(), update)
+                        .awaitValue())
+                .isEqualTo(result);
+    }
 
-@Test @ExpectedFailure(bug = "signals-10", message = "CALL_ENDED")
-void claimsNoEndOfExpiredSupersededSource() {
-bridgeCall().awaitValue();
-cluster.runFor(40 * SECOND);
-assertThat(bridgeCall().awaitError()).isNotEqualTo(ErrorCode.CALL_ENDED);
-}
+    @Test
+    @ExpectedFailure(bug = "signals-10", message = "CALL_ENDED")
+    void claimsNoEndOfExpiredSupersededSource() {
+        bridgeCall().awaitValue();
+        cluster.runFor(40 * SECOND);
+        assertThat(bridgeCall().awaitError()).isNotEqualTo(ErrorCode.CALL_ENDED);
+    }
 
-@Test @ExpectedFailure(bug = "calls-12", message = "delivered digits")
-void deliversAllConfirmedDigits() {
-String legId = runCommand(cluster.createCommand(Command.Type.DIAL).setTo("200").setTrunk(Trunks.SIMULATOR)).getLegId();
-runCommand(cluster.createCommand(Command.Type.ANSWER).setLegId(legId));
-int confirmedCount = 0;
-for (int index = 0; index < 3; index++) {
-confirmedCount += cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.SEND_DTMF).setLegId(legId).setDigits("1".repeat(100))).awaitError() == null ? 100 : 0; }
-TestTrunk trunk = cluster.simulation.addMachine(TestTrunk.PEER_ID).start(TestTrunk::new);
-cluster.runFor(3 * SECOND);
-assertThat(trunk.directives.getLast().getSentDigits()).as("delivered digits").hasSize(confirmedCount);
-}
+    @Test
+    @ExpectedFailure(bug = "calls-12", message = "delivered digits")
+    void deliversAllConfirmedDigits() {
+        String legId = runCommand(
+                        cluster.createCommand(Command.Type.DIAL).setTo("200").setTrunk(Trunks.SIMULATOR))
+                .getLegId();
+        runCommand(cluster.createCommand(Command.Type.ANSWER).setLegId(legId));
+        int confirmedCount = 0;
+        for (int index = 0; index < 3; index++) {
+            confirmedCount += cluster.sendCommand(
+                                            call.getCallId(),
+                                            cluster.createCommand(Command.Type.SEND_DTMF)
+                                                    .setLegId(legId)
+                                                    .setDigits("1".repeat(100)))
+                                    .awaitError()
+                            == null
+                    ? 100
+                    : 0;
+        }
+        TestTrunk trunk = cluster.simulation.addMachine(TestTrunk.PEER_ID).start(TestTrunk::new);
+        cluster.runFor(3 * SECOND);
+        assertThat(trunk.directives.getLast().getSentDigits())
+                .as("delivered digits")
+                .hasSize(confirmedCount);
+    }
 
-@Test @ExpectedFailure(bug = "limits-12", message = "OVERLOADED")
-void servesReadDuringFloodOfSignals() {
-Signal early = TestCluster.createSignal(call, 2, Signal.Type.SPEECH).toBuilder().setText("x".repeat(60_000)).build();
-for (int index = 0; index < 600; index++) { cluster.sendSignal(early); }
-cluster.readCall(GATEWAY, call.getCallId()).awaitValue();
-}
+    @Test
+    @ExpectedFailure(bug = "limits-12", message = "OVERLOADED")
+    void servesReadDuringFloodOfSignals() {
+        Signal early = TestCluster.createSignal(call, 2, Signal.Type.SPEECH).toBuilder()
+                .setText("x".repeat(60_000))
+                .build();
+        for (int index = 0; index < 600; index++) {
+            cluster.sendSignal(early);
+        }
+        cluster.readCall(GATEWAY, call.getCallId()).awaitValue();
+    }
 
-@Test @ExpectedFailure(bug = "signals-11", message = "oversized attributes")
-void countsEscapesInAttributeKeys() {
-var update = cluster.createCommand(Command.Type.SET_ATTRIBUTES);
-for (int index = 10; index < 40; index++) { update.addAttributesBuilder().setKey(Character.toString(1).repeat(250) + index).setValueJson("1"); }
-assertThat(cluster.sendCommand(call.getCallId(), update).awaitError()).as("oversized attributes").isNotNull();
-}
+    @Test
+    @ExpectedFailure(bug = "signals-11", message = "oversized attributes")
+    void countsEscapesInAttributeKeys() {
+        var update = cluster.createCommand(Command.Type.SET_ATTRIBUTES);
+        for (int index = 10; index < 40; index++) {
+            update.addAttributesBuilder()
+                    .setKey(Character.toString(1).repeat(250) + index)
+                    .setValueJson("1");
+        }
+        assertThat(cluster.sendCommand(call.getCallId(), update).awaitError())
+                .as("oversized attributes")
+                .isNotNull();
+    }
 
-@Test @ExpectedFailure(bug = "signals-14", message = "refusal delay")
-void refusesRequestAtLockTimeout() {
-cluster.network.addInterceptor(envelope -> !(envelope.message() instanceof JoinBatch batch && JoinCodec.decodeBatch(batch).getFirst() instanceof Commit));
-bridgeCall().awaitValue();
-long startMicros = cluster.simulation.getNowMicros();
-assertThat(cluster.sendCommand(call.getCallId(), cluster.createUpdate()).awaitError()).isEqualTo(ErrorCode.CALL_OFFLINE);
-assertThat(cluster.simulation.getNowMicros() - startMicros).as("refusal delay").isLessThan(1_300_000);
-}
+    @Test
+    @ExpectedFailure(bug = "signals-14", message = "refusal delay")
+    void refusesRequestAtLockTimeout() {
+        cluster.network.addInterceptor(envelope -> !(envelope.message() instanceof JoinBatch batch
+                && JoinCodec.decodeBatch(batch).getFirst() instanceof Commit));
+        bridgeCall().awaitValue();
+        long startMicros = cluster.simulation.getNowMicros();
+        assertThat(cluster.sendCommand(call.getCallId(), cluster.createUpdate()).awaitError())
+                .isEqualTo(ErrorCode.CALL_OFFLINE);
+        assertThat(cluster.simulation.getNowMicros() - startMicros)
+                .as("refusal delay")
+                .isLessThan(1_300_000);
+    }
 
-private Response<CommandResult> bridgeCall() { return cluster.sendCommand(cluster.createCallIn(3).getCallId(), cluster.createJoin(Command.Type.BRIDGE, call)); }
+    private Response<CommandResult> bridgeCall() {
+        return cluster.sendCommand(cluster.createCallIn(3).getCallId(), cluster.createJoin(Command.Type.BRIDGE, call));
+    }
 
-private CommandResult runCommand(Command.Builder command) { return cluster.sendCommand(call.getCallId(), command).awaitValue(); }
+    private CommandResult runCommand(Command.Builder command) {
+        return cluster.sendCommand(call.getCallId(), command).awaitValue();
+    }
 }

@@ -1,6 +1,5 @@
 package io.callswitch.shard;
 
-import io.callswitch.runtime.PeerFormats;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
@@ -12,6 +11,7 @@ import io.callswitch.replication.Replication;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.shard.owner.ShardReplica;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.storage.WalStorage;
@@ -25,7 +25,7 @@ final class TestNode implements ClusterView {
     final Replication replication;
     final CallRequests requests;
     final ShardHost host;
-final PeerFormats formats;
+    final PeerFormats formats;
     final Map<Integer, ShardReplica> replicas = new TreeMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private ClusterSettings clusterSettings;
@@ -43,7 +43,7 @@ final PeerFormats formats;
                 WalStorage.open(environment, StorageSettings.createSmall()),
                 ReplicationSettings.createSmall());
         formats = environment.network().getFormats();
-requests = new CallRequests(environment, replication, this, settings);
+        requests = new CallRequests(environment, replication, this, settings);
         host = new ShardHost(environment, replication, this, requests, new DiskBudget(environment), settings);
         replication.setClusterNodes(TestCluster.NODE_IDS);
         replication.start(log -> {

@@ -39,30 +39,51 @@ class TrunkTest {
     }
 
     @Test
-void discardsContentOfOversizedSignalsAndAppliesLaterOnes() {
-String oversized = "x".repeat(70_000);
-trunk.sendSignal("switch-0", TestCluster.createSignal(call, 1, Signal.Type.SPEECH).toBuilder().setText(oversized).build());
-trunk.sendSignal("switch-0", TestCluster.createSignal(call, 2, Signal.Type.SPEECH).toBuilder().setText("x".repeat(65_000)).build());
-trunk.sendSignal("switch-0", TestCluster.createSignal(call, 3, Signal.Type.HANGUP).toBuilder().setUserData(oversized).build());
-cluster.runFor(SECOND);
+    void discardsContentOfOversizedSignalsAndAppliesLaterOnes() {
+        String oversized = "x".repeat(70_000);
+        trunk.sendSignal(
+                "switch-0",
+                TestCluster.createSignal(call, 1, Signal.Type.SPEECH).toBuilder()
+                        .setText(oversized)
+                        .build());
+        trunk.sendSignal(
+                "switch-0",
+                TestCluster.createSignal(call, 2, Signal.Type.SPEECH).toBuilder()
+                        .setText("x".repeat(65_000))
+                        .build());
+        trunk.sendSignal(
+                "switch-0",
+                TestCluster.createSignal(call, 3, Signal.Type.HANGUP).toBuilder()
+                        .setUserData(oversized)
+                        .build());
+        cluster.runFor(SECOND);
 
-assertThat(cluster.feed.getEvents(EventType.SPEECH_TRANSCRIBED)).extracting(event -> event.getText().length()).containsExactly(65_000);
-assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP)).extracting(Event::getUserData).containsExactly("");
-}
+        assertThat(cluster.feed.getEvents(EventType.SPEECH_TRANSCRIBED))
+                .extracting(event -> event.getText().length())
+                .containsExactly(65_000);
+        assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getUserData)
+                .containsExactly("");
+    }
 
-/** The limits apply before {@link CallRequests}, so it saves what a trunk could save under release 0.2.0. */
-@Test
-void publishesSavedOversizedSignalTruncated() {
-cluster.feed.available = false;
-cluster.sendSignal(TestCluster.createSignal(call, 1, Signal.Type.SPEECH).toBuilder().setText("x".repeat(3 << 20)).build()).awaitValue();
-cluster.runFor(SECOND);
-cluster.feed.available = true;
-cluster.runFor(SECOND);
+    /** The limits apply before {@link CallRequests}, so it saves what a trunk could save under release 0.2.0. */
+    @Test
+    void publishesSavedOversizedSignalTruncated() {
+        cluster.feed.available = false;
+        cluster.sendSignal(TestCluster.createSignal(call, 1, Signal.Type.SPEECH).toBuilder()
+                        .setText("x".repeat(3 << 20))
+                        .build())
+                .awaitValue();
+        cluster.runFor(SECOND);
+        cluster.feed.available = true;
+        cluster.runFor(SECOND);
 
-assertThat(cluster.feed.getEvents(EventType.SPEECH_TRANSCRIBED)).extracting(event -> event.getText().length()).containsExactly(65_536);
-}
+        assertThat(cluster.feed.getEvents(EventType.SPEECH_TRANSCRIBED))
+                .extracting(event -> event.getText().length())
+                .containsExactly(65_536);
+    }
 
-@Test
+    @Test
     void confirmsSignalsThroughAnyNodeAndSendsEachAcknowledgedDirectiveOnce() {
         Signal answer = TestCluster.createSignal(call, 1, Signal.Type.ANSWER);
         TestCluster.SWITCH_IDS.forEach(nodeId -> trunk.sendSignal(nodeId, answer));

@@ -1,21 +1,21 @@
 package io.callswitch.client;
 
-import java.util.function.Function;
 import io.callswitch.client.model.CallswitchException;
-import io.callswitch.client.transport.RetryPolicy;
 import io.callswitch.client.transport.Paths;
 import io.callswitch.client.transport.Requests;
+import io.callswitch.client.transport.RetryPolicy;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** Operates a cluster, with a token that has the scope {@code admin}. Each result is the response's JSON. */
 public final class Administration {
     private static final String EXPECTED_VERSION = "expected_version";
-private static final Duration DRAIN_DURATION = Duration.ofSeconds(60);
+    private static final Duration DRAIN_DURATION = Duration.ofSeconds(60);
     private static final Duration BACKUP_READ_DURATION = Duration.ofSeconds(10);
 
     private final CallswitchClient client;
@@ -34,7 +34,7 @@ private static final Duration DRAIN_DURATION = Duration.ofSeconds(60);
 
     /** Completes once the node owns no call and is safe to stop. */
     public CompletableFuture<JsonNode> drainNode(String nodeId) {
-return sendChange(settings.policy().withExpectedDuration(DRAIN_DURATION), formatNodePath(nodeId) + "/drain");
+        return sendChange(settings.policy().withExpectedDuration(DRAIN_DURATION), formatNodePath(nodeId) + "/drain");
     }
 
     public CompletableFuture<JsonNode> undrainNode(String nodeId) {
@@ -57,7 +57,7 @@ return sendChange(settings.policy().withExpectedDuration(DRAIN_DURATION), format
     /** Changes a setting on every node. {@code value} has its unit, as in {@code 48h} or {@code 64GiB}. */
     public CompletableFuture<JsonNode> putSetting(String name, String value) {
         String path = Paths.formatResource("settings", name);
-return sendChange(query -> client.sendRequest("PUT", path + query, Map.of("value", value)));
+        return sendChange(query -> client.sendRequest("PUT", path + query, Map.of("value", value)));
     }
 
     public CompletableFuture<JsonNode> listTokens() {
@@ -84,26 +84,37 @@ return sendChange(query -> client.sendRequest("PUT", path + query, Map.of("value
     }
 
     private CompletableFuture<JsonNode> sendChange(RetryPolicy policy, String path) {
-return sendChange(query -> requests.sendHttp(settings.nodes(), policy, HttpMethod.POST, path + query, null));
-}
+        return sendChange(query -> requests.sendHttp(settings.nodes(), policy, HttpMethod.POST, path + query, null));
+    }
 
-private CompletableFuture<JsonNode> sendChange(Function<String, CompletableFuture<JsonNode>> sender) {
-return sendChange(sender, System.nanoTime() + settings.policy().timeout().toNanos());
-}
+    private CompletableFuture<JsonNode> sendChange(Function<String, CompletableFuture<JsonNode>> sender) {
+        return sendChange(
+                sender, System.nanoTime() + settings.policy().timeout().toNanos());
+    }
 
-/**
- * Passes {@code sender} a query that binds its change to the cluster's current version, so that an abandoned attempt cannot undo
- * a later change. Starts again if another change intervenes. Releases before 0.3.0 report no version.
- */
-private CompletableFuture<JsonNode> sendChange(Function<String, CompletableFuture<JsonNode>> sender, long deadlineNanos) {
-return getCluster()
-.thenCompose(cluster -> sender.apply(cluster.has("state_version") ? "?" + EXPECTED_VERSION + "=" + cluster.path("state_version").asString() : ""))
-.exceptionallyCompose(failure -> failure.getCause() instanceof CallswitchException refusal
-&& refusal.getProblem().path("detail").asString("").startsWith(EXPECTED_VERSION) && System.nanoTime() - deadlineNanos < 0
-? sendChange(sender, deadlineNanos) : CompletableFuture.failedFuture(failure));
-}
+    /**
+     * Passes {@code sender} a query that binds its change to the cluster's current version, so that an abandoned attempt cannot undo
+     * a later change. Starts again if another change intervenes. Releases before 0.3.0 report no version.
+     */
+    private CompletableFuture<JsonNode> sendChange(
+            Function<String, CompletableFuture<JsonNode>> sender, long deadlineNanos) {
+        return getCluster()
+                .thenCompose(cluster -> sender.apply(
+                        cluster.has("state_version")
+                                ? "?" + EXPECTED_VERSION + "="
+                                        + cluster.path("state_version").asString()
+                                : ""))
+                .exceptionallyCompose(failure -> failure.getCause() instanceof CallswitchException refusal
+                                && refusal.getProblem()
+                                        .path("detail")
+                                        .asString("")
+                                        .startsWith(EXPECTED_VERSION)
+                                && System.nanoTime() - deadlineNanos < 0
+                        ? sendChange(sender, deadlineNanos)
+                        : CompletableFuture.failedFuture(failure));
+    }
 
-private CompletableFuture<byte[]> readBackupData(String path) {
+    private CompletableFuture<byte[]> readBackupData(String path) {
         return requests.sendHttp(
                         settings.gateways(),
                         settings.policy().withExpectedDuration(BACKUP_READ_DURATION),

@@ -231,7 +231,9 @@ final class NodeServer implements AutoCloseable {
         new HealthRoutes(
                         core,
                         () -> isWarm() && node.isReady(),
-() -> isWarm() && controller.isReadyExceptForOutages(node.getFeed() == null || node.getFeed().isAvailable()),
+                        () -> isWarm()
+                                && controller.isReadyExceptForOutages(
+                                        node.getFeed() == null || node.getFeed().isAvailable()),
                         controller::isRefusingStreams,
                         () -> controller.getHealth(config.nodeId()) != Health.HEALTHY)
                 .register(router);

@@ -62,8 +62,8 @@ final class WarmUpTraffic {
     WarmUpTraffic(WarmUpClient client) {
         this.client = client;
         // Unlike an upgrade, this request is resent until the node can check tokens.
-client.sendRequest("GET", "/v1/cluster", Map.of());
-commandSocket = client.openWebSocket(
+        client.sendRequest("GET", "/v1/cluster", Map.of());
+        commandSocket = client.openWebSocket(
                 "/v1/commands",
                 reply -> Objects.requireNonNull(
                                 pendingReplies.remove(reply.path("id").asInt()))

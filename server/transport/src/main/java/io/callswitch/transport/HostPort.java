@@ -19,7 +19,7 @@ public record HostPort(String host, int port) {
         Matcher matcher = SYNTAX.matcher(text);
         if (!matcher.matches()) {
             // The message omits text, which is a secret if a line of the configuration has the wrong indentation.
-throw new IllegalArgumentException("expected host:port");
+            throw new IllegalArgumentException("expected host:port");
         }
         String host = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
         return new HostPort(host, Integer.parseInt(matcher.group(3)));

@@ -99,9 +99,10 @@ final class InlineWorker implements Worker, AutoCloseable {
                 if (!loop.inEventLoop()) {
                     scheduler.execute(() -> {});
                 }
-                loopPermit.acquireUninterruptibly(); }
-// Even if tryAcquire succeeded, the standby may have owned the loop and returned loopPermit since.
-loop.takeOwnership();
+                loopPermit.acquireUninterruptibly();
+            }
+            // Even if tryAcquire succeeded, the standby may have owned the loop and returned loopPermit since.
+            loop.takeOwnership();
             loop.getBusyTimer().start();
         }
     }

@@ -1,7 +1,5 @@
 package io.callswitch.transport;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.Semaphore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,7 +10,9 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -61,32 +61,35 @@ class InlineWorkerTest {
     }
 
     @Test
-void ownsTheLoopAgainIfTheStandbyReturnedThePermitFirst() throws ReflectiveOperationException {
-// This permit delays the loop's thread as a preemption after its task would.
-var field = InlineWorker.class.getDeclaredField("loopPermit");
-field.setAccessible(true);
-field.set(worker, new Semaphore(0) {
-@Override
-public boolean tryAcquire() {
-while (Thread.currentThread().getName().equals("core") && availablePermits() == 0) {
-scheduler.execute(() -> {});
-LockSupport.parkNanos(1_000_000);
-}
-return super.tryAcquire();
-}
-});
-var standbyCycle = new CompletableFuture<Boolean>();
-var ownsLoop = new CompletableFuture<Boolean>();
-scheduler.execute(() -> worker.submit(() -> {
-steps.add("blocked");
-return standbyCycle.join();
-}, _ -> ownsLoop.complete(scheduler.getEventLoop().inEventLoop())));
-await().until(() -> !steps.isEmpty());
-scheduler.execute(() -> standbyCycle.complete(true));
-assertThat(ownsLoop.orTimeout(10, TimeUnit.SECONDS).join()).isTrue();
-}
+    void ownsTheLoopAgainIfTheStandbyReturnedThePermitFirst() throws ReflectiveOperationException {
+        // This permit delays the loop's thread as a preemption after its task would.
+        var field = InlineWorker.class.getDeclaredField("loopPermit");
+        field.setAccessible(true);
+        field.set(worker, new Semaphore(0) {
+            @Override
+            public boolean tryAcquire() {
+                while (Thread.currentThread().getName().equals("core") && availablePermits() == 0) {
+                    scheduler.execute(() -> {});
+                    LockSupport.parkNanos(1_000_000);
+                }
+                return super.tryAcquire();
+            }
+        });
+        var standbyCycle = new CompletableFuture<Boolean>();
+        var ownsLoop = new CompletableFuture<Boolean>();
+        scheduler.execute(() -> worker.submit(
+                () -> {
+                    steps.add("blocked");
+                    return standbyCycle.join();
+                },
+                _ -> ownsLoop.complete(scheduler.getEventLoop().inEventLoop())));
+        await().until(() -> !steps.isEmpty());
+        scheduler.execute(() -> standbyCycle.complete(true));
+        assertThat(ownsLoop.orTimeout(10, TimeUnit.SECONDS).join()).isTrue();
+    }
 
-@Test void movesTasksToTheStandbyOnlyWhileTheyAreSlow() {
+    @Test
+    void movesTasksToTheStandbyOnlyWhileTheyAreSlow() {
         assertThat(runTask(200)).isEqualTo("core");
 
         assertThat(runTask(0)).isEqualTo("standby");

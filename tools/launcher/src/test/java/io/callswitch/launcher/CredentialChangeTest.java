@@ -138,15 +138,19 @@ class CredentialChangeTest {
     }
 
     @Test
-void logsAnExportOfEvents() {
-String token = api.sendUntilFinal("gateway-1", "POST", "/v1/tokens", "{'application':'exporter','scopes':['admin']}").path("token").asString();
-await().atMost(ApiClient.TIMEOUT).untilAsserted(() -> {
-api.sendOnce("gateway-1", token, "GET", "/v1/backup/events?after_offset=-1", "");
-assertThat(Files.readAllLines(cluster.getLogFile("gateway-1"))).anySatisfy(line -> assertThat(line).contains("exporter", "/v1/backup/events"));
-});
-}
+    void logsAnExportOfEvents() {
+        String token = api.sendUntilFinal(
+                        "gateway-1", "POST", "/v1/tokens", "{'application':'exporter','scopes':['admin']}")
+                .path("token")
+                .asString();
+        await().atMost(ApiClient.TIMEOUT).untilAsserted(() -> {
+            api.sendOnce("gateway-1", token, "GET", "/v1/backup/events?after_offset=-1", "");
+            assertThat(Files.readAllLines(cluster.getLogFile("gateway-1")))
+                    .anySatisfy(line -> assertThat(line).contains("exporter", "/v1/backup/events"));
+        });
+    }
 
-private static void changeConfig(String nodeId, Map<String, String> settings) {
+    private static void changeConfig(String nodeId, Map<String, String> settings) {
         Path file = new ClusterDirectory(root).getConfigFile(nodeId);
         ObjectNode config = ConfigFiles.readTree(file);
         ConfigFiles.applySettings(config, settings);

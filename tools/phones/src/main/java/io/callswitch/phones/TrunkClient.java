@@ -1,7 +1,7 @@
 package io.callswitch.phones;
 
-import io.callswitch.protocol.Trunks;
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.DirectiveContext;
@@ -100,8 +100,11 @@ public final class TrunkClient {
             throw new IllegalStateException(
                     "leg " + leg.getLegId() + " is released and cannot send " + builder.getType());
         }
-int contentBytes = builder.build().getSerializedSize();
-if (contentBytes > Trunks.MAX_SIGNAL_CONTENT_BYTES) { throw new IllegalArgumentException("the " + builder.getType() + " signal of leg " + leg.getLegId() + " has " + contentBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES); }
+        int contentBytes = builder.build().getSerializedSize();
+        if (contentBytes > Trunks.MAX_SIGNAL_CONTENT_BYTES) {
+            throw new IllegalArgumentException("the " + builder.getType() + " signal of leg " + leg.getLegId() + " has "
+                    + contentBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES);
+        }
         Signal signal = leg.addSignal(builder, scheduler.getWallMicros());
         if (unconfirmedLegs.add(leg)) {
             leg.lastSendMicros = scheduler.getMonotonicMicros();

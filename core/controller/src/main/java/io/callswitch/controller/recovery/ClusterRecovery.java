@@ -55,7 +55,7 @@ public final class ClusterRecovery {
         this.groups = replication.getRecovery();
         this.state = state;
         this.collector = collectorFactory.apply(this::createQuery);
-collector.setAdditionalNodeIds(groups::listReachablePeerIds);
+        collector.setAdditionalNodeIds(groups::listReachablePeerIds);
     }
 
     /** Returns the lowest version that the controller's state may have in the generation of {@code log}. */
@@ -70,15 +70,23 @@ collector.setAdditionalNodeIds(groups::listReachablePeerIds);
 
     /** Recovers the groups of the plan {@code planId}, unless the plan has changed. Succeeds too if every group is known to be intact. */
     public void executePlan(String planId, boolean forced, Consumer<Result<RecoveryPlan>> callback) {
-        collectReports(members -> { Map<String, NodeReport> reports = members.reports(); RecoveryPlan plan = members.createPlan(forced);
+        collectReports(members -> {
+            Map<String, NodeReport> reports = members.reports();
+            RecoveryPlan plan = members.createPlan(forced);
             var lastGeneration = new Generation(reports.values().stream()
                     .mapToInt(report -> report.getStorage().getReservation().getGeneration())
                     .max()
                     .orElse(0));
             if (!plan.getId().equals(planId)) {
-callback.accept(describeChangedPlan(planId));
-} else if (plan.groups().isEmpty()) {
-callback.accept(plan.warnings().isEmpty() ? Result.of(plan) : Result.ofError(ErrorCode.INVALID_STATE, "nothing was recovered: " + plan.warnings().getFirst()));
+                callback.accept(describeChangedPlan(planId));
+            } else if (plan.groups().isEmpty()) {
+                callback.accept(
+                        plan.warnings().isEmpty()
+                                ? Result.of(plan)
+                                : Result.ofError(
+                                        ErrorCode.INVALID_STATE,
+                                        "nothing was recovered: "
+                                                + plan.warnings().getFirst()));
             } else if (reservation != null) {
                 callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another recovery is starting"));
             } else if (!SwitchMajority.isMajorityReachable(members.topology(), reports::containsKey)) {
@@ -104,17 +112,25 @@ callback.accept(plan.warnings().isEmpty() ? Result.of(plan) : Result.ofError(Err
 
     /** Opens the copied data directories as they are, and passes the ids of their nodes. No data is discarded. */
     public void confirmMove(Consumer<Result<List<String>>> callback) {
-        collectReports(members -> { Map<String, NodeReport> reports = members.reports(); List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
+        collectReports(members -> {
+            Map<String, NodeReport> reports = members.reports();
+            List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
             List<String> outdatedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getOutdatedCopy);
-            List<String> unresponsiveNodeIds = RecoveryPlanner.findUnresponsiveNodeIds(members.topology(), reports); if (members.blocker() != null) { callback.accept(Result.ofError(ErrorCode.INVALID_STATE, members.blocker())); } else if (!outdatedNodeIds.isEmpty()) {
+            List<String> unresponsiveNodeIds = RecoveryPlanner.findUnresponsiveNodeIds(members.topology(), reports);
+            if (members.blocker() != null) {
+                callback.accept(Result.ofError(ErrorCode.INVALID_STATE, members.blocker()));
+            } else if (!outdatedNodeIds.isEmpty()) {
                 callback.accept(Result.ofError(
                         ErrorCode.INVALID_STATE,
                         "another node has seen a later state of " + String.join(", ", outdatedNodeIds)
                                 + ", so the copies need a recovery"));
             } else if (!copiedNodeIds.isEmpty() && !unresponsiveNodeIds.isEmpty()) {
-callback.accept(Result.ofError(ErrorCode.INVALID_STATE, String.join(", ", unresponsiveNodeIds)
-+ " did not answer, and may have seen a later state of a copy; start every node first"));
-} else if (!movedStorageIds.isEmpty()) {
+                callback.accept(
+                        Result.ofError(
+                                ErrorCode.INVALID_STATE,
+                                String.join(", ", unresponsiveNodeIds)
+                                        + " did not answer, and may have seen a later state of a copy; start every node first"));
+            } else if (!movedStorageIds.isEmpty()) {
                 callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another move is being confirmed"));
             } else {
                 movedStorageIds = reports.values().stream()
@@ -167,7 +183,8 @@ callback.accept(Result.ofError(ErrorCode.INVALID_STATE, String.join(", ", unresp
         if (!plan.getId().equals(planId)) {
             return describeChangedPlan(planId);
         }
-        Predicate<String> hasReserved = nodeId -> members.reports().getOrDefault(nodeId, NodeReport.getDefaultInstance())
+        Predicate<String> hasReserved = nodeId -> members.reports()
+                .getOrDefault(nodeId, NodeReport.getDefaultInstance())
                 .getStorage()
                 .getReservation()
                 .equals(requested);
@@ -200,7 +217,9 @@ callback.accept(Result.ofError(ErrorCode.INVALID_STATE, String.join(", ", unresp
         }
     }
 
-    private void collectReports(Consumer<MemberReports> callback) { collector.collectReports(answers -> callback.accept(MemberReports.selectNewest(state.get(), answers))); }
+    private void collectReports(Consumer<MemberReports> callback) {
+        collector.collectReports(answers -> callback.accept(MemberReports.selectNewest(state.get(), answers)));
+    }
 
     private ControllerMessage.Builder createQuery(long queryId) {
         var query = RecoveryQuery.newBuilder().setQueryId(queryId).addAllMovedStorageIds(movedStorageIds);

@@ -1,9 +1,9 @@
 package io.callswitch.controller.recovery;
 
-import io.callswitch.controller.proto.Topology;
-import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.Topologies;
 import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.controller.proto.NodeReport;
+import io.callswitch.controller.proto.Topology;
 import io.callswitch.runtime.Messages;
 import java.util.Comparator;
 import java.util.List;
@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blocker why this node cannot decide anything from them, or null
  */
-record MemberReports(Topology topology, Map<String, NodeReport> reports, @Nullable String blocker) {
+record MemberReports(
+        Topology topology,
+        Map<String, NodeReport> reports,
+        @Nullable String blocker) {
     static MemberReports selectNewest(ControllerState localState, Map<String, NodeReport> answers) {
         var newest = answers.entrySet().stream()
                 .filter(answer -> answer.getValue().getStateVersion() > localState.getVersion())
                 .max(Comparator.comparingLong(answer -> answer.getValue().getStateVersion()));
-        Topology topology = newest
-                .map(answer -> Messages.parseMessage(Topology.parser(), answer.getValue().getStorage().getTopology()))
+        Topology topology = newest.map(answer -> Messages.parseMessage(
+                        Topology.parser(), answer.getValue().getStorage().getTopology()))
                 .orElse(localState.getTopology());
         Map<String, NodeReport> reports = new TreeMap<>(answers);
         reports.keySet().removeIf(nodeId -> Topologies.findMember(topology, nodeId) == null);
@@ -30,12 +33,18 @@ record MemberReports(Topology topology, Map<String, NodeReport> reports, @Nullab
         boolean incomplete = topology.getMembersCount() == 0
                 || RecoveryPlanner.findUnresponsiveNodeIds(topology, reports).stream()
                         .anyMatch(nodeId -> Topologies.findMember(localState.getTopology(), nodeId) == null);
-        return new MemberReports(topology, reports, newest.filter(_ -> incomplete)
-                .map(answer -> "This node has missed changes of the cluster. Send the request to " + answer.getKey() + ".")
-                .orElse(null));
+        return new MemberReports(
+                topology,
+                reports,
+                newest.filter(_ -> incomplete)
+                        .map(answer -> "This node has missed changes of the cluster. Send the request to "
+                                + answer.getKey() + ".")
+                        .orElse(null));
     }
 
     RecoveryPlan createPlan(boolean forced) {
-        return blocker == null ? RecoveryPlanner.createPlan(topology, reports, forced) : new RecoveryPlan(List.of(), List.of(), List.of(blocker));
+        return blocker == null
+                ? RecoveryPlanner.createPlan(topology, reports, forced)
+                : new RecoveryPlan(List.of(), List.of(), List.of(blocker));
     }
 }

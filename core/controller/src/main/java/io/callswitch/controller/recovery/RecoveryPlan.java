@@ -23,7 +23,7 @@ public record RecoveryPlan(List<LostGroup> groups, List<String> copiedNodeIds, L
         long hash = 0;
         for (LostGroup group : groups) {
             hash = 31 * (31 * hash + group.groupId()) + group.cause().getNumber();
-hash = 31 * hash + group.latestGeneration();
+            hash = 31 * hash + group.latestGeneration();
             if (group.cause() != RecoveryCause.FORCED) {
                 hash = 31 * (31 * hash + group.seedStorageId()) + group.commitIndex();
             }
@@ -52,7 +52,8 @@ hash = 31 * hash + group.latestGeneration();
             List<String> lostNodeIds,
             String seedNodeId,
             long seedStorageId,
-            long commitIndex, int latestGeneration) {
+            long commitIndex,
+            int latestGeneration) {
         public String getName() {
             return Topologies.describeGroup(groupId);
         }

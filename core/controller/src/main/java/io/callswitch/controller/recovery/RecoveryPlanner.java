@@ -1,11 +1,10 @@
 package io.callswitch.controller.recovery;
 
-import io.callswitch.protocol.Groups;
 import io.callswitch.controller.Topologies;
 import io.callswitch.controller.proto.GroupPlacement;
-import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.Groups;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.replication.proto.StorageReport;
@@ -29,7 +28,7 @@ final class RecoveryPlanner {
 
     private final Topology topology;
     private final boolean forced;
-private final List<String> unresponsiveNodeIds;
+    private final List<String> unresponsiveNodeIds;
     private final Map<String, NodeReport> reports;
     private final Map<Integer, List<Survivor>> survivorsByGroup = new HashMap<>();
 
@@ -39,7 +38,7 @@ private final List<String> unresponsiveNodeIds;
         this.topology = topology;
         this.reports = reports;
         this.forced = forced;
-this.unresponsiveNodeIds = findUnresponsiveNodeIds(topology, reports);
+        this.unresponsiveNodeIds = findUnresponsiveNodeIds(topology, reports);
         reports.forEach((nodeId, report) -> report.getStorage()
                 .getReplicasList()
                 .forEach(replica -> survivorsByGroup
@@ -71,10 +70,14 @@ this.unresponsiveNodeIds = findUnresponsiveNodeIds(topology, reports);
     }
 
     static List<String> findUnresponsiveNodeIds(Topology topology, Map<String, NodeReport> reports) {
-return topology.getMembersList().stream().filter(member -> !member.getRemoving()).map(Topologies::getId).filter(nodeId -> !reports.containsKey(nodeId)).toList();
-}
+        return topology.getMembersList().stream()
+                .filter(member -> !member.getRemoving())
+                .map(Topologies::getId)
+                .filter(nodeId -> !reports.containsKey(nodeId))
+                .toList();
+    }
 
-static List<String> findNodeIds(Map<String, NodeReport> reports, Predicate<StorageReport> condition) {
+    static List<String> findNodeIds(Map<String, NodeReport> reports, Predicate<StorageReport> condition) {
         return reports.entrySet().stream()
                 .filter(entry -> condition.test(entry.getValue().getStorage()))
                 .map(Map.Entry::getKey)
@@ -101,7 +104,8 @@ static List<String> findNodeIds(Map<String, NodeReport> reports, Predicate<Stora
                 && (!forced || findMajority(voters.orElse(List.of()), _ -> true).isEmpty())) {
             return Optional.empty();
         }
-        return findSeed(groupId).or(() -> placement.getVoterIdsList().stream()
+        return findSeed(groupId)
+                .or(() -> placement.getVoterIdsList().stream()
                         .filter(reports::containsKey)
                         .findFirst()
                         .map(nodeId -> new Survivor(nodeId, StoredReplica.getDefaultInstance())))
@@ -111,32 +115,45 @@ static List<String> findNodeIds(Map<String, NodeReport> reports, Predicate<Stora
                         lostNodeIds,
                         seed.nodeId(),
                         getStorage(seed.nodeId()).getStorageId(),
-                        seed.replica().getCommitIndex(), findLatestGeneration()));
+                        seed.replica().getCommitIndex(),
+                        findLatestGeneration()));
     }
 
     private RecoveryCause findCause(int groupId, List<String> lostNodeIds) {
-List<StorageReport> copies = lostNodeIds.stream().map(this::getStorage).filter(StorageReport::getUnconfirmedCopy).toList();
-// A disk may have served before a witness showed it to be outdated.
-if (forced && (copies.isEmpty() || copies.stream().anyMatch(StorageReport::getOutdatedCopy))) {
-return RecoveryCause.FORCED;
-}
-// An outdated disk is merely lost, unless the group or the feed, which decides about calls, continues from a copy.
-boolean continuesFromCopy = isSeedCopied(groupId) || isSeedCopied(Groups.FEED);
-return copies.stream().anyMatch(copy -> continuesFromCopy || !copy.getOutdatedCopy()) ? RecoveryCause.COPIED_DIRECTORIES : RecoveryCause.LOST_DISKS;
-}
+        List<StorageReport> copies = lostNodeIds.stream()
+                .map(this::getStorage)
+                .filter(StorageReport::getUnconfirmedCopy)
+                .toList();
+        // A disk may have served before a witness showed it to be outdated.
+        if (forced && (copies.isEmpty() || copies.stream().anyMatch(StorageReport::getOutdatedCopy))) {
+            return RecoveryCause.FORCED;
+        }
+        // An outdated disk is merely lost, unless the group or the feed, which decides about calls, continues from a
+        // copy.
+        boolean continuesFromCopy = isSeedCopied(groupId) || isSeedCopied(Groups.FEED);
+        return copies.stream().anyMatch(copy -> continuesFromCopy || !copy.getOutdatedCopy())
+                ? RecoveryCause.COPIED_DIRECTORIES
+                : RecoveryCause.LOST_DISKS;
+    }
 
-private boolean isSeedCopied(int groupId) {
-return findSeed(groupId).filter(seed -> getStorage(seed.nodeId()).getUnconfirmedCopy()).isPresent();
-}
+    private boolean isSeedCopied(int groupId) {
+        return findSeed(groupId)
+                .filter(seed -> getStorage(seed.nodeId()).getUnconfirmedCopy())
+                .isPresent();
+    }
 
-private Optional<Survivor> findSeed(int groupId) {
-return survivorsByGroup.getOrDefault(groupId, List.of()).stream()
-.max(PROGRESS_ORDER.thenComparing(survivor -> !getStorage(survivor.nodeId()).getUnconfirmedCopy()));
-}
+    private Optional<Survivor> findSeed(int groupId) {
+        return survivorsByGroup.getOrDefault(groupId, List.of()).stream()
+                .max(PROGRESS_ORDER.thenComparing(
+                        survivor -> !getStorage(survivor.nodeId()).getUnconfirmedCopy()));
+    }
 
-private int findLatestGeneration() {
-return reports.values().stream().mapToInt(report -> report.getStorage().getSeedGeneration()).max().orElse(0);
-}
+    private int findLatestGeneration() {
+        return reports.values().stream()
+                .mapToInt(report -> report.getStorage().getSeedGeneration())
+                .max()
+                .orElse(0);
+    }
 
     /** Returns the voters that are not unresponsive and meet {@code condition}, or none if the others are still a majority. */
     private List<String> findMajority(List<GroupMember> voters, Predicate<GroupMember> condition) {

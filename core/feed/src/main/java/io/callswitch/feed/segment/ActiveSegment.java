@@ -240,9 +240,11 @@ final class ActiveSegment implements Segment {
     }
 
     /** Keeps every edge out of the next segment. No call may be live. */
-void endAllLineages() { lineage.endAllCalls(); }
+    void endAllLineages() {
+        lineage.endAllCalls();
+    }
 
-private void addClosedCall(long callKey) {
+    private void addClosedCall(long callKey) {
         closedCalls.addCallKeys(callKey).addOffsets(lastOffset);
     }
 

@@ -1,6 +1,5 @@
 package io.callswitch.feed.segment;
 
-import io.callswitch.protocol.wire.ResizableBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -12,6 +11,7 @@ import io.callswitch.calls.WireEvent;
 import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.proto.StoredCalls;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.wire.ResizableBytes;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
 

@@ -1,6 +1,5 @@
 package io.callswitch.feed.segment;
 
-import org.jspecify.annotations.Nullable;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.codec.EventHeader;
@@ -11,6 +10,7 @@ import io.callswitch.feed.proto.LineageState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The joins and splits of one segment, and the ancestry of the calls that were live when it began. */
 final class Lineage {
@@ -39,22 +39,28 @@ final class Lineage {
     }
 
     /** Returns what a segment's {@code state} holds before {@code nextEdge}, a join or split, or all of it if that is null. */
-static Lineage restoreBefore(LineageState state, @Nullable EventHeader nextEdge) {
-var boundary = new PackedEdges();
-if (nextEdge != null) { boundary.addEdge(nextEdge.readSources(), nextEdge.readTargets()); }
-return new Lineage(LineageState.newBuilder().setPackedEdges(PackedEdges.decodeEdges(state).encodeEdgesBefore(boundary)).build());
-}
+    static Lineage restoreBefore(LineageState state, @Nullable EventHeader nextEdge) {
+        var boundary = new PackedEdges();
+        if (nextEdge != null) {
+            boundary.addEdge(nextEdge.readSources(), nextEdge.readTargets());
+        }
+        return new Lineage(LineageState.newBuilder()
+                .setPackedEdges(PackedEdges.decodeEdges(state).encodeEdgesBefore(boundary))
+                .build());
+    }
 
-static Descendants findDescendants(LineageState state, Filter filter) {
+    static Descendants findDescendants(LineageState state, Filter filter) {
         PackedEdges edges = PackedEdges.decodeEdges(state);
         Set<String> ofCallIds = edges.findSuccessors(filter.getCallIdsList(), List.of());
         ofCallIds.addAll(filter.getCallIdsList());
         return new Descendants(ofCallIds, edges.findSuccessors(List.of(), filter.getInteractionIdsList()));
     }
 
-    void endAllCalls() { liveTargetKeys.clear(); }
+    void endAllCalls() {
+        liveTargetKeys.clear();
+    }
 
-void applyEnd(long callKey) {
+    void applyEnd(long callKey) {
         liveTargetKeys.remove(callKey);
     }
 

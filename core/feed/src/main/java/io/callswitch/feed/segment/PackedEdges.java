@@ -57,13 +57,15 @@ final class PackedEdges {
     }
 
     /** Returns the edges before the only one of {@code boundary}, or all edges if none equals it. */
-ByteString encodeEdgesBefore(PackedEdges boundary) {
-int end = 0;
-while (end < values.size() && !values.subList(end, end + EDGE_LENGTH).equals(boundary.values)) { end += EDGE_LENGTH; }
-return encodeRange(values.elements(), 0, end);
-}
+    ByteString encodeEdgesBefore(PackedEdges boundary) {
+        int end = 0;
+        while (end < values.size() && !values.subList(end, end + EDGE_LENGTH).equals(boundary.values)) {
+            end += EDGE_LENGTH;
+        }
+        return encodeRange(values.elements(), 0, end);
+    }
 
-/** Returns the edges that lead to one of {@code liveKeys}, each with only the targets that do. */
+    /** Returns the edges that lead to one of {@code liveKeys}, each with only the targets that do. */
     ByteString encodeRequiredEdges(LongOpenHashSet liveKeys) {
         LongSet requiredKeys = liveKeys.clone();
         long[] edges = values.toLongArray();

@@ -1,6 +1,5 @@
 package io.callswitch.feed.segment;
 
-import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedSettings;
@@ -8,6 +7,7 @@ import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.CopyReply.SegmentChunk;
 import io.callswitch.feed.proto.FeedGeneration;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Disk;
@@ -159,12 +159,15 @@ public final class SegmentLog {
     }
 
     /** Returns the lineage of the segment that holds, or will hold, the event after {@code afterOffset}. */
-public SegmentLineage readLineage(long afterOffset) {
-Segment segment = run.findSegment(afterOffset + 1);
-return SegmentLineage.newBuilder().setLineage(segment.readLineage()).setLaterEventCount(segment.getLastOffset() - afterOffset).build();
-}
+    public SegmentLineage readLineage(long afterOffset) {
+        Segment segment = run.findSegment(afterOffset + 1);
+        return SegmentLineage.newBuilder()
+                .setLineage(segment.readLineage())
+                .setLaterEventCount(segment.getLastOffset() - afterOffset)
+                .build();
+    }
 
-public ReplayPlanner getPlanner() {
+    public ReplayPlanner getPlanner() {
         var _ = run.getActive();
         return planner;
     }
@@ -226,15 +229,13 @@ public ReplayPlanner getPlanner() {
     void restartWithoutCalls(long firstOffset, Lineage lineage) {
         checkpoints.installEmptyIfAbsent(firstOffset);
         run.restartAt(
-                firstOffset,
-                firstOffset == run.getDetachedOffset() ? null : lineage,
-                directory::quarantineSegment);
+                firstOffset, firstOffset == run.getDetachedOffset() ? null : lineage, directory::quarantineSegment);
     }
 
     /** Also records that no call is live at the end, which spares the first start a replay of every event. */
     void closeWithoutCalls() {
-// An imported lineage may lead to calls whose ends had expired.
-run.getActive().endAllLineages();
+        // An imported lineage may lead to calls whose ends had expired.
+        run.getActive().endAllLineages();
         if (getLastOffset() >= run.getActive().getFirstOffset()) {
             run.startNextSegment();
         }

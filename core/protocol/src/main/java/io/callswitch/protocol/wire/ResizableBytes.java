@@ -7,7 +7,6 @@ import java.util.zip.CRC32C;
 public class ResizableBytes {
     private static final int SPARE_BYTES = 64;
 
-    
     private static final int MAX_SPARE_BYTES = 320;
 
     byte[] bytes;
@@ -20,9 +19,11 @@ public class ResizableBytes {
     }
 
     /** Returns whether a long-lived array must shrink, because memory budgets count only {@code sizeBytes}. */
-public static boolean isOversized(int capacityBytes, int sizeBytes) { return capacityBytes - sizeBytes > MAX_SPARE_BYTES + sizeBytes / 4; }
+    public static boolean isOversized(int capacityBytes, int sizeBytes) {
+        return capacityBytes - sizeBytes > MAX_SPARE_BYTES + sizeBytes / 4;
+    }
 
-public final int getSizeBytes() {
+    public final int getSizeBytes() {
         return size;
     }
 

@@ -20,7 +20,7 @@ public final class Peer {
     boolean started;
     boolean acknowledgesLocalNode;
     boolean replacementPending;
-boolean hasUnverifiedGroups;
+    boolean hasUnverifiedGroups;
     long announcementVersion;
     long confirmedAnnouncementVersion;
     Int2LongMap ledTerms = Int2LongMaps.EMPTY_MAP;
@@ -31,7 +31,7 @@ boolean hasUnverifiedGroups;
     boolean clusterNode;
     boolean voter;
     boolean needsFastHeartbeats;
-boolean pendingWitness;
+    boolean pendingWitness;
     final LongSet memberStorageIds = new LongArraySet();
 
     // Failure detection.

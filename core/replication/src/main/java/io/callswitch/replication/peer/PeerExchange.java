@@ -1,12 +1,11 @@
 package io.callswitch.replication.peer;
 
-import io.callswitch.replication.proto.Heartbeat;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.replication.ReplicationSettings.Timing;
 import io.callswitch.replication.message.MessageReader;
 import io.callswitch.replication.message.MessageView;
-import io.callswitch.replication.proto.DiskPosition;
 import io.callswitch.replication.proto.GroupVoters;
+import io.callswitch.replication.proto.Heartbeat;
 import io.callswitch.replication.proto.PeerBatch;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
@@ -75,10 +74,14 @@ public final class PeerExchange {
         environment.network().registerReceiver(CHANNEL, this::handleBatch);
         environment.network().addConnectionListener(liveness);
 
-        witnessCheck.start(storedGroups, () -> {
-            witnessedPositions.startSaving();
-            callback.run();
-            peers.getPeers().forEach(outbox::sendHeartbeat); }, listener::onGroupVerified);
+        witnessCheck.start(
+                storedGroups,
+                () -> {
+                    witnessedPositions.startSaving();
+                    callback.run();
+                    peers.getPeers().forEach(outbox::sendHeartbeat);
+                },
+                listener::onGroupVerified);
     }
 
     public boolean isStarted() {
@@ -107,7 +110,9 @@ public final class PeerExchange {
         return liveness;
     }
 
-    public WitnessCheck getWitnessCheck() { return witnessCheck; }
+    public WitnessCheck getWitnessCheck() {
+        return witnessCheck;
+    }
 
     public ClusterClock getClock() {
         return clock;
@@ -116,18 +121,24 @@ public final class PeerExchange {
     private PeerBatch.Builder createHeader(Peer peer) {
         var batch = PeerBatch.newBuilder().setStorageId(storage.getStorageId()).setTargetStorageId(peer.storageId);
         if (isStarted() && !peer.pendingWitness) {
- batch.setPosition(WitnessedPositions.encodePosition(storage.getSyncedPosition()).setRestoreGeneration(recovery.getRestoreGeneration())); }
+            batch.setPosition(WitnessedPositions.encodePosition(storage.getSyncedPosition())
+                    .setRestoreGeneration(recovery.getRestoreGeneration()));
+        }
         if (peer.heartbeatQueued) {
             Heartbeat.Builder heartbeat = liveness.createHeartbeat(peer);
-if (!isStarted()) {
-// The disk may be of another cluster, whose seeds would close every replica of this one.
-heartbeat.clearAnnouncement();
-}
-batch.setHeartbeat(heartbeat.setStarted(isStarted()).setHasUnverifiedGroups(witnessCheck.hasUnverifiedGroups())
-.setTargetUnlisted(listener.hasGroups() && !peer.memberStorageIds.contains(peer.storageId))
+            if (!isStarted()) {
+                // The disk may be of another cluster, whose seeds would close every replica of this one.
+                heartbeat.clearAnnouncement();
+            }
+            batch.setHeartbeat(heartbeat
+                    .setStarted(isStarted())
+                    .setHasUnverifiedGroups(witnessCheck.hasUnverifiedGroups())
+                    .setTargetUnlisted(listener.hasGroups() && !peer.memberStorageIds.contains(peer.storageId))
                     .setUnconfirmedCopy(recovery.isUnconfirmedCopy())
                     .addAllCommittedVoters(
-                            peer.hasRecentHeartbeat && (!peer.started || peer.hasUnverifiedGroups) ? listener.getCommittedVoters() : List.of())
+                            peer.hasRecentHeartbeat && (!peer.started || peer.hasUnverifiedGroups)
+                                    ? listener.getCommittedVoters()
+                                    : List.of())
                     .setWallMicros(environment.scheduler().getWallMicros())
                     .setWitnessedPosition(witnessedPositions.getPosition(peer.storageId)));
         }

@@ -26,9 +26,11 @@ public final class PeerTable {
         return peersById.get(nodeId);
     }
 
-    public List<String> listReachableIds() { return peers.stream().filter(Peer::isReachable).map(Peer::getNodeId).toList(); }
+    public List<String> listReachableIds() {
+        return peers.stream().filter(Peer::isReachable).map(Peer::getNodeId).toList();
+    }
 
-/** Returns the peers in the order of their addition. A later addition does not change the returned list. */
+    /** Returns the peers in the order of their addition. A later addition does not change the returned list. */
     List<Peer> getPeers() {
         return peers;
     }

@@ -42,7 +42,9 @@ final class PendingWitnesses {
 
     /** Call it before {@link Storage#activate}, so that the boot's first batch has the list. */
     void setPeers(List<Peer> pendingPeers) {
-        positionsByNodeId.keySet().retainAll(pendingPeers.stream().map(Peer::getNodeId).toList());
+        positionsByNodeId
+                .keySet()
+                .retainAll(pendingPeers.stream().map(Peer::getNodeId).toList());
         for (Peer peer : pendingPeers) {
             positionsByNodeId.putIfAbsent(peer.getNodeId(), storage.getRecoveredPosition());
             peer.pendingWitness = true;
@@ -64,6 +66,8 @@ final class PendingWitnesses {
         positionsByNodeId.forEach((nodeId, position) -> stored.addWitnesses(StoredPendingWitnesses.Witness.newBuilder()
                 .setNodeId(nodeId)
                 .setPosition(WitnessedPositions.encodePosition(position))));
-        storage.putValue(STORAGE_KEY, positionsByNodeId.isEmpty() ? ByteString.EMPTY : stored.build().toByteString());
+        storage.putValue(
+                STORAGE_KEY,
+                positionsByNodeId.isEmpty() ? ByteString.EMPTY : stored.build().toByteString());
     }
 }

@@ -149,7 +149,8 @@ public final class WitnessCheck {
             return pendingPosition;
         }
         // A position of this boot may be one that this process advertised. One of an earlier boot cannot be.
-        return state == State.CHECKING || witnessedBootCount < storage.getSyncedPosition().bootCount()
+        return state == State.CHECKING
+                        || witnessedBootCount < storage.getSyncedPosition().bootCount()
                 ? storage.getRecoveredPosition()
                 : storage.getSyncedPosition();
     }
@@ -161,7 +162,9 @@ public final class WitnessCheck {
             hasRelatedPeer |= peer.memberStorageIds.contains(peer.storageId)
                     || !heartbeat.getWitnessedPosition().equals(DiskPosition.getDefaultInstance())
                     || (heartbeat.getCommittedVotersCount() > 0 && !heartbeat.getTargetUnlisted());
-            hasUnrelatedPeer |= heartbeat.getTargetUnlisted() && heartbeat.getCommittedVotersList().stream().anyMatch(voters -> quorums.hasGroup(voters.getGroupId()));
+            hasUnrelatedPeer |= heartbeat.getTargetUnlisted()
+                    && heartbeat.getCommittedVotersList().stream()
+                            .anyMatch(voters -> quorums.hasGroup(voters.getGroupId()));
             finishIfComplete();
         } else if (verifiedGroup) {
             verificationListener.run();
@@ -196,9 +199,12 @@ public final class WitnessCheck {
     private void finishIfComplete() {
         int unansweredCount = listUnansweredPeers().size();
         // A disk with no group names no witness, so it waits for the peers that contact it.
-        boolean verified = (hasGroups && unansweredCount == 0) || (elapsedTicks >= timeoutTicks && !hasUnverifiedGroups());
+        boolean verified =
+                (hasGroups && unansweredCount == 0) || (elapsedTicks >= timeoutTicks && !hasUnverifiedGroups());
         // The others need a started node for its verified groups, for their majority of nodes, or for a recovery.
-        boolean required = quorums.hasReachedAnyQuorum() || 2 * unansweredCount <= peers.getPeers().size() || recovery.isOutdated();
+        boolean required = quorums.hasReachedAnyQuorum()
+                || 2 * unansweredCount <= peers.getPeers().size()
+                || recovery.isOutdated();
         if (!isForeign()
                 && ((verified && !recovery.isOutdated())
                         || (required && elapsedTicks >= (long) PARTIAL_START_TIMEOUT_COUNT * timeoutTicks))) {
@@ -212,6 +218,8 @@ public final class WitnessCheck {
     }
 
     private List<Peer> listUnansweredPeers() {
-        return peers.getPeers().stream().filter(peer -> !quorums.hasAnswered(peer)).toList();
+        return peers.getPeers().stream()
+                .filter(peer -> !quorums.hasAnswered(peer))
+                .toList();
     }
 }

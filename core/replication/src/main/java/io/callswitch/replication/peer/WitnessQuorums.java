@@ -47,9 +47,11 @@ final class WitnessQuorums {
         return reached;
     }
 
-    boolean hasGroup(int groupId) { return latestVotersByGroupId.containsKey(groupId); }
+    boolean hasGroup(int groupId) {
+        return latestVotersByGroupId.containsKey(groupId);
+    }
 
-boolean hasAnswered(Peer peer) {
+    boolean hasAnswered(Peer peer) {
         return answeredNodeIds.contains(peer.getNodeId());
     }
 

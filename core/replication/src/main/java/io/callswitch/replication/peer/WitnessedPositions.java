@@ -45,10 +45,11 @@ final class WitnessedPositions {
     void recordPosition(long storageId, DiskPosition position) {
         Slot slot = getSlot(storageId);
         int addedGenerations = position.getRestoreGeneration() - slot.position.getRestoreGeneration();
-long addedBoots = position.getBootCount() - slot.position.getBootCount();
+        long addedBoots = position.getBootCount() - slot.position.getBootCount();
         long addedBatches = position.getBatchNumber() - slot.position.getBatchNumber();
         // If either part is lower, the message was delayed or the disk was rolled back, so the higher position is kept.
-        if (addedGenerations > 0 || (addedGenerations == 0 && addedBoots >= 0 && addedBatches >= 0 && addedBoots + addedBatches > 0)) {
+        if (addedGenerations > 0
+                || (addedGenerations == 0 && addedBoots >= 0 && addedBatches >= 0 && addedBoots + addedBatches > 0)) {
             slot.position = position;
             saveSlot(slot);
         }

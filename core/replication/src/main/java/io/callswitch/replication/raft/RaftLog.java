@@ -49,8 +49,10 @@ public final class RaftLog {
         members = Members.parseFrom(snapshot.configuration());
         configurations.put(snapshot.index(), members);
         for (long index : store.getConfigurationIndexes()) {
- members = Members.parseFrom(Objects.requireNonNull(store.getCachedEntry(index)).getConfiguration());
- configurations.put(index, members); }
+            members = Members.parseFrom(
+                    Objects.requireNonNull(store.getCachedEntry(index)).getConfiguration());
+            configurations.put(index, members);
+        }
     }
 
     void setMembersListener(Runnable listener) {
@@ -242,9 +244,11 @@ public final class RaftLog {
     }
 
     /** Drops a log whose acknowledgments no longer count: that of an earlier generation or storage id. */
-public void clear() { clear(new LogPosition(0, 0)); }
+    public void clear() {
+        clear(new LogPosition(0, 0));
+    }
 
-/** Drops the entries and the snapshot. The instance must not be used afterwards. */
+    /** Drops the entries and the snapshot. The instance must not be used afterwards. */
     void clear(LogPosition removalPosition) {
         commitIndex = 0;
         saveHardState(

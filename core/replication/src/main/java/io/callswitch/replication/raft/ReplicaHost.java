@@ -1,6 +1,5 @@
 package io.callswitch.replication.raft;
 
-import io.callswitch.replication.peer.WitnessCheck;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
@@ -12,6 +11,7 @@ import io.callswitch.replication.peer.Liveness;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.replication.peer.RecoveryGossip;
+import io.callswitch.replication.peer.WitnessCheck;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.GroupVoters;
 import io.callswitch.replication.proto.RemovalReply;
@@ -170,12 +170,16 @@ public final class ReplicaHost implements PeerExchange.Listener {
     }
 
     @Override
-public void onGroupVerified() { refreshReplicas(); }
+    public void onGroupVerified() {
+        refreshReplicas();
+    }
 
-@Override
-public boolean hasGroups() { return exchange.isStarted() ? !replicas.isEmpty() : !committedVotersAtStart.isEmpty(); }
+    @Override
+    public boolean hasGroups() {
+        return exchange.isStarted() ? !replicas.isEmpty() : !committedVotersAtStart.isEmpty();
+    }
 
-/** Closes the replicas of earlier generations, and opens the stored replicas that the gate admits. */
+    /** Closes the replicas of earlier generations, and opens the stored replicas that the gate admits. */
     public void refreshReplicas() {
         refreshPending = false;
         if (!exchange.isStarted() || !gate.canOpenReplicas()) {
@@ -183,10 +187,11 @@ public boolean hasGroups() { return exchange.isStarted() ? !replicas.isEmpty() :
         }
         replicas.forEach(this::closeIfSuperseded);
         WitnessCheck witnessCheck = exchange.getWitnessCheck();
-getStoredGroupIds(node.storage).stream()
-.filter(groupId -> !witnessCheck.isVerified(groupId) && !gate.isCurrent(groupId, loadLog(groupId).getTerm()))
-.forEach(witnessCheck::removeGroup);
-gate.seedLogs(groupId -> !replicasById.containsKey(groupId));
+        getStoredGroupIds(node.storage).stream()
+                .filter(groupId -> !witnessCheck.isVerified(groupId)
+                        && !gate.isCurrent(groupId, loadLog(groupId).getTerm()))
+                .forEach(witnessCheck::removeGroup);
+        gate.seedLogs(groupId -> !replicasById.containsKey(groupId));
         for (int groupId : getStoredGroupIds(node.storage)) {
             if (!replicasById.containsKey(groupId) && witnessCheck.isVerified(groupId)) {
                 RaftLog log = loadLog(groupId);

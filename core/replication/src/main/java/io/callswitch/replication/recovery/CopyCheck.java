@@ -1,9 +1,7 @@
 package io.callswitch.replication.recovery;
 
-import io.callswitch.replication.peer.WitnessCheck;
 import io.callswitch.replication.peer.PeerExchange;
-import io.callswitch.replication.proto.GroupSeed;
-import io.callswitch.replication.proto.RecoveryCause;
+import io.callswitch.replication.peer.WitnessCheck;
 import io.callswitch.replication.raft.RaftLog;
 import io.callswitch.replication.raft.ReplicaHost;
 import io.callswitch.runtime.Environment;
@@ -36,7 +34,6 @@ final class CopyCheck {
     private final ReplicaHost host;
     private final PeerExchange exchange;
     private final Worker worker;
-    
 
     CopyCheck(Environment environment, Storage storage, RecoveryState state, ReplicaHost host) {
         this.environment = environment;
@@ -48,7 +45,7 @@ final class CopyCheck {
     }
 
     void start() {
-        
+
         if (state.isUnconfirmedCopy()) {
             LOGGER.warn(
                     "The data directory of {} is a copy. Its replicas stay closed until each of its groups has a"
@@ -60,20 +57,21 @@ final class CopyCheck {
 
     void confirmCopy() {
         LOGGER.info("{} opens the replicas of its copied data directory", environment.nodeId());
-        
+
         state.confirmCopy();
         host.refreshReplicas();
     }
 
     private void checkDirectory() {
         List<Integer> groupIds = ReplicaHost.getStoredGroupIds(storage);
-if (state.isUnconfirmedCopy() && groupIds.stream().allMatch(groupId -> isLed(groupId) || isSuperseded(groupId))) {
-if (state.isOutdated()) {
-discardOutdatedReplicas(groupIds);
-} else if (exchange.isStarted()) {
-confirmCopy();
-}
-}
+        if (state.isUnconfirmedCopy()
+                && groupIds.stream().allMatch(groupId -> isLed(groupId) || isSuperseded(groupId))) {
+            if (state.isOutdated()) {
+                discardOutdatedReplicas(groupIds);
+            } else if (exchange.isStarted()) {
+                confirmCopy();
+            }
+        }
         if (exchange.isStarted() && !state.isUnconfirmedCopy()) {
             // The seeds must be durable first, or a restart would open the replicas that they supersede.
             storage.runAfterSync(this::renewBinding);
@@ -83,27 +81,30 @@ confirmCopy();
     }
 
     private void discardOutdatedReplicas(List<Integer> groupIds) {
-WitnessCheck witnessCheck = exchange.getWitnessCheck();
-if (witnessCheck.canQuarantineStorage() && groupIds.stream().allMatch(this::isLed)) {
-witnessCheck.quarantineStorage(state.getRollbackReason());
-} else if (exchange.isStarted()) {
-LOGGER.warn("{}. It continues under a new storage id.", state.getRollbackReason());
-state.replaceOutdatedStorageId();
-for (int groupId : groupIds) {
-witnessCheck.removeGroup(groupId);
-if (!isSuperseded(groupId)) {
-new RaftLog(groupId, storage.openGroup(groupId)).clear();
-}
-}
-host.refreshReplicas();
-exchange.getDirectory().sendAnnouncement();
-}
-}
+        WitnessCheck witnessCheck = exchange.getWitnessCheck();
+        if (witnessCheck.canQuarantineStorage() && groupIds.stream().allMatch(this::isLed)) {
+            witnessCheck.quarantineStorage(state.getRollbackReason());
+        } else if (exchange.isStarted()) {
+            LOGGER.warn("{}. It continues under a new storage id.", state.getRollbackReason());
+            state.replaceOutdatedStorageId();
+            for (int groupId : groupIds) {
+                witnessCheck.removeGroup(groupId);
+                if (!isSuperseded(groupId)) {
+                    new RaftLog(groupId, storage.openGroup(groupId)).clear();
+                }
+            }
+            host.refreshReplicas();
+            exchange.getDirectory().sendAnnouncement();
+        }
+    }
 
-private boolean isLed(int groupId) { return exchange.getDirectory().getLeaderId(groupId) != null; }
+    private boolean isLed(int groupId) {
+        return exchange.getDirectory().getLeaderId(groupId) != null;
+    }
 
-private boolean isSuperseded(int groupId) {
-return !state.isCurrent(groupId, new RaftLog(groupId, storage.openGroup(groupId)).getTerm()); }
+    private boolean isSuperseded(int groupId) {
+        return !state.isCurrent(groupId, new RaftLog(groupId, storage.openGroup(groupId)).getTerm());
+    }
 
     /** With a new binding, an earlier one is a copy even if it is restored over the existing files. */
     private void renewBinding() {

@@ -41,7 +41,11 @@ public final class NodeRecovery implements GroupRecovery {
                 .setStorageId(storage.getStorageId())
                 .setReservation(state.getReservation())
                 .setUnconfirmedCopy(state.isUnconfirmedCopy())
-                .setOutdatedCopy(state.isOutdated()).setSeedGeneration(state.getSeeds().stream().mapToInt(GroupSeed::getGeneration).max().orElse(0));
+                .setOutdatedCopy(state.isOutdated())
+                .setSeedGeneration(state.getSeeds().stream()
+                        .mapToInt(GroupSeed::getGeneration)
+                        .max()
+                        .orElse(0));
         for (int groupId : ReplicaHost.getStoredGroupIds(storage)) {
             var log = new RaftLog(groupId, storage.openGroup(groupId));
             boolean superseded = !state.isCurrent(groupId, log.getTerm());
@@ -78,13 +82,18 @@ public final class NodeRecovery implements GroupRecovery {
     }
 
     @Override
-public List<String> listReachablePeerIds() { return host.getExchange().getPeers().listReachableIds(); }
+    public List<String> listReachablePeerIds() {
+        return host.getExchange().getPeers().listReachableIds();
+    }
 
-@Override
-    public boolean isStarted() { return host.getExchange().isStarted(); }
+    @Override
+    public boolean isStarted() {
+        return host.getExchange().isStarted();
+    }
 
-@Override
-public boolean isWaitingAsCopy() { return isStarted() && state.isUnconfirmedCopy();
+    @Override
+    public boolean isWaitingAsCopy() {
+        return isStarted() && state.isUnconfirmedCopy();
     }
 
     @Override

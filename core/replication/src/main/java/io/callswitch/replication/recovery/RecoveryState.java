@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryState implements ReplicaGate, RecoveryGossip {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryState.class);
     private static final String STORAGE_KEY = "replication/restarts";
-private static final String ROLLBACK_KEY = "replication/rollback";
-private static final String RESTORE_GENERATION_KEY = "replication/restore-generation";
+    private static final String ROLLBACK_KEY = "replication/rollback";
+    private static final String RESTORE_GENERATION_KEY = "replication/restore-generation";
 
     private final String nodeId;
     private final Storage storage;
@@ -46,22 +46,21 @@ private static final String RESTORE_GENERATION_KEY = "replication/restore-genera
     private Reservation reservation = Reservation.getDefaultInstance();
     private Runnable seedListener = () -> {};
     private boolean copyConfirmed;
-private boolean keptOutdatedData;
+    private boolean keptOutdatedData;
 
-    
-/** The storage id of which a peer has seen a later state, or 0. */
-private long outdatedStorageId;
+    /** The storage id of which a peer has seen a later state, or 0. */
+    private long outdatedStorageId;
 
-private int restoreGeneration;
+    private int restoreGeneration;
 
     public RecoveryState(Environment environment, Storage storage) {
         this.nodeId = environment.nodeId();
         this.storage = storage;
         this.copiedStorageId = FileBinding.isCopy(environment.disk()) ? storage.getStorageId() : 0;
         this.outdatedStorageId = storage.getValues().containsKey(ROLLBACK_KEY) ? storage.getStorageId() : 0;
-ByteString storedGeneration = storage.getValues().get(RESTORE_GENERATION_KEY);
-this.restoreGeneration = storedGeneration == null ? 0 : Integer.parseInt(storedGeneration.toStringUtf8());
-seeds.defaultReturnValue(GroupSeed.getDefaultInstance());
+        ByteString storedGeneration = storage.getValues().get(RESTORE_GENERATION_KEY);
+        this.restoreGeneration = storedGeneration == null ? 0 : Integer.parseInt(storedGeneration.toStringUtf8());
+        seeds.defaultReturnValue(GroupSeed.getDefaultInstance());
     }
 
     /** Records in a new data directory that a restore has started {@code groupIds} in {@code generation}. */
@@ -92,10 +91,10 @@ seeds.defaultReturnValue(GroupSeed.getDefaultInstance());
         saveState();
         for (GroupSeed seed : seeds.values()) {
             if (seed.getCause() != RecoveryCause.LOST_DISKS && seed.getGeneration() > restoreGeneration) {
-restoreGeneration = seed.getGeneration();
-storage.putValue(RESTORE_GENERATION_KEY, ByteString.copyFromUtf8(Integer.toString(restoreGeneration)));
-}
-if (isLocal(seed) && isClosed.test(seed.getGroupId())) {
+                restoreGeneration = seed.getGeneration();
+                storage.putValue(RESTORE_GENERATION_KEY, ByteString.copyFromUtf8(Integer.toString(restoreGeneration)));
+            }
+            if (isLocal(seed) && isClosed.test(seed.getGroupId())) {
                 var log = new RaftLog(seed.getGroupId(), storage.openGroup(seed.getGroupId()));
                 if (!isCurrent(seed.getGroupId(), log.getTerm())) {
                     startGeneration(seed, log);
@@ -132,25 +131,31 @@ if (isLocal(seed) && isClosed.test(seed.getGroupId())) {
     }
 
     @Override
-    public boolean isOutdated() { return outdatedStorageId == storage.getStorageId(); }
+    public boolean isOutdated() {
+        return outdatedStorageId == storage.getStorageId();
+    }
 
-@Override
-public void markOutdated(String reason) {
-outdatedStorageId = storage.getStorageId();
-storage.putValue(ROLLBACK_KEY, ByteString.copyFromUtf8(reason));
-}
+    @Override
+    public void markOutdated(String reason) {
+        outdatedStorageId = storage.getStorageId();
+        storage.putValue(ROLLBACK_KEY, ByteString.copyFromUtf8(reason));
+    }
 
-@Override
-public int getRestoreGeneration() { return restoreGeneration; }
+    @Override
+    public int getRestoreGeneration() {
+        return restoreGeneration;
+    }
 
-String getRollbackReason() { return storage.getValues().getOrDefault(ROLLBACK_KEY, ByteString.EMPTY).toStringUtf8(); }
+    String getRollbackReason() {
+        return storage.getValues().getOrDefault(ROLLBACK_KEY, ByteString.EMPTY).toStringUtf8();
+    }
 
-/** The outdated disk has forgotten votes and acknowledgments, so it continues as a new member of every group. */
-void replaceOutdatedStorageId() {
-keptOutdatedData = true;
-storage.replaceStorageId();
-storage.putValue(ROLLBACK_KEY, ByteString.EMPTY);
-}
+    /** The outdated disk has forgotten votes and acknowledgments, so it continues as a new member of every group. */
+    void replaceOutdatedStorageId() {
+        keptOutdatedData = true;
+        storage.replaceStorageId();
+        storage.putValue(ROLLBACK_KEY, ByteString.EMPTY);
+    }
 
     void confirmCopy() {
         copyConfirmed = true;
@@ -191,10 +196,11 @@ storage.putValue(ROLLBACK_KEY, ByteString.EMPTY);
     }
 
     private boolean isLocal(GroupSeed seed) {
-return seed.getStorageId() == storage.getStorageId() || (outdatedStorageId != 0 && seed.getStorageId() == outdatedStorageId && keptOutdatedData);
-}
+        return seed.getStorageId() == storage.getStorageId()
+                || (outdatedStorageId != 0 && seed.getStorageId() == outdatedStorageId && keptOutdatedData);
+    }
 
-private boolean isCopy() {
+    private boolean isCopy() {
         return copiedStorageId != 0 && copiedStorageId == storage.getStorageId();
     }
 

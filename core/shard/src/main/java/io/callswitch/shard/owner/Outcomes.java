@@ -1,6 +1,5 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.protocol.proto.Command;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.CommandCodec;
 import io.callswitch.calls.Transition;
@@ -8,6 +7,7 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.routing.Failures;
@@ -97,8 +97,10 @@ final class Outcomes {
         if (outcome == null) {
             outcome = state.getInheritedOutcomes()
                     .findOutcome(applied, key, request.getFingerprint(), addressesConference);
-            if (outcome == null && applied.hasAncestorIds() && handleAncestorCommand(task, applied)) { return true; }
-if (outcome == null && state.getGenerations().mayLackOutcomes(callNumber)) {
+            if (outcome == null && applied.hasAncestorIds() && handleAncestorCommand(task, applied)) {
+                return true;
+            }
+            if (outcome == null && state.getGenerations().mayLackOutcomes(callNumber)) {
                 reportExpiry(
                         task,
                         call.getCallId()
@@ -131,22 +133,32 @@ if (outcome == null && state.getGenerations().mayLackOutcomes(callNumber)) {
     }
 
     /** Returns false unless an ancestor of {@code call} may have run a command whose request id is no UUIDv7. Then {@code task} is answered. */
-private boolean handleAncestorCommand(RequestTask task, CallRecord call) {
-ShardRequest request = task.getRequest();
-if (RequestIds.parseTimeMicros(request.getCommand().getRequestId()) > 0) { return false; }
-String ancestorId = state.getInheritedOutcomes().findAncestorId(call, request.getKey(), request.getFingerprint());
-if (ancestorId != null) {
-node.incrementCounter(Name.INHERITED_OUTCOMES);
-task.sendReply(new Reply.Forward(ancestorId));
-return true;
-}
-// A hangup cannot take effect twice, and a call must always be able to end.
-if (request.getCommand().getType() == Command.Type.HANGUP || !state.getInheritedOutcomes().mayLackAncestorIds(call, request.addressesConference(), proposer.getClockMicros())) { return false; }
-reportExpiry(task, "request_id may have run in a source of " + request.getTargetId() + ", which has too many recent ids to check. Retry with the id that the command first addressed, and give a new command a UUIDv7.");
-return true;
-}
+    private boolean handleAncestorCommand(RequestTask task, CallRecord call) {
+        ShardRequest request = task.getRequest();
+        if (RequestIds.parseTimeMicros(request.getCommand().getRequestId()) > 0) {
+            return false;
+        }
+        String ancestorId =
+                state.getInheritedOutcomes().findAncestorId(call, request.getKey(), request.getFingerprint());
+        if (ancestorId != null) {
+            node.incrementCounter(Name.INHERITED_OUTCOMES);
+            task.sendReply(new Reply.Forward(ancestorId));
+            return true;
+        }
+        // A hangup cannot take effect twice, and a call must always be able to end.
+        if (request.getCommand().getType() == Command.Type.HANGUP
+                || !state.getInheritedOutcomes()
+                        .mayLackAncestorIds(call, request.addressesConference(), proposer.getClockMicros())) {
+            return false;
+        }
+        reportExpiry(
+                task,
+                "request_id may have run in a source of " + request.getTargetId()
+                        + ", which has too many recent ids to check. Retry with the id that the command first addressed, and give a new command a UUIDv7.");
+        return true;
+    }
 
-void proposeCreation(RequestTask task, Transition transition) {
+    void proposeCreation(RequestTask task, Transition transition) {
         long callNumber = transition.changes().getFirst().call().getNumber();
         NewOutcome outcome = createOutcome(NewOutcome.Kind.CREATION, task.getRequest(), callNumber, ByteString.EMPTY);
         proposer.proposeEntry(transition, outcome, null);

@@ -277,8 +277,16 @@ final class Proposer implements CallContext {
 
     /** Every call that {@code transition} changes must be of this shard. */
     void proposeEntry(Transition transition, @Nullable NewOutcome outcome, @Nullable JoinStep joinStep) {
-        boolean passesAncestorIds = outcome != null && transition.changes().size() > 1 && node.formats().canWriteFormat3();
-proposeEntry(transition, outcome, joinStep, passesAncestorIds ? Control.newBuilder().setPassesAncestorIds(true).build() : Control.getDefaultInstance());
+        boolean passesAncestorIds = outcome != null
+                && transition.changes().size() > 1
+                && node.formats().canWriteFormat3();
+        proposeEntry(
+                transition,
+                outcome,
+                joinStep,
+                passesAncestorIds
+                        ? Control.newBuilder().setPassesAncestorIds(true).build()
+                        : Control.getDefaultInstance());
     }
 
     private void proposeEntry(

@@ -1,8 +1,8 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.runtime.PeerFormats;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.replication.Replication;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.publication.FeedChannel;
@@ -15,7 +15,7 @@ public record SwitchContext(
         Scheduler scheduler,
         Replication replication,
         ClusterView cluster,
-PeerFormats formats,
+        PeerFormats formats,
         ShardSettings settings,
         OwnerCounters counters,
         Lanes lanes,
@@ -24,7 +24,8 @@ PeerFormats formats,
         JoinChannel joins,
         TrunkEndpoint trunks,
         FeedChannel feed,
-        NodeBudget budget, PeerFormats formats) {
+        NodeBudget budget,
+        PeerFormats formats) {
 
     /** Returns whether this node may propose call entries and answer reads. */
     public boolean isServing() {

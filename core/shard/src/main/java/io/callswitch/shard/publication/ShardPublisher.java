@@ -137,7 +137,12 @@ public final class ShardPublisher {
             return false;
         }
         publication.addEntry(
-                log.getGroupId(), sentIndex, index, entry.hasDecision(), OversizedSignals.truncateEvents(entry.getEventBlock()), entry.getEventCount());
+                log.getGroupId(),
+                sentIndex,
+                index,
+                entry.hasDecision(),
+                OversizedSignals.truncateEvents(entry.getEventBlock()),
+                entry.getEventCount());
         sentIndex = index;
         return true;
     }

@@ -1,8 +1,8 @@
 package io.callswitch.shard.state;
 
-import io.callswitch.protocol.proto.CallState;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.wire.ResizableBytes;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
@@ -127,9 +127,11 @@ public final class CallRecord extends ResizableBytes {
         return secondParent;
     }
 
-    public boolean hasAncestorIds() { return !inheritance.ancestorIds().encoded().isEmpty(); }
+    public boolean hasAncestorIds() {
+        return !inheritance.ancestorIds().encoded().isEmpty();
+    }
 
-Inheritance getInheritance() {
+    Inheritance getInheritance() {
         return inheritance;
     }
 
@@ -204,7 +206,10 @@ Inheritance getInheritance() {
     void closeCall(long clockMicros) {
         closedAtMicros = clockMicros;
         // A superseded call refers a resend to its successors, which have the ancestor ids.
-inheritance = inheritance.reduceToHashes(inheritance.ancestorIds().encoded().isEmpty() || wrapState().getStatus() == CallState.Status.SUPERSEDED ? AncestorIds.NONE : inheritance.ancestorIds().reduceForEndedCall(clockMicros));
+        inheritance = inheritance.reduceToHashes(
+                inheritance.ancestorIds().encoded().isEmpty() || wrapState().getStatus() == CallState.Status.SUPERSEDED
+                        ? AncestorIds.NONE
+                        : inheritance.ancestorIds().reduceForEndedCall(clockMicros));
     }
 
     /** Returns an active call with the same outcomes, whose state the next change replaces. */

@@ -18,9 +18,11 @@ import java.util.List;
  */
 record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds, AncestorIds ancestorIds) {
     /** Of a call without sources, and of a successor that release 0.1.0 created. */
-    static final Inheritance NONE = new Inheritance(OutcomeLog.EMPTY, ByteString.EMPTY, new DroppedIds(), AncestorIds.NONE);
+    static final Inheritance NONE =
+            new Inheritance(OutcomeLog.EMPTY, ByteString.EMPTY, new DroppedIds(), AncestorIds.NONE);
 
-    Inheritance(List<OutcomeLog.Entry> outcomes, DroppedIds droppedIds, AncestorIds ancestorIds) { this(OutcomeLog.packOutcomes(outcomes), ByteString.EMPTY, droppedIds, ancestorIds);
+    Inheritance(List<OutcomeLog.Entry> outcomes, DroppedIds droppedIds, AncestorIds ancestorIds) {
+        this(OutcomeLog.packOutcomes(outcomes), ByteString.EMPTY, droppedIds, ancestorIds);
     }
 
     static Inheritance decodeInheritance(ByteString encoded) {
@@ -31,8 +33,15 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
         OutcomeLog outcomes = OutcomeLog.decodeLog(input.readBytes(StoredInheritance.OUTCOMES_FIELD_NUMBER));
         // A copy, so that a restored call does not retain its snapshot.
         byte[] hashes = input.readMessage(StoredInheritance.HASHES_FIELD_NUMBER).toByteArray();
-        StoredInheritance remainder = input.getRemainingBytes() == 0 ? StoredInheritance.getDefaultInstance() : Messages.parseMessage(StoredInheritance.parser(), UnsafeByteOperations.unsafeWrap(input.toByteArray()));
-        return new Inheritance(outcomes, UnsafeByteOperations.unsafeWrap(hashes), DroppedIds.decodeRanges(remainder.getDroppedIdsList()), new AncestorIds(remainder.getAncestorIds()));
+        StoredInheritance remainder = input.getRemainingBytes() == 0
+                ? StoredInheritance.getDefaultInstance()
+                : Messages.parseMessage(
+                        StoredInheritance.parser(), UnsafeByteOperations.unsafeWrap(input.toByteArray()));
+        return new Inheritance(
+                outcomes,
+                UnsafeByteOperations.unsafeWrap(hashes),
+                DroppedIds.decodeRanges(remainder.getDroppedIdsList()),
+                new AncestorIds(remainder.getAncestorIds()));
     }
 
     ByteString encodeInheritance() {
@@ -49,7 +58,10 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
         }
         for (DroppedIdRange range : droppedIds.encodeRanges()) {
             output.writeMessage(StoredInheritance.DROPPED_IDS_FIELD_NUMBER, range);
-        } if (!ancestorIds.encoded().isEmpty()) { output.writeContent(StoredInheritance.ANCESTOR_IDS_FIELD_NUMBER, ancestorIds.encoded()); }
+        }
+        if (!ancestorIds.encoded().isEmpty()) {
+            output.writeContent(StoredInheritance.ANCESTOR_IDS_FIELD_NUMBER, ancestorIds.encoded());
+        }
     }
 
     int getSizeBytes() {
@@ -65,7 +77,11 @@ record Inheritance(OutcomeLog outcomes, ByteString hashes, DroppedIds droppedIds
         if (!hasOutcomes()) {
             return this;
         }
-        return new Inheritance(OutcomeLog.EMPTY, UnsafeByteOperations.unsafeWrap(outcomes.hashCommands()), droppedIds, keptAncestorIds);
+        return new Inheritance(
+                OutcomeLog.EMPTY,
+                UnsafeByteOperations.unsafeWrap(outcomes.hashCommands()),
+                droppedIds,
+                keptAncestorIds);
     }
 
     boolean containsHash(long key, int fingerprint) {

@@ -28,9 +28,10 @@ public final class InheritedOutcomes {
 
     private final int shard;
     private final CallTable calls;
-private final ShardClock clock;
+    private final ShardClock clock;
 
-    InheritedOutcomes(int shard, CallTable calls, ShardClock clock) { this.clock = clock;
+    InheritedOutcomes(int shard, CallTable calls, ShardClock clock) {
+        this.clock = clock;
         this.shard = shard;
         this.calls = calls;
     }
@@ -59,15 +60,25 @@ private final ShardClock clock;
     }
 
     /** Returns the id of the ancestor of {@code call} that stores the outcome of a command whose request id is no UUIDv7. */
-public @Nullable String findAncestorId(CallRecord call, long key, int fingerprint) { return call.getInheritance().ancestorIds().findCallId(key, fingerprint); }
+    public @Nullable String findAncestorId(CallRecord call, long key, int fingerprint) {
+        return call.getInheritance().ancestorIds().findCallId(key, fingerprint);
+    }
 
-/** Returns whether {@link #findAncestorId} may miss an outcome that is still stored at {@code clockMicros}. */
-public boolean mayLackAncestorIds(CallRecord call, boolean addressesConference, long clockMicros) { return call.getInheritance().ancestorIds().hasOverflowed(addressesConference, clock.getOutcomeCutoffMicros(clockMicros)); }
+    /** Returns whether {@link #findAncestorId} may miss an outcome that is still stored at {@code clockMicros}. */
+    public boolean mayLackAncestorIds(CallRecord call, boolean addressesConference, long clockMicros) {
+        return call.getInheritance()
+                .ancestorIds()
+                .hasOverflowed(addressesConference, clock.getOutcomeCutoffMicros(clockMicros));
+    }
 
-/** Returns the encoded inheritance that {@code source} passes to a successor in another shard. */
+    /** Returns the encoded inheritance that {@code source} passes to a successor in another shard. */
     public ByteString exportInheritance(CallRecord source, boolean passesAncestorIds) {
         var droppedIds = new DroppedIds();
-        return new Inheritance(collectLatest(source, droppedIds), droppedIds, AncestorIds.mergeAll(listAncestorIds(source, passesAncestorIds), clock)).encodeInheritance();
+        return new Inheritance(
+                        collectLatest(source, droppedIds),
+                        droppedIds,
+                        AncestorIds.mergeAll(listAncestorIds(source, passesAncestorIds), clock))
+                .encodeInheritance();
     }
 
     /**
@@ -75,8 +86,9 @@ public boolean mayLackAncestorIds(CallRecord call, boolean addressesConference, 
      *
      * @param secondParent the number of the second source in this shard, or 0
      * @param exported the result of {@link #exportInheritance} for a source in another shard, or empty
- * @param passesAncestorIds whether the sources in this shard are added to the {@link AncestorIds}
- */ CallOrigin createOrigin(long firstParent, long secondParent, ByteString exported, boolean passesAncestorIds) {
+     * @param passesAncestorIds whether the sources in this shard are added to the {@link AncestorIds}
+     */
+    CallOrigin createOrigin(long firstParent, long secondParent, ByteString exported, boolean passesAncestorIds) {
         var droppedIds = new DroppedIds();
         List<Entry> first = collectLatest(calls.getCall(firstParent), droppedIds);
         Inheritance remote = Inheritance.decodeInheritance(exported);
@@ -86,17 +98,30 @@ public boolean mayLackAncestorIds(CallRecord call, boolean addressesConference, 
                 : collectLatest(calls.getCall(secondParent), droppedIds);
         var identities = new LongOpenHashSet(first.size() + second.size());
         removeRepeats(first, identities);
-        removeRepeats(second, identities); var ancestorIds = new ArrayList<>(listAncestorIds(calls.getCall(firstParent), passesAncestorIds));
-ancestorIds.addAll(secondParent == 0 ? List.of(remote.ancestorIds()) : listAncestorIds(calls.getCall(secondParent), passesAncestorIds));
+        removeRepeats(second, identities);
+        var ancestorIds = new ArrayList<>(listAncestorIds(calls.getCall(firstParent), passesAncestorIds));
+        ancestorIds.addAll(
+                secondParent == 0
+                        ? List.of(remote.ancestorIds())
+                        : listAncestorIds(calls.getCall(secondParent), passesAncestorIds));
         return new CallOrigin(
                 firstParent,
                 secondParent,
                 secondParent == 0 ? OutcomeLog.packOutcomes(second) : OutcomeLog.EMPTY,
-                new Inheritance(mergeByTime(first, second, Outcome.toSeconds(clock.getClockMicros())), droppedIds, AncestorIds.mergeAll(ancestorIds, clock))); }
+                new Inheritance(
+                        mergeByTime(first, second, Outcome.toSeconds(clock.getClockMicros())),
+                        droppedIds,
+                        AncestorIds.mergeAll(ancestorIds, clock)));
+    }
 
-private List<AncestorIds> listAncestorIds(CallRecord source, boolean includesSource) {
-return List.of(includesSource ? AncestorIds.describeCall(CallIds.formatCallId(shard, source.getNumber()), source, clock.getClockMicros()) : AncestorIds.NONE, source.getInheritance().ancestorIds());
-}
+    private List<AncestorIds> listAncestorIds(CallRecord source, boolean includesSource) {
+        return List.of(
+                includesSource
+                        ? AncestorIds.describeCall(
+                                CallIds.formatCallId(shard, source.getNumber()), source, clock.getClockMicros())
+                        : AncestorIds.NONE,
+                source.getInheritance().ancestorIds());
+    }
 
     /** Returns the latest outcomes of {@code source} and its ancestors, and adds the others to {@code droppedIds}. */
     private List<Entry> collectLatest(CallRecord source, DroppedIds droppedIds) {

@@ -1,6 +1,5 @@
 package io.callswitch.shard.state;
 
-import java.util.function.LongConsumer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.protocol.wire.Wire;
@@ -14,6 +13,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -166,14 +166,18 @@ public final class OutcomeLog {
     }
 
     /** Passes the {@link AncestorIds#hashCommand} of each inheritable outcome whose request id is no UUIDv7 to {@code consumer}. */
-void forEachUntimedHash(LongConsumer consumer) {
-for (int offset = 0; offset < size; offset = getNextOffset(offset)) {
-boolean rejected = (getLengthField(offset) & REJECTED_FLAG) != 0;
-if ((getLengthField(offset) & UUID_FLAG) == 0 && (!rejected || readOutcome(offset).isInheritable())) {
-consumer.accept(AncestorIds.hashCommand(getKey(offset), (int) INTS.get(bytes, offset + FINGERPRINT_OFFSET), rejected));
-} } }
+    void forEachUntimedHash(LongConsumer consumer) {
+        for (int offset = 0; offset < size; offset = getNextOffset(offset)) {
+            boolean rejected = (getLengthField(offset) & REJECTED_FLAG) != 0;
+            if ((getLengthField(offset) & UUID_FLAG) == 0
+                    && (!rejected || readOutcome(offset).isInheritable())) {
+                consumer.accept(AncestorIds.hashCommand(
+                        getKey(offset), (int) INTS.get(bytes, offset + FINGERPRINT_OFFSET), rejected));
+            }
+        }
+    }
 
-/** Returns a log of at least {@code minBytes} without the oldest expired outcomes, which it adds to {@code droppedIds}. */
+    /** Returns a log of at least {@code minBytes} without the oldest expired outcomes, which it adds to {@code droppedIds}. */
     OutcomeLog dropOldestOutcomes(Predicate<Outcome> isExpired, int minBytes, DroppedIds droppedIds) {
         int offset = 0;
         while (size - getNextOffset(offset) >= minBytes && isExpired.test(readOutcome(offset))) {

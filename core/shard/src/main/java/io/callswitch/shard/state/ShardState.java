@@ -293,7 +293,8 @@ public final class ShardState {
                 : inheritedOutcomes.createOrigin(
                         firstParent,
                         secondParent,
-                        decide == null ? ByteString.EMPTY : decide.inheritance(), entry.getControl().getPassesAncestorIds());
+                        decide == null ? ByteString.EMPTY : decide.inheritance(),
+                        entry.getControl().getPassesAncestorIds());
     }
 
     private void closeIfInactive(CallRecord call, WireCall state) {

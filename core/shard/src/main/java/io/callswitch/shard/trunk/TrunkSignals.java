@@ -1,9 +1,7 @@
 package io.callswitch.shard.trunk;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
@@ -14,6 +12,8 @@ import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.RequestRouter;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs and acknowledges the signals of a node's trunks. Trunks send to the owner, so a signal's first attempt runs on this
@@ -23,10 +23,10 @@ final class TrunkSignals {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(TrunkSignals.class);
 
-/** A trunk checks a signal's content against its limit, and then adds its ids, number and time. */
-private static final int MAX_SIGNAL_BYTES = Trunks.MAX_SIGNAL_CONTENT_BYTES + 1024;
+    /** A trunk checks a signal's content against its limit, and then adds its ids, number and time. */
+    private static final int MAX_SIGNAL_BYTES = Trunks.MAX_SIGNAL_CONTENT_BYTES + 1024;
 
-private final Scheduler scheduler;
+    private final Scheduler scheduler;
     private final Consumer<Attempt> localOwners;
     private final RequestRouter router;
     private final Outbox<TrunkMessage.Builder> outbox;
@@ -48,10 +48,12 @@ private final Scheduler scheduler;
 
     /** If too many local attempts are unanswered, the signal goes to the router, which has timeouts and its own limit. */
     void handleSignal(String trunkName, String peerId, Signal received) {
-Signal signal = received.getSerializedSize() <= MAX_SIGNAL_BYTES ? received : removeContent(trunkName, received);
-if (signal.getSerializedSize() > MAX_SIGNAL_BYTES) {
-// No leg has such an id.
-return; }
+        Signal signal =
+                received.getSerializedSize() <= MAX_SIGNAL_BYTES ? received : removeContent(trunkName, received);
+        if (signal.getSerializedSize() > MAX_SIGNAL_BYTES) {
+            // No leg has such an id.
+            return;
+        }
         var attempt = new LocalAttempt(ShardRequest.ofSignal(signal, trunkName), peerId);
         pendingBytes += attempt.sizeBytes;
         if (pendingBytes <= maxPendingBytes) {
@@ -62,15 +64,21 @@ return; }
     }
 
     /**
- * The protocol has no rejection of one signal, and the leg's later signals wait for this number. So an answer, hold or hangup applies without its {@code user_data}, and any other signal only consumes its number.
- */
-private static Signal removeContent(String trunkName, Signal signal) {
-LOGGER.warn("Trunk {} sent a {} signal of {} bytes, and the limit is {}; its content is discarded", trunkName, signal.getType(), signal.getSerializedSize(), Trunks.MAX_SIGNAL_CONTENT_BYTES);
-Signal.Builder reduced = signal.toBuilder().clearText().clearUserData().clearDigit().clearPlaybackId();
-return (signal.getType() == Signal.Type.SPEECH ? reduced.clearType() : reduced).build();
-}
+     * The protocol has no rejection of one signal, and the leg's later signals wait for this number. So an answer, hold or hangup applies without its {@code user_data}, and any other signal only consumes its number.
+     */
+    private static Signal removeContent(String trunkName, Signal signal) {
+        LOGGER.warn(
+                "Trunk {} sent a {} signal of {} bytes, and the limit is {}; its content is discarded",
+                trunkName,
+                signal.getType(),
+                signal.getSerializedSize(),
+                Trunks.MAX_SIGNAL_CONTENT_BYTES);
+        Signal.Builder reduced =
+                signal.toBuilder().clearText().clearUserData().clearDigit().clearPlaybackId();
+        return (signal.getType() == Signal.Type.SPEECH ? reduced.clearType() : reduced).build();
+    }
 
-/** The result sends the acknowledgment and subtracts {@code releasedBytes} from {@link #pendingBytes}. */
+    /** The result sends the acknowledgment and subtracts {@code releasedBytes} from {@link #pendingBytes}. */
     private Runnable prepareAck(String peerId, SignalAck.Builder builder, int releasedBytes) {
         SignalAck ack = builder.build();
         int ackBytes = ack.getSerializedSize();

@@ -1,11 +1,11 @@
 package io.callswitch.server.admin;
 
+import io.callswitch.controller.ChangePrecondition;
+import io.callswitch.controller.ClusterAdmin;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.server.http.Exchange;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import io.callswitch.server.http.Exchange;
-import io.callswitch.runtime.Scheduler;
-import io.callswitch.controller.ClusterAdmin;
-import io.callswitch.controller.ChangePrecondition;
 
 /** Runs a request's change of the cluster under that request's {@link ChangePrecondition}. */
 final class AdminChanges {
@@ -18,7 +18,8 @@ final class AdminChanges {
         if (version != null && !version.matches("[0-9]{1,18}")) {
             throw RequestFields.createProblem(EXPECTED_VERSION, "must be the state_version of GET /v1/cluster");
         }
-        var precondition = new ChangePrecondition(version == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(version)), exchange::isOpen);
+        var precondition = new ChangePrecondition(
+                version == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(version)), exchange::isOpen);
         // The connection's scheduler first handles a disconnect that arrived together with the request.
         exchange.getScheduler().execute(() -> core.execute(() -> change.accept(admin.withPrecondition(precondition))));
     }

@@ -30,17 +30,26 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
                 HttpMethod.POST,
                 "/v1/nodes/{node_id}/drain",
                 Scope.ADMIN,
-                exchange -> changeNode(exchange, (guarded, callback) -> guarded.drainNode(exchange.getPathParameter(NODE_ID), callback), "drained"));
+                exchange -> changeNode(
+                        exchange,
+                        (guarded, callback) -> guarded.drainNode(exchange.getPathParameter(NODE_ID), callback),
+                        "drained"));
         router.addRoute(
                 HttpMethod.POST,
                 "/v1/nodes/{node_id}/undrain",
                 Scope.ADMIN,
-                exchange -> changeNode(exchange, (guarded, callback) -> guarded.undrainNode(exchange.getPathParameter(NODE_ID), callback), "undrained"));
+                exchange -> changeNode(
+                        exchange,
+                        (guarded, callback) -> guarded.undrainNode(exchange.getPathParameter(NODE_ID), callback),
+                        "undrained"));
         router.addRoute(
                 HttpMethod.DELETE,
                 "/v1/nodes/{node_id}",
                 Scope.ADMIN,
-                exchange -> changeNode(exchange, (guarded, callback) -> guarded.removeNode(exchange.getPathParameter(NODE_ID), callback), "removed"));
+                exchange -> changeNode(
+                        exchange,
+                        (guarded, callback) -> guarded.removeNode(exchange.getPathParameter(NODE_ID), callback),
+                        "removed"));
         router.addRoute(HttpMethod.PUT, "/v1/nodes/{node_id}", Scope.ADMIN, exchange -> {
             ClusterNode node = parseNode(exchange);
             changeNode(exchange, (guarded, callback) -> guarded.putNode(node, callback), "saved");
@@ -59,7 +68,11 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         String nodeId = exchange.getPathParameter(NODE_ID);
         byte[] body = Json.writeObject(
                 generator -> generator.writeStringProperty("id", nodeId).writeStringProperty("result", resultName));
-        AdminChanges.submitChange(exchange, core, admin, guarded -> operation.accept(guarded, result -> exchange.respond(result.map(_ -> body))));
+        AdminChanges.submitChange(
+                exchange,
+                core,
+                admin,
+                guarded -> operation.accept(guarded, result -> exchange.respond(result.map(_ -> body))));
     }
 
     private static ClusterNode parseNode(Exchange exchange) {
@@ -101,7 +114,7 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         generator.writeStringProperty("feed_leader", status.feedLeaderId());
         generator.writeNumberProperty("feed_offset", status.feedOffset());
         generator.writeNumberProperty("active_format", status.activeFormat());
-generator.writeStringProperty("state_version", Long.toString(status.stateVersion()));
+        generator.writeStringProperty("state_version", Long.toString(status.stateVersion()));
         Json.writeStrings(generator, "warnings", showsAllWarnings ? status.warnings() : status.publicWarnings());
     }
 

@@ -36,8 +36,13 @@ public record SettingsRoutes(Scheduler core, ClusterAdmin admin, ClusterView clu
         ClusterSetting setting = ClusterSetting.parseKey(name);
         long value = parseValue(setting, new RequestFields(exchange.readJsonObject(), List.of("value")));
         byte[] body = Json.writeObject(generator -> writeSetting(generator, setting, value));
-        AdminChanges.submitChange(exchange, core, admin, guarded -> guarded.changeSettings(
-                ClusterSettings.DEFAULTS.withValue(setting, value), result -> exchange.respond(result.map(_ -> body))));
+        AdminChanges.submitChange(
+                exchange,
+                core,
+                admin,
+                guarded -> guarded.changeSettings(
+                        ClusterSettings.DEFAULTS.withValue(setting, value),
+                        result -> exchange.respond(result.map(_ -> body))));
     }
 
     private static long parseValue(ClusterSetting setting, RequestFields fields) {

@@ -45,7 +45,11 @@ public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry regi
                 exchange.getScheduler().getWallMicros());
         byte[] body = Json.writeObject(
                 generator -> writeTokenProperties(generator.writeStringProperty("token", secret), token));
-        AdminChanges.submitChange(exchange, core, admin, guarded -> guarded.addToken(token, result -> exchange.respond(result.map(_ -> body))));
+        AdminChanges.submitChange(
+                exchange,
+                core,
+                admin,
+                guarded -> guarded.addToken(token, result -> exchange.respond(result.map(_ -> body))));
     }
 
     private void revokeToken(Exchange exchange) {

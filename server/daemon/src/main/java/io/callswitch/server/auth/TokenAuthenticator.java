@@ -79,14 +79,17 @@ public final class TokenAuthenticator {
 
     private void requireLoaded() {
         if (!registry.isLoaded()) {
-            throw new ProblemException(ErrorCode.UNAVAILABLE, "This node is starting and cannot check tokens yet, or was removed from the cluster.");
+            throw new ProblemException(
+                    ErrorCode.UNAVAILABLE,
+                    "This node is starting and cannot check tokens yet, or was removed from the cluster.");
         }
     }
 
     private Principal createPrincipal(@Nullable TokenRecord token) {
-if (token == null && !registry.isComplete()) {
-throw new ProblemException(ErrorCode.UNAVAILABLE, "This node does not know the token, and may lack the newest ones.");
-}
+        if (token == null && !registry.isComplete()) {
+            throw new ProblemException(
+                    ErrorCode.UNAVAILABLE, "This node does not know the token, and may lack the newest ones.");
+        }
         if (token == null) {
             throw new ProblemException(ErrorCode.UNAUTHORIZED, "The token is unknown or revoked.");
         }
@@ -111,7 +114,9 @@ throw new ProblemException(ErrorCode.UNAVAILABLE, "This node does not know the t
             byte[] newHeader = authorization.getBytes(StandardCharsets.UTF_8);
             long newRevocationCount = revocationCount.get();
             // Clients behind a proxy share connections, so the comparison must take constant time.
-            if (!isLoaded() || newRevocationCount != checkedRevocationCount || !MessageDigest.isEqual(newHeader, header)) {
+            if (!isLoaded()
+                    || newRevocationCount != checkedRevocationCount
+                    || !MessageDigest.isEqual(newHeader, header)) {
                 principal = TokenAuthenticator.this.authenticateHeader(authorization);
                 header = newHeader;
                 checkedRevocationCount = newRevocationCount;

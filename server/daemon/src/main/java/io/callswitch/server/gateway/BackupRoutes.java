@@ -23,7 +23,7 @@ public record BackupRoutes(BackupSource source) {
 
     private void readEvents(Exchange exchange) {
         exchange.startAudit();
-source.readEvents(
+        source.readEvents(
                 Inputs.parseQueryInteger(exchange, "after_offset", 0, Long.MAX_VALUE)
                         .orElse(0),
                 createResponder(exchange));

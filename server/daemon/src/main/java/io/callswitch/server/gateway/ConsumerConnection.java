@@ -1,6 +1,5 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.calls.json.RequestJson;
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.EventStream;
@@ -10,6 +9,7 @@ import io.callswitch.delivery.StreamRequest;
 import io.callswitch.delivery.StreamSink;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
@@ -223,12 +223,11 @@ final class ConsumerConnection implements StreamSink, StreamListener {
             }
             JsonNode body = RequestJson.parseObject(message);
             SubscriptionKey key = SubscriptionJson.parsePartitionKey(durable.key(), body);
-if (exchange.getPrincipal().ticketLifetime() != null && !key.equals(durable.key())) {
-throw new ProblemException(ErrorCode.FORBIDDEN, "A ticket can acknowledge only the partition of its stream.");
-}
-loop.acknowledge(key,
-                    SubscriptionJson.parseAcknowledgment(body),
-                    acknowledgmentCallback);
+            if (exchange.getPrincipal().ticketLifetime() != null && !key.equals(durable.key())) {
+                throw new ProblemException(
+                        ErrorCode.FORBIDDEN, "A ticket can acknowledge only the partition of its stream.");
+            }
+            loop.acknowledge(key, SubscriptionJson.parseAcknowledgment(body), acknowledgmentCallback);
             updateReading();
         } catch (ProblemException exception) {
             finishAcknowledgment(new Result.Failure<>(exception.getProblem()));

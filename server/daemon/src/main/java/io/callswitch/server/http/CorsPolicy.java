@@ -1,7 +1,7 @@
 package io.callswitch.server.http;
 
-import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -31,7 +31,9 @@ record CorsPolicy(List<String> allowedOrigins) {
         var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         response.headers()
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, DELETE")
-                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, idempotency-key, last-event-id, callswitch-resume-epoch")
+                .set(
+                        HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+                        "authorization, content-type, idempotency-key, last-event-id, callswitch-resume-epoch")
                 .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, MAX_AGE_SECONDS)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, 0);
         return response;
@@ -41,7 +43,9 @@ record CorsPolicy(List<String> allowedOrigins) {
         String origin = request.headers().get(HttpHeaderNames.ORIGIN);
         if (origin != null && isAllowed(origin)) {
             responseHeaders
-                    .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, allowedOrigins.contains(ANY_ORIGIN) ? ANY_ORIGIN : origin)
+                    .set(
+                            HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN,
+                            allowedOrigins.contains(ANY_ORIGIN) ? ANY_ORIGIN : origin)
                     .add(HttpHeaderNames.VARY, HttpHeaderNames.ORIGIN);
         }
     }
@@ -49,7 +53,9 @@ record CorsPolicy(List<String> allowedOrigins) {
     /** Browsers apply no CORS check to a WebSocket, so the server must refuse a page of another origin. */
     void requireAllowedOrigin(Request request) {
         String origin = request.headers().get(HttpHeaderNames.ORIGIN);
-        if (origin != null && !isAllowed(origin) && !origin.endsWith("://" + request.headers().get(HttpHeaderNames.HOST))) {
+        if (origin != null
+                && !isAllowed(origin)
+                && !origin.endsWith("://" + request.headers().get(HttpHeaderNames.HOST))) {
             throw new ProblemException(ErrorCode.FORBIDDEN, "The Origin header names no origin of http.cors_origins.");
         }
     }

@@ -1,7 +1,5 @@
 package io.callswitch.server.http;
 
-import java.util.Objects;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
@@ -17,6 +15,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CodecException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -31,6 +30,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +48,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private static final int MIN_BUDGETED_RESPONSE_BYTES = 4096;
 
     /** The budget that all connections without a token share. No application can have this name. */
-private static final String ANONYMOUS_APPLICATION = "(no token)";
+    private static final String ANONYMOUS_APPLICATION = "(no token)";
 
-private final Channel channel;
+    private final Channel channel;
     private final EventLoopScheduler scheduler;
     private final RequestDispatcher dispatcher;
     private final RequestTimeouts timeouts;
@@ -66,11 +66,11 @@ private final Channel channel;
     /** Whether the connection closes after its next response, to free its descriptor. */
     private boolean overQuota;
 
-/** Whether the incomplete request waits for a 100 response before it sends its body. */
-private boolean continueExpected;
+    /** Whether the incomplete request waits for a 100 response before it sends its body. */
+    private boolean continueExpected;
 
-/** Whether a refusal has announced the close, after which no request may run. */
-private boolean refused;
+    /** Whether a refusal has announced the close, after which no request may run. */
+    private boolean refused;
 
     HttpConnection(
             Channel channel, EventLoopScheduler scheduler, RequestDispatcher dispatcher, RequestTimeouts timeouts) {
@@ -110,10 +110,10 @@ private boolean refused;
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
         if (refused) {
-return;
-}
-continueExpected = false;
-timeouts.onRequestReceived();
+            return;
+        }
+        continueExpected = false;
+        timeouts.onRequestReceived();
         try {
             requests.add(Request.decode(message));
         } catch (ProblemException exception) {
@@ -132,18 +132,18 @@ timeouts.onRequestReceived();
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof Problem problem) {
             refuseAndClose(problem);
-} else if (event.equals(HttpResponseStatus.CONTINUE)) {
-continueExpected = true;
-sendContinueIfExpected();
-}
-}
+        } else if (event.equals(HttpResponseStatus.CONTINUE)) {
+            continueExpected = true;
+            sendContinueIfExpected();
+        }
+    }
 
-private void sendContinueIfExpected() {
-if (continueExpected && requests.isEmpty() && !refused) {
-continueExpected = false;
-channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-}
-}
+    private void sendContinueIfExpected() {
+        if (continueExpected && requests.isEmpty() && !refused) {
+            continueExpected = false;
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
@@ -175,7 +175,8 @@ channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResp
     }
 
     void sendProblem(Request request, Problem problem) {
-        if (Responses.isTemporary(problem) && dispatcher.router().isStreamRequest(request)
+        if (Responses.isTemporary(problem)
+                && dispatcher.router().isStreamRequest(request)
                 && request.headers().containsValue(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM, true)) {
             int retryMillis = ThreadLocalRandom.current().nextInt(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
             sendResponse(request, Responses.createEventStreamRefusal(problem, retryMillis));
@@ -197,7 +198,10 @@ channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResp
         if (byteCount >= MIN_BUDGETED_RESPONSE_BYTES
                 && (application == null || request.method().equals(HttpMethod.GET))) {
             try {
-                releaseBudget = dispatcher.access().quotas().acquireResponse(Objects.requireNonNullElse(application, ANONYMOUS_APPLICATION), byteCount);
+                releaseBudget = dispatcher
+                        .access()
+                        .quotas()
+                        .acquireResponse(Objects.requireNonNullElse(application, ANONYMOUS_APPLICATION), byteCount);
             } catch (ProblemException refusal) {
                 response.release();
                 sendProblem(request, refusal.getProblem());
@@ -212,7 +216,7 @@ channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResp
         response.headers()
                 .set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
         dispatcher.cors().addOriginHeaders(request, response.headers());
-// The next request starts only once this response is written, so a client that does not read buffers one.
+        // The next request starts only once this response is written, so a client that does not read buffers one.
         channel.write(response).addListener(written -> {
             onFinished.run();
             if (written.isSuccess() && keepAlive) {
@@ -263,7 +267,7 @@ channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResp
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set("x-accel-buffering", "no");
         dispatcher.cors().addOriginHeaders(request, response.headers());
-if (contentEncoding != null) {
+        if (contentEncoding != null) {
             response.headers().set(HttpHeaderNames.CONTENT_ENCODING, contentEncoding);
         }
         channel.writeAndFlush(response);
@@ -274,7 +278,7 @@ if (contentEncoding != null) {
         timeouts.onResponseSent();
         if (requests.isEmpty()) {
             channel.config().setAutoRead(true);
-sendContinueIfExpected();
+            sendContinueIfExpected();
         } else {
             scheduler.execute(this::dispatchNextRequest);
         }
@@ -291,7 +295,7 @@ sendContinueIfExpected();
     }
 
     private void refuseAndClose(Problem problem) {
-refused = true;
+        refused = true;
         if (requests.isEmpty()) {
             FullHttpResponse response = Responses.createProblemResponse(problem);
             response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);

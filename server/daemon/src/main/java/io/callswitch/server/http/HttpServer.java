@@ -15,11 +15,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.cors.CorsConfig;
-import io.netty.handler.codec.http.cors.CorsConfigBuilder;
-import io.netty.handler.codec.http.cors.CorsHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +43,7 @@ public final class HttpServer {
     private final Options options;
     private final List<EventLoopScheduler> schedulers;
     private final RequestDispatcher dispatcher;
-    
+
     private final Map<EventLoopScheduler, HandshakePacer> handshakePacers = new ConcurrentHashMap<>();
     private final ConnectionLimiter limiter;
     private Predicate<EventLoopScheduler> isBusy = _ -> false;
@@ -70,7 +66,6 @@ public final class HttpServer {
         this.dispatcher = new RequestDispatcher(router, access, new CorsPolicy(options.corsOrigins()));
         this.limiter =
                 new ConnectionLimiter(options.maxConnections(), Integer.MAX_VALUE, AUTHENTICATION_TIMEOUT_AT_LIMIT);
-        
     }
 
     /** Makes new connections avoid the schedulers that satisfy {@code isBusy}. Call it before {@link #listen}. */

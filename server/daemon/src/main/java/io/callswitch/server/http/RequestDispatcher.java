@@ -13,10 +13,10 @@ import java.util.List;
 record RequestDispatcher(Router router, AccessControl access, CorsPolicy cors) {
     void dispatchRequest(HttpConnection connection, Request request) {
         if (cors.isPreflight(request)) {
-connection.sendResponse(request, CorsPolicy.createPreflightResponse());
-return;
-}
-Exchange exchange = null;
+            connection.sendResponse(request, CorsPolicy.createPreflightResponse());
+            return;
+        }
+        Exchange exchange = null;
         try {
             Router.Route route = router.findRoute(request.method(), request.segments());
             Principal principal = route.needsAuthentication() ? authenticateRequest(connection, request) : null;
@@ -47,9 +47,9 @@ Exchange exchange = null;
         List<String> tickets = request.query().get(Tickets.QUERY_PARAMETER);
         if (tickets != null && request.method().equals(HttpMethod.GET)) {
             if (WebSocketUpgrade.isRequested(request)) {
-cors.requireAllowedOrigin(request);
-}
-return access.tickets().authenticateTicket(tickets.getLast(), request.rawPath(), request.query());
+                cors.requireAllowedOrigin(request);
+            }
+            return access.tickets().authenticateTicket(tickets.getLast(), request.rawPath(), request.query());
         }
         throw new ProblemException(ErrorCode.UNAUTHORIZED, "Send the header \"Authorization: Bearer TOKEN\".");
     }

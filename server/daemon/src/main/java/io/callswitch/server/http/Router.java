@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Maps a method and a path to a handler. Add every route before the server starts. */
 public final class Router {
     private final List<Route> routes = new ArrayList<>();
-private final List<Route> streamRoutes = new ArrayList<>();
+    private final List<Route> streamRoutes = new ArrayList<>();
 
     /** Adds a route that needs {@code scope}. A segment {@code {name}} of {@code template} is a path parameter. An administrator's changes are audited. */
     public void addRoute(HttpMethod method, String template, Scope scope, RouteHandler handler) {
@@ -26,16 +26,17 @@ private final List<Route> streamRoutes = new ArrayList<>();
     }
 
     /** Adds a route that an {@code EventSource} may open, with the {@code events} scope. */
-public void addStreamRoute(String template, RouteHandler handler) {
-addRoute(HttpMethod.GET, template, Scope.EVENTS, handler);
-streamRoutes.add(routes.getLast());
-}
+    public void addStreamRoute(String template, RouteHandler handler) {
+        addRoute(HttpMethod.GET, template, Scope.EVENTS, handler);
+        streamRoutes.add(routes.getLast());
+    }
 
-boolean isStreamRequest(Request request) {
-return streamRoutes.stream().anyMatch(route -> route.acceptsMethod(request.method()) && route.matchesPath(request.segments()));
-}
+    boolean isStreamRequest(Request request) {
+        return streamRoutes.stream()
+                .anyMatch(route -> route.acceptsMethod(request.method()) && route.matchesPath(request.segments()));
+    }
 
-/** Adds a route that needs a valid credential, and whose handler checks the scopes. */
+    /** Adds a route that needs a valid credential, and whose handler checks the scopes. */
     public void addAuthenticatedRoute(HttpMethod method, String template, RouteHandler handler) {
         routes.add(new Route(method, splitPath(template), true, handler));
     }

@@ -30,13 +30,13 @@ public final class StreamConnection {
     private final boolean webSocket;
     private final FlushTask flushTask;
     private final StreamListener listener;
-private boolean listenerNotified;
-private boolean closing;
+    private boolean listenerNotified;
+    private boolean closing;
     private boolean reading = true;
     private boolean holdingRead;
 
     StreamConnection(Channel channel, EventLoopScheduler scheduler, boolean webSocket, StreamListener listener) {
-this.listener = listener;
+        this.listener = listener;
         this.channel = channel;
         this.scheduler = scheduler;
         this.webSocket = webSocket;
@@ -102,19 +102,19 @@ this.listener = listener;
     }
 
     /** Ends the stream for its listener at once, since the client can keep the socket open for {@code CLOSE_TIMEOUT_MICROS}. */
-void abortWithStatus(WebSocketCloseStatus status) {
-closeWithStatus(status);
-notifyClosed();
-}
+    void abortWithStatus(WebSocketCloseStatus status) {
+        closeWithStatus(status);
+        notifyClosed();
+    }
 
-void notifyClosed() {
-if (!listenerNotified) {
-listenerNotified = true;
-scheduler.execute(listener::onClosed);
-}
-}
+    void notifyClosed() {
+        if (!listenerNotified) {
+            listenerNotified = true;
+            scheduler.execute(listener::onClosed);
+        }
+    }
 
-private void closeWithStatus(WebSocketCloseStatus status) {
+    private void closeWithStatus(WebSocketCloseStatus status) {
         if (closing) {
             return;
         }

@@ -13,18 +13,22 @@ import java.util.function.BooleanSupplier;
 public final class HealthRoutes {
     private static final String READY_JSON = "{\"status\":\"ready\"}";
 
-private final Scheduler core;
+    private final Scheduler core;
     private final BooleanSupplier isReady;
-private final BooleanSupplier isReadyExceptForOutages;
+    private final BooleanSupplier isReadyExceptForOutages;
     private final BooleanSupplier isRefusingStreams;
     private final BooleanSupplier isSlow;
 
     /** The suppliers run on {@code core}. */
     public HealthRoutes(
-            Scheduler core, BooleanSupplier isReady, BooleanSupplier isReadyExceptForOutages, BooleanSupplier isRefusingStreams, BooleanSupplier isSlow) {
+            Scheduler core,
+            BooleanSupplier isReady,
+            BooleanSupplier isReadyExceptForOutages,
+            BooleanSupplier isRefusingStreams,
+            BooleanSupplier isSlow) {
         this.core = core;
         this.isReady = isReady;
-this.isReadyExceptForOutages = isReadyExceptForOutages;
+        this.isReadyExceptForOutages = isReadyExceptForOutages;
         this.isRefusingStreams = isRefusingStreams;
         this.isSlow = isSlow;
     }
@@ -47,8 +51,9 @@ this.isReadyExceptForOutages = isReadyExceptForOutages;
             exchange.respondProblem(new Problem(
                     ErrorCode.UNAVAILABLE, "This node is drained or stopping, or much slower than its peers."));
         } else if (isReadyExceptForOutages.getAsBoolean()) {
-respondJson(exchange, READY_JSON);
-} else { respondReadiness(exchange);
+            respondJson(exchange, READY_JSON);
+        } else {
+            respondReadiness(exchange);
         }
     }
 

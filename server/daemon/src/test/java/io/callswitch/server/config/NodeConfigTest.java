@@ -1,6 +1,5 @@
 package io.callswitch.server.config;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 class NodeConfigTest {
@@ -51,13 +51,21 @@ class NodeConfigTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"cluster: {seeds: {previous_secret: %s}}", "peer: {dial_addresses: {secret: %s}}", "cluster: {min_trunk_key_versions: {trunk_secret: %s}}"})
-void omitsAMisplacedSecretFromTheError(String override) {
-String secret = "c".repeat(32);
-assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG, override.formatted(secret))).hasMessageContaining("secret: expected").hasMessageNotContaining(secret);
-}
+    @ValueSource(
+            strings = {
+                "cluster: {seeds: {previous_secret: %s}}",
+                "peer: {dial_addresses: {secret: %s}}",
+                "cluster: {min_trunk_key_versions: {trunk_secret: %s}}"
+            })
+    void omitsAMisplacedSecretFromTheError(String override) {
+        String secret = "c".repeat(32);
+        assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG, override.formatted(secret)))
+                .hasMessageContaining("secret: expected")
+                .hasMessageNotContaining(secret);
+    }
 
-@Test void readsDurationsAndSizes() throws IOException {
+    @Test
+    void readsDurationsAndSizes() throws IOException {
         NodeConfig config = readConfig(MINIMAL_CONFIG, """
                 cluster_settings: {event_retention: 48h, max_event_storage: 64GiB, max_event_disk_percent: 80}
                 threads: {round_interval: 5ms}

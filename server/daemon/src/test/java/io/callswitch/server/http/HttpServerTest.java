@@ -1,6 +1,5 @@
 package io.callswitch.server.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -48,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpServerTest {
@@ -56,10 +56,11 @@ class HttpServerTest {
     private static final String CLOSE = "Connection: close\r\n";
     private static final String UPGRADE =
             "Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Key: a2V5\r\nSec-WebSocket-Version: ";
-    private static final String PREFLIGHT = "OPTIONS /v1/echo HTTP/1.1\r\nOrigin: https://crm.example\r\nAccess-Control-Request-Method: POST\r\n\r\n";
-private static final String UNKNOWN_EXPECTATION = "GET /v1/names/a HTTP/1.1\r\nExpect: x\r\n\r\n";
-private static final String CONTINUE_EXPECTATION = "GET /v1/names/a HTTP/1.1\r\nExpect: 100-continue\r\n\r\n";
-private static final int SOCKET_READ_BYTES = 64 << 10;
+    private static final String PREFLIGHT =
+            "OPTIONS /v1/echo HTTP/1.1\r\nOrigin: https://crm.example\r\nAccess-Control-Request-Method: POST\r\n\r\n";
+    private static final String UNKNOWN_EXPECTATION = "GET /v1/names/a HTTP/1.1\r\nExpect: x\r\n\r\n";
+    private static final String CONTINUE_EXPECTATION = "GET /v1/names/a HTTP/1.1\r\nExpect: 100-continue\r\n\r\n";
+    private static final int SOCKET_READ_BYTES = 64 << 10;
 
     /** Several times what the kernel buffers for a socket that is not read. */
     private static final int MAX_UNREAD_BYTES = 64 << 20;
@@ -118,8 +119,9 @@ private static final int SOCKET_READ_BYTES = 64 << 10;
                 "/v1/paused",
                 Scope.EVENTS,
                 exchange -> new EchoStream(exchange).pauseAfterNextMessage());
-        router.addPublicRoute(HttpMethod.GET, "/large", exchange -> exchange.respondJson(200, new byte[MAX_UNREAD_BYTES]));
-var options =
+        router.addPublicRoute(
+                HttpMethod.GET, "/large", exchange -> exchange.respondJson(200, new byte[MAX_UNREAD_BYTES]));
+        var options =
                 new HttpServer.Options(null, List.of("https://crm.example"), Duration.ofSeconds(1), MAX_CONNECTIONS);
         server = new HttpServer(options, List.of(scheduler), router, new AccessControl(tokens, tickets, quotas));
         port = server.listen(new HostPort("127.0.0.1", 0));
@@ -197,87 +199,99 @@ var options =
     }
 
     @ParameterizedTest
-@ValueSource(strings = {PREFLIGHT, UNKNOWN_EXPECTATION, CONTINUE_EXPECTATION})
-void answersAPreflightOrExpectationAfterTheEarlierRequest(String laterRequest) throws IOException {
-    String slowBody = "{\"delay\":100000}";
-    String requests = formatRequest("POST /v1/echo", ADMIN, slowBody) + laterRequest + formatRequest("GET /v1/names/a", ADMIN + CLOSE, "");
-    List<String> responses = List.of(readResponse(openSocket(requests)).split("(?=HTTP/1.1 )", -1));
-    assertThat(responses).hasSize(3);
-    assertThat(responses.getFirst()).endsWith(slowBody).doesNotContain("access-control");
-}
-
-@ParameterizedTest
-@ValueSource(strings = {PREFLIGHT, UNKNOWN_EXPECTATION, CONTINUE_EXPECTATION})
-void stopsReadingPreflightsAndExpectationsWhoseResponsesAreUnread(String request) throws IOException {
-    try (Socket socket = openSocket("")) {
-        ByteBuffer requests = ByteBuffer.wrap(request.repeat(500).getBytes(UTF_8));
-        assertThat(writeUntilBlocked(socket.getChannel(), requests)).isLessThan(MAX_UNREAD_BYTES);
+    @ValueSource(strings = {PREFLIGHT, UNKNOWN_EXPECTATION, CONTINUE_EXPECTATION})
+    void answersAPreflightOrExpectationAfterTheEarlierRequest(String laterRequest) throws IOException {
+        String slowBody = "{\"delay\":100000}";
+        String requests = formatRequest("POST /v1/echo", ADMIN, slowBody)
+                + laterRequest
+                + formatRequest("GET /v1/names/a", ADMIN + CLOSE, "");
+        List<String> responses = List.of(readResponse(openSocket(requests)).split("(?=HTTP/1.1 )", -1));
+        assertThat(responses).hasSize(3);
+        assertThat(responses.getFirst()).endsWith(slowBody).doesNotContain("access-control");
     }
-}
 
-@Test
-void requestsABodyOnceTheEarlierResponseIsSent() throws IOException {
-    String head = "POST /v1/echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
-    try (Socket socket = openSocket(formatRequest("POST /v1/echo", ADMIN, "{\"delay\":100000}") + head)) {
-        var responses = new Scanner(socket.getInputStream(), UTF_8);
-        assertThat(responses.findWithinHorizon("HTTP/1.1 \\d{3}", 0)).endsWith("200");
-        assertThat(responses.findWithinHorizon("HTTP/1.1 \\d{3}", 0)).endsWith("100");
-    }
-}
-
-@Test
-void refusesOtherRoutesWithAnErrorStatusWhateverTheyAccept() throws IOException {
-    try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
-        await().until(() -> openStreamCount.get() == 1);
-        for (String target : List.of("POST /v1/tickets", "GET /v1/names/a")) {
-            assertThat(sendRequest(target, READER + "Accept: application/json, text/event-stream\r\n", "")).startsWith("HTTP/1.1 429");
+    @ParameterizedTest
+    @ValueSource(strings = {PREFLIGHT, UNKNOWN_EXPECTATION, CONTINUE_EXPECTATION})
+    void stopsReadingPreflightsAndExpectationsWhoseResponsesAreUnread(String request) throws IOException {
+        try (Socket socket = openSocket("")) {
+            ByteBuffer requests = ByteBuffer.wrap(request.repeat(500).getBytes(UTF_8));
+            assertThat(writeUntilBlocked(socket.getChannel(), requests)).isLessThan(MAX_UNREAD_BYTES);
         }
     }
-}
 
-@Test
-void endsARevokedStreamWhoseClientStaysConnected() throws IOException {
-    try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
-        await().until(() -> openStreamCount.get() == 1);
-        registry.setTokens(List.of());
-        await().until(() -> openStreamCount.get() == 0);
-    }
-}
-
-/** The frames are a close, a binary message and invalid UTF-8. */
-@ParameterizedTest
-@ValueSource(strings = {"888000000000", "828000000000", "818100000000ff"})
-void endsAClosingWebSocketWhoseClientStaysConnected(String frame) throws IOException {
-    try (Socket socket = openSocket(formatRequest("GET /v1/stream", READER + UPGRADE + "13\r\n", ""))) {
-        await().until(() -> openStreamCount.get() == 1);
-        socket.getOutputStream().write(HexFormat.of().parseHex(frame));
-        await().until(() -> openStreamCount.get() == 0);
-    }
-}
-
-@ParameterizedTest
-@CsvSource({"https://crm.example, 101", "https://gateway.example:7401, 101", "https://other.example, 403", "null, 403"})
-void acceptsATicketsWebSocketOnlyFromAnAllowedOrigin(String origin, int status) throws IOException {
-    String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/stream\"}");
-    String path = issued.replaceAll("(?s).*\"path\":\"([^\"]+)\".*", "$1");
-    String headers = UPGRADE + "13\r\nHost: gateway.example:7401\r\nOrigin: " + origin + "\r\n";
-    try (Socket socket = openSocket(formatRequest("GET " + path, headers, ""))) {
-        assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 " + status);
-    }
-}
-
-@Test
-void boundsTheUnreadResponsesOfClientsWithoutAToken() throws IOException {
-    try (Socket unread = openSocket(formatRequest("GET /large", "", ""))) {
-        assertThat(unread.getInputStream().read()).isEqualTo('H');
-        try (Socket refused = openSocket(formatRequest("GET /large", "", ""))) {
-            assertThat(refused.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 429");
+    @Test
+    void requestsABodyOnceTheEarlierResponseIsSent() throws IOException {
+        String head = "POST /v1/echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+        try (Socket socket = openSocket(formatRequest("POST /v1/echo", ADMIN, "{\"delay\":100000}") + head)) {
+            var responses = new Scanner(socket.getInputStream(), UTF_8);
+            assertThat(responses.findWithinHorizon("HTTP/1.1 \\d{3}", 0)).endsWith("200");
+            assertThat(responses.findWithinHorizon("HTTP/1.1 \\d{3}", 0)).endsWith("100");
         }
-        assertThat(sendRequest("GET /v1/names/" + "a".repeat(5000), READER, "")).startsWith("HTTP/1.1 200");
     }
-}
 
-@Test void answersAThousandPipelinedRequests() throws IOException {
+    @Test
+    void refusesOtherRoutesWithAnErrorStatusWhateverTheyAccept() throws IOException {
+        try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
+            await().until(() -> openStreamCount.get() == 1);
+            for (String target : List.of("POST /v1/tickets", "GET /v1/names/a")) {
+                assertThat(sendRequest(target, READER + "Accept: application/json, text/event-stream\r\n", ""))
+                        .startsWith("HTTP/1.1 429");
+            }
+        }
+    }
+
+    @Test
+    void endsARevokedStreamWhoseClientStaysConnected() throws IOException {
+        try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
+            await().until(() -> openStreamCount.get() == 1);
+            registry.setTokens(List.of());
+            await().until(() -> openStreamCount.get() == 0);
+        }
+    }
+
+    /** The frames are a close, a binary message and invalid UTF-8. */
+    @ParameterizedTest
+    @ValueSource(strings = {"888000000000", "828000000000", "818100000000ff"})
+    void endsAClosingWebSocketWhoseClientStaysConnected(String frame) throws IOException {
+        try (Socket socket = openSocket(formatRequest("GET /v1/stream", READER + UPGRADE + "13\r\n", ""))) {
+            await().until(() -> openStreamCount.get() == 1);
+            socket.getOutputStream().write(HexFormat.of().parseHex(frame));
+            await().until(() -> openStreamCount.get() == 0);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "https://crm.example, 101",
+        "https://gateway.example:7401, 101",
+        "https://other.example, 403",
+        "null, 403"
+    })
+    void acceptsATicketsWebSocketOnlyFromAnAllowedOrigin(String origin, int status) throws IOException {
+        String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/stream\"}");
+        String path = issued.replaceAll("(?s).*\"path\":\"([^\"]+)\".*", "$1");
+        String headers = UPGRADE + "13\r\nHost: gateway.example:7401\r\nOrigin: " + origin + "\r\n";
+        try (Socket socket = openSocket(formatRequest("GET " + path, headers, ""))) {
+            assertThat(socket.getInputStream().readNBytes(12)).asString(UTF_8).isEqualTo("HTTP/1.1 " + status);
+        }
+    }
+
+    @Test
+    void boundsTheUnreadResponsesOfClientsWithoutAToken() throws IOException {
+        try (Socket unread = openSocket(formatRequest("GET /large", "", ""))) {
+            assertThat(unread.getInputStream().read()).isEqualTo('H');
+            try (Socket refused = openSocket(formatRequest("GET /large", "", ""))) {
+                assertThat(refused.getInputStream().readNBytes(12))
+                        .asString(UTF_8)
+                        .isEqualTo("HTTP/1.1 429");
+            }
+            assertThat(sendRequest("GET /v1/names/" + "a".repeat(5000), READER, ""))
+                    .startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void answersAThousandPipelinedRequests() throws IOException {
         String requests = formatRequest("POST /v1/echo", ADMIN, "{}").repeat(999)
                 + formatRequest("GET /v1/names/b", ADMIN + CLOSE, "");
         assertThat(readResponse(openSocket(requests))

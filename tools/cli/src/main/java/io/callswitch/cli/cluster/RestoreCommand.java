@@ -69,9 +69,11 @@ public final class RestoreCommand implements Runnable {
                     feed.getEndOffset(),
                     Instant.EPOCH.plus(state.getTimeMicros(), ChronoUnit.MICROS),
                     restored.getEndedCallCount());
-            restored.findSubscriptionsWithoutLineage().forEach(subscription -> out.printf(
-"Warning: a backup of release 0.2.0 lacks expired joins and splits, so the filter of subscription %s of %s may miss successors of its calls. Read their events with no filter.%n", subscription.getName(), subscription.getApplication()));
-ClusterInitializer.restore(plan.withShardCount(state.getShardCount()), options.directory, restored);
+            restored.findSubscriptionsWithoutLineage()
+                    .forEach(subscription -> out.printf(
+                            "Warning: a backup of release 0.2.0 lacks expired joins and splits, so the filter of subscription %s of %s may miss successors of its calls. Read their events with no filter.%n",
+                            subscription.getName(), subscription.getApplication()));
+            ClusterInitializer.restore(plan.withShardCount(state.getShardCount()), options.directory, restored);
         }
         if (hosts == null) {
             out.println("Start the cluster with: callswitch up --data-dir " + options.directory);
