@@ -25,6 +25,7 @@ import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.Messages;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;

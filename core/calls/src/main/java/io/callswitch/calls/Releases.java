@@ -26,9 +26,10 @@ final class Releases {
         if (!partyMoved) {
             return !parties.isEmpty();
         }
-        return parties.size() == 1 && !call.isPartyConference()
-                ? staysAlone(call, parties.getFirst())
-                : canContinue(call, parties, /* targetFailed= */ false);
+        if (parties.size() == 1 && !call.isPartyConference()) {
+            return staysAlone(call, parties.getFirst());
+        }
+        return canContinue(call, parties, /* targetFailed= */ false);
     }
 
     /** Returns whether {@code parties} can talk, or may wait for another party. */

@@ -3,6 +3,7 @@ package io.callswitch.feed;
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.segment.SegmentLog;
@@ -208,6 +209,13 @@ public final class FeedReplica implements Feed {
         if (availability.admitRequest(callback)) {
             OffsetMap offsets = getOffsets();
             store.readAllLiveCallsOnce(result -> callback.accept(result.map(offsets::toPublicSnapshot)));
+        }
+    }
+
+    /** Reads the joins and splits of the segment that holds the first retained event, for a backup. */
+    public void readFloorLineage(Consumer<Result<SegmentLineage>> callback) {
+        if (availability.admitRequest(callback)) {
+            store.readLineage(getOffsets().toStored(getFloorOffset()), callback);
         }
     }
 

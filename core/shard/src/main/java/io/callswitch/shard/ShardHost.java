@@ -82,8 +82,7 @@ public final class ShardHost implements StateMachine.Factory {
                         replication,
                         progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress)),
                         request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))),
-                new NodeBudget(environment, cluster, settings.limits(), diskBudget),
-                environment.network().getFormats());
+                new NodeBudget(environment, cluster, settings.limits(), diskBudget));
         requests.setLocalShards(new AttemptDispatcher());
         cluster.addChangeListener(this::updateServing);
         replication.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));

@@ -9,6 +9,7 @@ import io.callswitch.feed.proto.CopyReply;
 import io.callswitch.feed.proto.CopyRequest;
 import io.callswitch.feed.proto.FeedGeneration;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.feed.segment.CallEventSearch;
 import io.callswitch.feed.segment.CorruptSegmentException;
 import io.callswitch.feed.segment.OffsetSearch;
@@ -248,6 +249,10 @@ public final class EventStore {
 
     public void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback) {
         read(log -> log.findDescendants(filter, afterOffset), callback);
+    }
+
+    public void readLineage(long afterOffset, Consumer<Result<SegmentLineage>> callback) {
+        read(log -> log.readLineage(afterOffset), callback);
     }
 
     public void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {

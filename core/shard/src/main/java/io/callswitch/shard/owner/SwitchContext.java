@@ -24,8 +24,7 @@ public record SwitchContext(
         JoinChannel joins,
         TrunkEndpoint trunks,
         FeedChannel feed,
-        NodeBudget budget,
-        PeerFormats formats) {
+        NodeBudget budget) {
 
     /** Returns whether this node may propose call entries and answer reads. */
     public boolean isServing() {
