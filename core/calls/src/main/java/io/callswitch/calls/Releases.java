@@ -21,7 +21,7 @@ final class Releases {
     }
 
     /** Returns whether the legs that a blind transfer leaves behind in {@code call} stay. */
-    static boolean canContinueAfterTransfer(WireCall call, boolean partyMoved) {
+    static boolean canContinueAfterTransfer(WireCall call, boolean partyMoved, boolean targetMoved) {
         List<WireLeg> parties = call.listParties();
         if (!partyMoved) {
             return !parties.isEmpty();
@@ -29,7 +29,7 @@ final class Releases {
         if (parties.size() == 1 && !call.isPartyConference()) {
             return staysAlone(call, parties.getFirst());
         }
-        return canContinue(call, parties, /* targetFailed= */ false);
+        return canContinue(call, parties, /* targetFailed= */ targetMoved);
     }
 
     /** Returns whether {@code parties} can talk, or may wait for another party. */

@@ -28,6 +28,7 @@ final class Splits {
     private final Command command;
     private final Reason reason;
     private final boolean movesParty;
+    private final boolean movesTarget;
     private final CallState.Builder moved;
     private final CallState.@Nullable Builder remainder;
 
@@ -37,6 +38,7 @@ final class Splits {
         this.source = sourceEditor.getCall().decodeState();
         this.command = command;
         this.movesParty = leg.isParty();
+        this.movesTarget = leg.isUnansweredTarget();
         this.reason = Reason.valueOf(command.getType().name());
         this.moved = createTarget(
                 transition,
@@ -168,7 +170,7 @@ final class Splits {
     private void startRemainingCall(CallEditor editor) {
         editor.emitEvent(createFirstEvent());
         // A leg that only leaves a conference may return, so that releases nobody.
-        if (reason == Reason.BLIND_TRANSFER && !Releases.canContinueAfterTransfer(editor.getCall(), movesParty)) {
+        if (reason == Reason.BLIND_TRANSFER && !Releases.canContinueAfterTransfer(editor.getCall(), movesParty, movesTarget)) {
             Hangups.releaseLegs(editor, leg -> !leg.isKeptAlone(), HangupCause.NORMAL_CLEARING, reason);
         }
         if (editor.getCall().isActive()) {
