@@ -52,6 +52,8 @@ final class WarmUpTraffic {
     private final WarmUpClient client;
     private final WebSocket commandSocket;
     private int nextMessageId;
+    /** The offset before the feed's first event. */
+    private long startOffset = Long.MAX_VALUE;
 
     private record Call(String id, String legId) {}
 
@@ -100,10 +102,11 @@ final class WarmUpTraffic {
             } else {
                 client.openWebSocket(streamPath, _ -> {});
             }
-            JsonNode consumerEpoch = client.sendRequest("GET", path, Map.of()).path("consumer_epoch");
+            JsonNode subscription = client.sendRequest("GET", path, Map.of());
+            startOffset = Math.min(startOffset, subscription.path("acked_offset").asLong());
             // Each message so far has produced at least one event.
             client.sendRequest(
-                    "POST", path + "/acks", Map.of("consumer_epoch", consumerEpoch, "offset", nextMessageId / 2));
+                    "POST", path + "/acks", Map.of("consumer_epoch", subscription.path("consumer_epoch"), "offset", startOffset + nextMessageId / 2));
         }
     }
 
