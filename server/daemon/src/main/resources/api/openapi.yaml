@@ -342,6 +342,8 @@ paths:
       summary: Add a node, or change its addresses
       tags: [administration]
       security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/NodeDefinition'}}}
@@ -353,6 +355,8 @@ paths:
       summary: Move a node's replicas and end its membership
       tags: [administration]
       security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
       responses:
         '200': {$ref: '#/components/responses/NodeResult'}
         default: {$ref: '#/components/responses/Problem'}
@@ -365,6 +369,8 @@ paths:
       description: Returns once the node owns no call and is safe to stop.
       tags: [administration]
       security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
       responses:
         '200': {$ref: '#/components/responses/NodeResult'}
         default: {$ref: '#/components/responses/Problem'}
@@ -376,6 +382,8 @@ paths:
       summary: Return a drained node to service
       tags: [administration]
       security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
       responses:
         '200': {$ref: '#/components/responses/NodeResult'}
         default: {$ref: '#/components/responses/Problem'}
@@ -464,6 +472,8 @@ paths:
       summary: Change a setting on every node
       tags: [administration]
       security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/SettingChange'}}}
@@ -531,7 +541,7 @@ paths:
     get:
       operationId: getServing
       summary: Check that a load balancer should send traffic to the node
-      description: Fails when `/readyz` does, and also while the node is drained or sheds its streams because it is slow.
+      description: Fails when `/readyz` does, and also while the node is drained or sheds its streams because it is slow. It passes if the node is unready only because a group lacks its majority.
       tags: [node]
       security: []
       responses:
@@ -624,6 +634,11 @@ components:
       in: path
       required: true
       schema: {$ref: '#/components/schemas/Name'}
+    expected_version:
+      name: expected_version
+      in: query
+      description: The `state_version` of `GET /v1/cluster`. A change that would have an effect on a later state is refused.
+      schema: {type: integer, minimum: 0}
     idempotency_key:
       name: Idempotency-Key
       in: header

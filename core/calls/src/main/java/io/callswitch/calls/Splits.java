@@ -170,7 +170,8 @@ final class Splits {
     private void startRemainingCall(CallEditor editor) {
         editor.emitEvent(createFirstEvent());
         // A leg that only leaves a conference may return, so that releases nobody.
-        if (reason == Reason.BLIND_TRANSFER && !Releases.canContinueAfterTransfer(editor.getCall(), movesParty, movesTarget)) {
+        if (reason == Reason.BLIND_TRANSFER
+                && !Releases.canContinueAfterTransfer(editor.getCall(), movesParty, movesTarget)) {
             Hangups.releaseLegs(editor, leg -> !leg.isKeptAlone(), HangupCause.NORMAL_CLEARING, reason);
         }
         if (editor.getCall().isActive()) {

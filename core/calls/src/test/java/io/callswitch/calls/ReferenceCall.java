@@ -55,9 +55,8 @@ final class ReferenceCall {
         }
         boolean lacksCustomer = parties.stream().allMatch(leg -> leg.agent)
                 || (answered.isEmpty() && parties.stream().noneMatch(leg -> leg.inbound));
-        boolean onlyTargetsLeft = departedLegs.stream()
-                .filter(ReferenceLeg::isAudible)
-                .noneMatch(leg -> leg.inbound || leg.isAnswered());
+        boolean onlyTargetsLeft =
+                departedLegs.stream().filter(ReferenceLeg::isAudible).noneMatch(leg -> leg.inbound || leg.isAnswered());
         if (bridged && !onlyTargetsLeft && lacksCustomer && parties.size() > 1 && !parties.contains(waitingLeg)) {
             return answered.size() > 1 ? List.of() : listReleasableLegs();
         }

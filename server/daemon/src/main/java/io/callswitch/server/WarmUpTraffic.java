@@ -103,10 +103,17 @@ final class WarmUpTraffic {
                 client.openWebSocket(streamPath, _ -> {});
             }
             JsonNode subscription = client.sendRequest("GET", path, Map.of());
-            startOffset = Math.min(startOffset, subscription.path("acked_offset").asLong());
+            startOffset =
+                    Math.min(startOffset, subscription.path("acked_offset").asLong());
             // Each message so far has produced at least one event.
             client.sendRequest(
-                    "POST", path + "/acks", Map.of("consumer_epoch", subscription.path("consumer_epoch"), "offset", startOffset + nextMessageId / 2));
+                    "POST",
+                    path + "/acks",
+                    Map.of(
+                            "consumer_epoch",
+                            subscription.path("consumer_epoch"),
+                            "offset",
+                            startOffset + nextMessageId / 2));
         }
     }
 
