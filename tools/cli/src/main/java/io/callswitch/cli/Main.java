@@ -21,13 +21,17 @@ import io.callswitch.cli.cluster.StatusCommand;
 import io.callswitch.cli.cluster.TokenCommand;
 import io.callswitch.cli.cluster.UndrainCommand;
 import io.callswitch.cli.cluster.UpCommand;
+import io.callswitch.cli.support.CommandException;
 import io.callswitch.cli.support.ErrorPrinter;
+import io.callswitch.cli.support.Output;
 import io.callswitch.cli.testing.BenchCommand;
 import io.callswitch.cli.testing.CheckCommand;
 import io.callswitch.cli.testing.DemoCommand;
 import io.callswitch.cli.testing.MergeResultsCommand;
 import io.callswitch.cli.testing.SimulateCommand;
 import io.callswitch.runtime.Release;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import picocli.AutoComplete;
@@ -85,7 +89,30 @@ public final class Main {
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Instant.class, Main::parseTime)
+                .setOut(new PrintWriter(System.out, /* autoFlush= */ true, StandardCharsets.UTF_8))
+                .setExecutionStrategy(Main::executeCommand)
                 .setExecutionExceptionHandler(new ErrorPrinter());
+    }
+
+    private static int executeCommand(CommandLine.ParseResult parseResult) {
+        CommandLine commandLine = parseResult.commandSpec().commandLine();
+        try {
+            parseResult.originalArgs().forEach(Main::requireDecoded);
+            int status = new CommandLine.RunLast().execute(parseResult);
+            Output.requireWritten(commandLine);
+            return status;
+        } catch (CommandException exception) {
+            throw new CommandLine.ExecutionException(commandLine, "The command failed", exception);
+        }
+    }
+
+    /** The JVM replaces each byte that it cannot decode with U+FFFD. */
+    private static void requireDecoded(String argument) {
+        if (argument.contains("\uFFFD")) {
+            throw new CommandException(
+                    "the argument '%s' is not valid in the locale's encoding, %s. Set LC_ALL to match it."
+                            .formatted(argument, System.getProperty("native.encoding")));
+        }
     }
 
     private static Instant parseTime(String text) {

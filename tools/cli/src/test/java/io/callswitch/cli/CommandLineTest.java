@@ -1,22 +1,30 @@
 package io.callswitch.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.testkit.PortRange;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Uses the commands on a cluster that {@code up} runs. */
 class CommandLineTest {
@@ -255,6 +263,123 @@ class CommandLineTest {
         assertThat(result.errors()).contains("invalid.json: nodes.0.roles", "[switch, sequencer, gateway]");
     }
 
+    @Test
+    void prefersTheClusterOptionToTheUrlVariableAndItsToken() throws Exception {
+        try (var otherCluster = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var builder = createProcessBuilder("status", "--cluster=" + clusterFile);
+            builder.environment().put("CALLSWITCH_URL", "http://127.0.0.1:" + otherCluster.getLocalPort());
+            builder.environment().put("CALLSWITCH_TOKEN", "token-of-the-other-cluster");
+
+            assertThat(runProcess(builder).output()).contains("switch-1");
+        }
+    }
+
+    @Test
+    void retriesACommandWhoseResponseIsLost() throws IOException {
+        List<String> requestIds = new CopyOnWriteArrayList<>();
+
+        var result = originateOnLossyGateway(1, requestIds);
+
+        assertThat(result.parseJson().get("call_id").asString()).isEqualTo("c1-1");
+        assertThat(requestIds).hasSizeGreaterThan(1).containsOnly(requestIds.getFirst());
+    }
+
+    @Test
+    void printsTheRequestIdOfACommandWithAnUnknownOutcome() throws IOException {
+        List<String> requestIds = new CopyOnWriteArrayList<>();
+
+        var result = originateOnLossyGateway(Integer.MAX_VALUE, requestIds);
+
+        assertThat(result.status()).isEqualTo(1);
+        assertThat(result.errors()).contains("may have taken effect", "request_id=" + requestIds.getFirst());
+    }
+
+    @Test
+    void failsAndAcknowledgesNothingIfItCannotWrite() throws Exception {
+        var callId = runJsonCommand("call", "originate", "to=1", "trunk=manual")
+                .get("call_id")
+                .asString();
+        String[] tailArguments = {"tail", "--subscription=export", "--start=earliest", "--call-ids=" + callId};
+
+        for (String[] arguments : List.of(tailArguments, new String[] {"status"})) {
+            var result = runProcess(createProcessBuilder(arguments).redirectOutput(new File("/dev/full")));
+
+            assertThat(result.status()).isEqualTo(1);
+            assertThat(result.errors()).contains("error: cannot write to standard output");
+        }
+        long offset = runJsonCommand("tail", "--start=earliest", "--call-ids=" + callId, "--count=1")
+                .get("offset")
+                .asLong();
+        assertThat(getAckedOffset("export")).isLessThan(offset);
+    }
+
+    @Test
+    void acknowledgesThePrintedEventsAfterSigterm() throws Exception {
+        var callId = runJsonCommand("call", "originate", "to=1", "trunk=manual")
+                .get("call_id")
+                .asString();
+        Process tail = createProcessBuilder(
+                        "tail", "--subscription=audit", "--start=earliest", "--json", "--call-ids=" + callId)
+                .start();
+        PROCESSES.add(tail);
+        var _ = tail.inputReader().readLine();
+        runJsonCommand("call", "set_attributes", callId, "attributes:={\"step\":1}");
+        long offset = JsonMapper.shared()
+                .readTree(tail.inputReader().readLine())
+                .get("offset")
+                .asLong();
+
+        tail.toHandle().destroy();
+
+        assertThat(tail.waitFor(TIMEOUT)).isTrue();
+        assertThat(getAckedOffset("audit")).isGreaterThanOrEqualTo(offset);
+    }
+
+    @Test
+    void rejectsUndecodableArgumentsAndPrintsUtf8InAnAsciiLocale() throws Exception {
+        assertThat(runCommand("call", "originate", "to=1", "queue=K\uFFFDndigung")
+                        .errors())
+                .contains("is not valid in the locale's encoding");
+
+        var callId = runJsonCommand("call", "originate", "to=1", "trunk=manual", "queue=Kündigung")
+                .get("call_id")
+                .asString();
+        var builder = createProcessBuilder("call", "get", callId);
+        builder.environment().put("LC_ALL", "C");
+        assertThat(runProcess(builder).output()).contains("Kündigung");
+    }
+
+    /** Runs {@code call originate} on a mock that closes the connections of its first {@code lossCount} commands. */
+    private static CommandResult originateOnLossyGateway(int lossCount, List<String> requestIds) throws IOException {
+        var gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        gateway.createContext("/v1/calls", exchange -> {
+            try (exchange) {
+                requestIds.add(JsonMapper.shared()
+                        .readTree(exchange.getRequestBody())
+                        .get("request_id")
+                        .asString());
+                if (requestIds.size() > lossCount) {
+                    exchange.getResponseHeaders().set("content-type", "application/json");
+                    exchange.sendResponseHeaders(200, 0);
+                    exchange.getResponseBody().write("{\"call_id\":\"c1-1\"}".getBytes(UTF_8));
+                }
+            }
+        });
+        gateway.start();
+        try {
+            var url = "http://127.0.0.1:" + gateway.getAddress().getPort();
+            return runCommand("call", "originate", "to=1", "--url=" + url, "--token=any");
+        } finally {
+            gateway.stop(0);
+        }
+    }
+
+    private static long getAckedOffset(String subscriptionName) {
+        return runJsonCommand("subscription", "describe", subscriptionName)
+                .get("acked_offset")
+                .asLong();
+    }
+
     private static JsonNode getNodeStatus(String nodeId) {
         return runJsonCommand("status")
                 .get("nodes")
@@ -275,16 +400,30 @@ class CommandLineTest {
     }
 
     private static void startCommand(String... arguments) throws IOException {
+        PROCESSES.add(createProcessBuilder(arguments)
+                .redirectErrorStream(true)
+                .redirectOutput(workingDirectory.resolve(arguments[0] + ".log").toFile())
+                .start());
+    }
+
+    /** The output must fit in the pipes' buffers. */
+    private static CommandResult runProcess(ProcessBuilder builder) throws Exception {
+        Process process = builder.start();
+        PROCESSES.add(process);
+        assertThat(process.waitFor(TIMEOUT)).isTrue();
+        return new CommandResult(
+                process.exitValue(),
+                process.inputReader(UTF_8).readAllAsString(),
+                process.errorReader(UTF_8).readAllAsString());
+    }
+
+    private static ProcessBuilder createProcessBuilder(String... arguments) {
         var command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
         command.addAll(List.of(arguments));
-        PROCESSES.add(new ProcessBuilder(command)
-                .directory(workingDirectory.toFile())
-                .redirectErrorStream(true)
-                .redirectOutput(workingDirectory.resolve(arguments[0] + ".log").toFile())
-                .start());
+        return new ProcessBuilder(command).directory(workingDirectory.toFile());
     }
 }

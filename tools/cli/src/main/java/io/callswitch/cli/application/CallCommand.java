@@ -4,22 +4,21 @@ import io.callswitch.cli.support.CommandException;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.model.Call;
+import io.callswitch.client.model.Command;
+import io.callswitch.client.model.CommandResult;
 import io.callswitch.client.model.Json;
-import io.callswitch.client.model.RequestIds;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine.Command;
+import picocli.CommandLine;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Sends one command. */
-@Command(
+@CommandLine.Command(
         name = "call",
         description = "Send a command to a call, or read a call, and print the JSON response.",
         footerHeading = "%nExamples:%n",
@@ -50,28 +49,26 @@ public final class CallCommand implements Runnable {
     public void run() {
         try (CallswitchClient client = connection.createClient()) {
             var response = switch (type) {
-                case "originate", "incoming" -> client.sendRequest("POST", "/v1/calls", parseCommand(arguments));
-                case "get" -> client.sendRequest("GET", getCallPath(), null);
+                case "originate", "incoming" ->
+                    client.createCall(parseCommand(arguments)).thenApply(CommandResult::json);
+                case "get" -> client.getCall(getCallId()).thenApply(Call::json);
                 default ->
-                    client.sendRequest(
-                            "POST", getCallPath() + "/commands", parseCommand(arguments.subList(1, arguments.size())));
+                    client.sendCommand(getCallId(), parseCommand(arguments.subList(1, arguments.size())))
+                            .thenApply(CommandResult::json);
             };
             output.printLine(response.join().toString());
         }
     }
 
-    private String getCallPath() {
+    private String getCallId() {
         if (arguments.isEmpty() || arguments.getFirst().contains("=")) {
             throw new CommandException("'call " + type + "' needs a call id as its first argument.");
         }
-        return "/v1/calls/" + URLEncoder.encode(arguments.getFirst(), StandardCharsets.UTF_8);
+        return arguments.getFirst();
     }
 
-    private JsonNode parseCommand(List<String> fields) {
-        ObjectNode command = Json.MAPPER
-                .createObjectNode()
-                .put("request_id", RequestIds.generateId())
-                .put("type", type);
+    private Command parseCommand(List<String> fields) {
+        Command command = Command.ofType(type);
         for (String field : fields) {
             int separatorIndex = field.indexOf('=');
             if (separatorIndex < 1) {
@@ -80,9 +77,9 @@ public final class CallCommand implements Runnable {
             String name = field.substring(0, separatorIndex);
             String value = field.substring(separatorIndex + 1);
             if (name.endsWith(":")) {
-                command.set(name.substring(0, name.length() - 1), parseJson(field, value));
+                command = command.with(name.substring(0, name.length() - 1), parseJson(field, value));
             } else {
-                command.put(name, value);
+                command = command.with(name, value);
             }
         }
         return command;

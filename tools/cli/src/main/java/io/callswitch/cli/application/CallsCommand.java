@@ -89,7 +89,8 @@ public final class CallsCommand implements Runnable {
                 }
                 remainingCount -= page.calls().size();
                 nextAfter = page.nextAfter();
-            } while (nextAfter != null && remainingCount > 0 && !output.isClosed());
+                output.requireWritten();
+            } while (nextAfter != null && remainingCount > 0);
         }
         if (!output.isJson()) {
             output.printTable(

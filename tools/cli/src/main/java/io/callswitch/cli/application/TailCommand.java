@@ -8,10 +8,12 @@ import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,6 +22,8 @@ import picocli.CommandLine.Option;
 /** Follows events. */
 @Command(name = "tail", description = "Print events as they happen, until Ctrl-C.")
 public final class TailCommand implements Runnable {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+
     @Option(
             names = "--after-offset",
             paramLabel = "N",
@@ -82,14 +86,35 @@ public final class TailCommand implements Runnable {
         }
         try (CallswitchClient client = connection.createClient()) {
             var consumer = new CompletableFuture<EventConsumer>();
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stopConsumer(consumer), "stop-consumer"));
             consumer.complete(prepareConsumer(client).start(event -> {
                 output.printLine(output.isJson() ? event.toString() : EventFormat.formatEvent(event));
-                if ((maxEventCount != null && ++eventCount >= maxEventCount) || output.isClosed()) {
+                // The consumer does not acknowledge an event whose handler throws.
+                output.requireWritten();
+                if (maxEventCount != null && ++eventCount >= maxEventCount) {
                     var _ = consumer.join().stop();
                 }
             }));
             consumer.join().getCompletion().join();
         }
+    }
+
+    /** Acknowledges the printed events. A blocked write or an unreachable cluster delays the exit by at most {@link #STOP_TIMEOUT}. */
+    private void stopConsumer(CompletableFuture<EventConsumer> consumer) {
+        if (subscriptionName == null
+                || !consumer.isDone()
+                || consumer.join().getCompletion().isDone()) {
+            return;
+        }
+        consumer.join()
+                .stop()
+                .orTimeout(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(_ -> {
+                    output.printProgress(
+                            "The last acknowledgment is not confirmed, so the next run may repeat events.");
+                    return EventConsumer.UNKNOWN_OFFSET;
+                })
+                .join();
     }
 
     private ConsumerBuilder prepareConsumer(CallswitchClient client) {

@@ -85,6 +85,7 @@ public final class AddNodeCommand implements Runnable {
                 .findFirst()
                 .orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan, providedFiles));
         connection.excludeNode(nodeId);
+        connection.requireClusterFile();
         try (CallswitchClient client = connection.createClient()) {
             JsonNode result = client.getAdministration()
                     .addNode(

@@ -8,14 +8,20 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** How a command reaches a running cluster: by its cluster file, or by URL and token. */
 public final class ConnectionOptions {
     public static final String DEFAULT_DATA_DIRECTORY = "data";
+
+    @Spec
+    private CommandSpec spec;
 
     @Mixin
     private ClusterFileOption clusterOption;
@@ -26,7 +32,8 @@ public final class ConnectionOptions {
             paramLabel = "URL",
             defaultValue = "${env:CALLSWITCH_URL}",
             showDefaultValue = Visibility.NEVER,
-            description = "Gateways to use instead of a cluster file. Also CALLSWITCH_URL.")
+            description =
+                    "Gateways to use instead of a cluster file. Also CALLSWITCH_URL, which --cluster overrides together with CALLSWITCH_TOKEN.")
     private @Nullable List<URI> urls;
 
     @Option(
@@ -45,6 +52,12 @@ public final class ConnectionOptions {
     private @Nullable Path caCertificate;
 
     private String excludedNodeId = "";
+    private boolean clusterFileRequired;
+
+    /** Ignores {@code CALLSWITCH_URL}, for a command that changes the cluster file and so must reach that file's cluster. */
+    public void requireClusterFile() {
+        clusterFileRequired = true;
+    }
 
     /** Leaves out a node that is not yet, or soon no longer, a member. */
     public void excludeNode(String nodeId) {
@@ -64,7 +77,12 @@ public final class ConnectionOptions {
     }
 
     public boolean usesClusterFile() {
-        return urls == null;
+        return urls == null || (!hasOption("--url") && (clusterFileRequired || hasOption("--cluster")));
+    }
+
+    /** Returns whether the command line has the option. A value from the environment does not count. */
+    private boolean hasOption(String name) {
+        return spec.commandLine().getParseResult().hasMatchedOption(name);
     }
 
     public CallswitchClient createClient() {
@@ -73,7 +91,7 @@ public final class ConnectionOptions {
 
     public CallswitchClient createClient(Duration requestTimeout) {
         try {
-            return (urls == null ? configureFromFile() : configureFromUrls(urls))
+            return (usesClusterFile() ? configureFromFile() : configureFromUrls(Objects.requireNonNull(urls)))
                     .requestTimeout(requestTimeout)
                     .build();
         } catch (IllegalArgumentException exception) {
@@ -83,10 +101,12 @@ public final class ConnectionOptions {
 
     private ClientBuilder configureFromFile() {
         ClusterFile cluster = readCluster();
+        // Beside an overridden CALLSWITCH_URL, CALLSWITCH_TOKEN is the secret of that URL's cluster.
+        boolean ignoresToken = urls != null && !hasOption("--token");
         ClientBuilder builder = CallswitchClient.builder()
                 .nodeUrls(cluster.nodes().stream().map(ClusterFile.Node::getUri).toList())
                 .gatewayUrls(cluster.getUris(NodeRole.GATEWAY))
-                .token(token == null ? cluster.token() : token);
+                .token(token == null || ignoresToken ? cluster.token() : token);
         return cluster.tls() == null ? builder : builder.sslContext(cluster.createSslContext());
     }
 

@@ -17,13 +17,22 @@ public final class ErrorPrinter implements CommandLine.IExecutionExceptionHandle
                 ? exception.getCause()
                 : exception;
         String message = switch (cause) {
-            case CallswitchException failure -> describeFailure(failure);
+            case CallswitchException failure -> describeFailure(failure) + describeOutcome(failure);
             case BackupException _, CommandException _, ConfigException _, LaunchException _, UncheckedIOException _ ->
                 cause.getMessage();
             default -> throw exception;
         };
         commandLine.getErr().println("error: " + message);
         return cause instanceof ConfigException ? CommandLine.ExitCode.USAGE : CommandLine.ExitCode.SOFTWARE;
+    }
+
+    private static String describeOutcome(CallswitchException failure) {
+        if (failure.getOutcome() != CallswitchException.Outcome.UNKNOWN) {
+            return "";
+        }
+        return failure.getRequestId()
+                .map(id -> "\nThe command may have taken effect. To repeat it safely, add request_id=" + id)
+                .orElse("\nIf the request makes a change, it may have taken effect.");
     }
 
     private static String describeFailure(CallswitchException failure) {

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -34,9 +35,15 @@ public final class Output {
         spec.commandLine().getOut().println(escapeControlCharacters(line));
     }
 
-    /** Returns whether the reader of standard output has closed it. */
-    public boolean isClosed() {
-        return spec.commandLine().getOut().checkError() || System.out.checkError();
+    /** Throws if a write to standard output has failed, as on a full disk or a closed pipe. */
+    public void requireWritten() {
+        requireWritten(spec.commandLine());
+    }
+
+    public static void requireWritten(CommandLine commandLine) {
+        if (commandLine.getOut().checkError()) {
+            throw new CommandException("cannot write to standard output.");
+        }
     }
 
     public void printResult(JsonNode result, String text) {
