@@ -57,5 +57,5 @@ run had twice the capacity, probably from a quieter host, so it is not comparabl
 ## Open
 
 - Fairness between applications is tested only in the queueing model of `AdmissionTest`.
-- A gateway's delivery delay also causes refusals of new calls, down to a quarter of the usual rate.
+- A [slow gateway](J6-slow-gateway-refuses-calls.md) limits a surge of new calls.
 - A flood of signals or malformed requests does not count as a surge of commands.

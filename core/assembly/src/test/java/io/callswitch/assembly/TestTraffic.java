@@ -58,8 +58,8 @@ final class TestTraffic {
                         .sum())
                 .isEqualTo(liveCalls.size());
         for (CallState call : liveCalls) {
-            CallView view = cluster.waitForValue(
-                    callback -> cluster.getEntryNode().getCallRequests().readCall(call.getCallId(), callback));
+            CallView view = cluster.waitForValue(callback ->
+                    cluster.getEntryNode().getCallRequests().readCall("reader", call.getCallId(), callback));
             assertThat(view.offline()).as(call.getCallId()).isFalse();
             assertThat(view.call().getSequence()).as(call.getCallId()).isEqualTo(call.getSequence());
         }

@@ -89,9 +89,9 @@ public final class Gateway {
         return offset;
     }
 
-    /** Returns the ages of events when they are sent to the live streams. */
-    public LatencyHistogram getDeliveryLatency() {
-        return metrics.latency;
+    /** Returns the ages of events when they reach this gateway, which its streams do not delay. */
+    public LatencyHistogram getFeedLatency() {
+        return metrics.feedLatency;
     }
 
     public CallQueries getQueries() {

@@ -15,6 +15,7 @@ import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.routing.LocalShards;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.RequestChannel;
+import io.callswitch.shard.routing.RequestIds;
 import io.callswitch.shard.routing.RequestRouter;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.function.Consumer;
@@ -60,12 +61,16 @@ public final class CallRequests {
     /** Runs a command whose request another thread has prepared. */
     public void submitCommand(ShardRequest request, Consumer<Result<CommandResult>> callback) {
         submitRequest(
-                request.selectShard(cluster.getShardCount()), reply -> ((Reply.Succeeded) reply).result(), callback);
+                request.getApplicationKey(),
+                request.selectShard(cluster.getShardCount()),
+                reply -> ((Reply.Succeeded) reply).result(),
+                callback);
     }
 
     /** Applies a signal in its leg's current call. It succeeds once the signal is saved, also for a repeat. */
-    public void sendSignal(Signal signal, Consumer<Result<SignalAck>> callback) {
+    public void sendSignal(String application, Signal signal, Consumer<Result<SignalAck>> callback) {
         submitRequest(
+                RequestIds.computeApplicationKey(application),
                 ShardRequest.ofSignal(signal, ""),
                 _ -> SignalAck.newBuilder()
                         .setLegId(signal.getLegId())
@@ -75,12 +80,16 @@ public final class CallRequests {
     }
 
     /** Reads the call or conference {@code targetId}. The read is linearizable unless its result is offline. */
-    public void readCall(String targetId, Consumer<Result<CallView>> callback) {
-        submitRequest(ShardRequest.ofRead(targetId), reply -> toView(((Reply.Read) reply).read(), false), result -> {
-            boolean offline = result instanceof Result.Failure<CallView>(Problem problem)
-                    && problem.code() == ErrorCode.CALL_OFFLINE;
-            callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
-        });
+    public void readCall(String application, String targetId, Consumer<Result<CallView>> callback) {
+        submitRequest(
+                RequestIds.computeApplicationKey(application),
+                ShardRequest.ofRead(targetId),
+                reply -> toView(((Reply.Read) reply).read(), false),
+                result -> {
+                    boolean offline = result instanceof Result.Failure<CallView>(Problem problem)
+                            && problem.code() == ErrorCode.CALL_OFFLINE;
+                    callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
+                });
     }
 
     RequestRouter getRouter() {
@@ -91,8 +100,10 @@ public final class CallRequests {
         channel.setLocalShards(shards);
     }
 
-    private <T> void submitRequest(ShardRequest request, Function<Reply, T> toValue, Consumer<Result<T>> callback) {
+    private <T> void submitRequest(
+            int applicationKey, ShardRequest request, Function<Reply, T> toValue, Consumer<Result<T>> callback) {
         router.submitRequest(
+                applicationKey,
                 request,
                 reply -> callback.accept(
                         reply instanceof Reply.Failed(Problem problem)

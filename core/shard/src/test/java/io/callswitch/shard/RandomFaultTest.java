@@ -163,7 +163,7 @@ class RandomFaultTest {
     }
 
     private void sendSignal(Signal signal) {
-        cluster.getNode(GATEWAY).requests.sendSignal(signal, result -> {
+        cluster.getNode(GATEWAY).requests.sendSignal("trunk", signal, result -> {
             if (Response.isRetryable(result)) {
                 cluster.simulation.schedule(SECOND / 5, () -> sendSignal(signal));
             } else {

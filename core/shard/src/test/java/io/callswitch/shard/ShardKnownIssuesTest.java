@@ -67,7 +67,6 @@ class ShardKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "limits-12", message = "OVERLOADED")
     void servesReadDuringFloodOfSignals() {
         Signal early = TestCluster.createSignal(call, 2, Signal.Type.SPEECH).toBuilder()
                 .setText("x".repeat(60_000))

@@ -201,13 +201,13 @@ final class TestCluster {
 
     Response<SignalAck> sendSignal(Signal signal) {
         var response = new Response<SignalAck>(simulation);
-        getNode(GATEWAY).requests.sendSignal(signal, response);
+        getNode(GATEWAY).requests.sendSignal("trunk", signal, response);
         return response;
     }
 
     Response<CallView> readCall(String nodeId, String targetId) {
         var response = new Response<CallView>(simulation);
-        getNode(nodeId).requests.readCall(targetId, response);
+        getNode(nodeId).requests.readCall("reader", targetId, response);
         return response;
     }
 

@@ -7,7 +7,6 @@ import io.callswitch.controller.Controller;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.protocol.Health;
 import io.callswitch.runtime.Environment;
-import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.server.admin.ClusterRoutes;
 import io.callswitch.server.admin.RecoveryRoutes;
@@ -18,6 +17,7 @@ import io.callswitch.server.auth.AccessControl;
 import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.auth.TokenAuthenticator;
+import io.callswitch.server.commands.CommandLatencies;
 import io.callswitch.server.commands.CommandRoutes;
 import io.callswitch.server.commands.ShardRoutes;
 import io.callswitch.server.config.NodeConfig;
@@ -39,7 +39,8 @@ import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.peer.NetworkSettings;
 import io.callswitch.transport.peer.PeerNetwork;
 import java.nio.file.Path;
-import java.time.InstantSource;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -64,7 +65,7 @@ final class NodeServer implements AutoCloseable {
     private final EventLoopScheduler core;
     private final List<EventLoopScheduler> deliverySchedulers = new ArrayList<>();
     private final PrometheusMetrics metrics = new PrometheusMetrics("callswitch_");
-    private final LatencyHistogram commandLatency = new LatencyHistogram();
+    private final CommandLatencies commandLatency = new CommandLatencies();
     private final FileDisk disk;
     private final PeerNetwork network;
     private final Environment environment;
@@ -143,7 +144,7 @@ final class NodeServer implements AutoCloseable {
 
     /** Clients send to a cold node only if they have no other. Its warm-up is then no reason to avoid it. */
     private boolean isWarm() {
-        return warm || commandLatency.getTotalCount() >= WARM_COMMAND_COUNT;
+        return warm || commandLatency.all().getTotalCount() >= WARM_COMMAND_COUNT;
     }
 
     private void setWarm(boolean warm) {
@@ -184,7 +185,10 @@ final class NodeServer implements AutoCloseable {
         var tokens = new TokenAuthenticator(node.getController().getTokens());
         var access = new AccessControl(
                 tokens,
-                new Tickets(credentials::getClusterSecrets, tokens, InstantSource.system()),
+                new Tickets(
+                        credentials::getClusterSecrets,
+                        tokens,
+                        () -> Instant.EPOCH.plus(node.getReplication().getClusterTimeMicros(), ChronoUnit.MICROS)),
                 new ApplicationQuotas(
                         maxConnections,
                         config.quotas().maxConnections(),
@@ -247,10 +251,10 @@ final class NodeServer implements AutoCloseable {
                 core::getBusyMicros,
                 core.getInputBacklog()::takeLongestMicros,
                 config.internal().shard().overload());
-        monitor.addStage(commandLatency);
+        monitor.addStage(commandLatency.served());
         Gateway gateway = node.getGateway();
         if (gateway != null) {
-            monitor.addStage(gateway.getDeliveryLatency());
+            monitor.addEventStage(gateway.getFeedLatency());
         }
         return new Admission(environment, node.getController(), monitor);
     }
@@ -259,7 +263,7 @@ final class NodeServer implements AutoCloseable {
         metrics.registerHistogram(
                 "command_latency_seconds",
                 "Time until the reply to a command that entered at this node.",
-                commandLatency);
+                commandLatency.all());
         metrics.registerGauge(
                 "http_connections", "Open client connections, including streams.", server::getConnectionCount);
         metrics.registerGauge("http_max_connections", "The limit on client connections.", () -> maxConnections);

@@ -17,7 +17,9 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLParameters;
@@ -29,13 +31,18 @@ import org.jspecify.annotations.Nullable;
  * @param expiry when a certificate of the chain, or the last trusted authority, expires
  */
 public record TlsIdentity(SslContext serverContext, SslContext clientContext, Instant expiry) {
-    /** Returns an identity that follows changes of {@code files}. It accepts only files that complete a handshake with themselves. */
+    /** Returns an identity that follows changes of {@code files}. It accepts only files that complete a handshake with themselves, and that name one of the previous certificate's hosts. */
     public static Supplier<TlsIdentity> watchFiles(FileReloader reloader, TlsFiles files, ClientAuth clientAuth) {
+        Set<String> hosts = new HashSet<>();
         return reloader.watchFiles(
                 Stream.of(files.caCertificate(), files.certificate(), files.privateKey())
                         .distinct()
                         .toList(),
-                () -> loadFiles(files, clientAuth, /* host= */ null));
+                () -> {
+                    TlsIdentity identity = loadFiles(files, clientAuth, /* host= */ null);
+                    CertificateHosts.replaceHosts(hosts, files.certificate());
+                    return identity;
+                });
     }
 
     /**

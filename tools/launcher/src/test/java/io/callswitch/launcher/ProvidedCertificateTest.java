@@ -2,11 +2,18 @@ package io.callswitch.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.callswitch.server.config.NodeRole;
+import io.callswitch.transport.FileReloader;
 import io.callswitch.transport.TlsFiles;
+import io.callswitch.transport.TlsIdentity;
+import io.netty.handler.ssl.ClientAuth;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,6 +23,26 @@ class ProvidedCertificateTest {
 
     @TempDir
     Path certificateDirectory;
+
+    @Test
+    void keepsItsCertificateWhenTheNewOneIsForAnotherHost() throws IOException {
+        TlsFiles files = issueCertificate("first", "a.example");
+        TlsFiles foreign = issueCertificate("first", "b.example");
+        TlsFiles wildcard = issueCertificate("first", "*.example", "c.test");
+        try (var reloader = new FileReloader()) {
+            Supplier<TlsIdentity> identity = TlsIdentity.watchFiles(reloader, files, ClientAuth.NONE);
+            TlsIdentity original = identity.get();
+
+            copyIdentity(foreign, files);
+            await().atMost(ApiClient.TIMEOUT)
+                    .until(() ->
+                            reloader.getFailureCount() == 1 || !identity.get().equals(original));
+            assertThat(identity.get()).isSameAs(original);
+
+            copyIdentity(wildcard, files);
+            await().atMost(ApiClient.TIMEOUT).until(() -> !identity.get().equals(original));
+        }
+    }
 
     @Test
     void refusesUnusableFilesAndWritesNothing() {
@@ -43,6 +70,11 @@ class ProvidedCertificateTest {
         TlsFiles files = issueCertificate("first", "c.example");
         ClusterInitializer.addNode(root, node, files);
         assertThat(root.resolve("switch-2/tls/certificate.pem")).hasSameTextualContentAs(files.certificate());
+    }
+
+    private static void copyIdentity(TlsFiles source, TlsFiles target) throws IOException {
+        Files.write(target.certificate(), Files.readAllBytes(source.certificate()));
+        Files.write(target.privateKey(), Files.readAllBytes(source.privateKey()));
     }
 
     private void initializeCluster(TlsFiles files) {

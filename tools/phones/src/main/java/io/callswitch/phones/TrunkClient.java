@@ -1,5 +1,8 @@
 package io.callswitch.phones;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toCollection;
+
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Directive;
@@ -13,6 +16,7 @@ import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Network;
 import io.callswitch.runtime.ResendBudget;
 import io.callswitch.runtime.Scheduler;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -270,10 +275,17 @@ public final class TrunkClient {
     /** Every second resend goes through another node, in case only the link to the owner is cut. */
     private void resendOverdueSignals() {
         long nowMicros = scheduler.getMonotonicMicros();
-        while (!unconfirmedLegs.isEmpty()
-                && nowMicros - unconfirmedLegs.getFirst().lastSendMicros >= settings.resendIntervalMicros()
-                && resendBudget.tryAcquire(nowMicros)) {
-            TrunkLeg leg = unconfirmedLegs.getFirst();
+        // Shards take turns, so that the legs of an offline one cannot use the whole budget.
+        Queue<Queue<TrunkLeg>> legsByShard = new ArrayDeque<>(unconfirmedLegs.stream()
+                .takeWhile(leg -> nowMicros - leg.lastSendMicros >= settings.resendIntervalMicros())
+                .collect(groupingBy(TrunkLeg::getShard, LinkedHashMap::new, toCollection(ArrayDeque::new)))
+                .values());
+        while (!legsByShard.isEmpty() && resendBudget.tryAcquire(nowMicros)) {
+            Queue<TrunkLeg> shardLegs = legsByShard.remove();
+            TrunkLeg leg = shardLegs.remove();
+            if (!shardLegs.isEmpty()) {
+                legsByShard.add(shardLegs);
+            }
             unconfirmedLegs.addLast(leg);
             leg.lastSendMicros = nowMicros;
             sendUnconfirmedSignals(

@@ -45,6 +45,21 @@ class PhoneSimulatorTest {
     }
 
     @Test
+    void resendsSignalOfOneShardDespiteBacklogOfAnother() {
+        for (int number = 1; number <= 10_000; number++) {
+            TrunkLeg leg = trunk.registerLeg("c1-" + number, "c1-" + number + "-1");
+            trunk.sendSignal(leg, Signal.newBuilder().setType(Signal.Type.HANGUP));
+        }
+        sendDirective(createDirective(1, Directive.State.RING));
+        signals.clear();
+
+        simulation.runFor(500_000);
+
+        assertThat(signals.stream().anyMatch(signal -> signal.getLegId().equals(LEG_ID)))
+                .isTrue();
+    }
+
+    @Test
     void resendsSignalsUntilConfirmed() {
         sendDirective(createDirective(1, Directive.State.RING));
         assertThat(signals).extracting(Signal::getType).containsExactly(Signal.Type.RINGING, Signal.Type.ANSWER);

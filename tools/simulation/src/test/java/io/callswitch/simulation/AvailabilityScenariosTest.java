@@ -40,7 +40,7 @@ class AvailabilityScenariosTest {
         Result<CommandResult> refusal =
                 scenario.waitForResult(callback -> scenario.client.sendCommandOnce(owner, callId, hangup, callback));
         Result<CallView> read = scenario.waitForResult(
-                callback -> owner.execute(node -> node.getCallRequests().readCall(callId, callback)));
+                callback -> owner.execute(node -> node.getCallRequests().readCall("reader", callId, callback)));
         assertThat(refusal)
                 .isInstanceOfSatisfying(
                         Result.Failure.class,

@@ -15,7 +15,7 @@ public final class ClusterClock {
     private final LongArrayList offsets = new LongArrayList();
 
     /** The median wall clock minus the local monotonic clock. */
-    private long medianOffsetMicros;
+    private volatile long medianOffsetMicros;
 
     private long tickCount;
 
@@ -25,6 +25,7 @@ public final class ClusterClock {
         updateMedian();
     }
 
+    /** Any thread may call this. */
     public long getWallMicros() {
         long localMicros = scheduler.getWallMicros();
         long medianMicros = getMedianMicros();

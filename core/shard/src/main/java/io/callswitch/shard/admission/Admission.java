@@ -28,6 +28,7 @@ public final class Admission {
     static final Channel<LoadReport> CHANNEL = new Channel<>(Channel.Id.ADMISSION, LoadReport.parser());
 
     private static final long TICK_MICROS = 100_000;
+    private static final long MIN_CLOCK_STEP_MICROS = 20_000;
     private static final long REPORT_LIFETIME_MICROS = 5 * TICK_MICROS;
     /** By then, refusing new calls would have ended the congestion if they were its cause. */
     private static final long COMMAND_LIMIT_DELAY_MICROS = 1_500_000;
@@ -63,6 +64,7 @@ public final class Admission {
         this.cluster = cluster;
         this.monitor = monitor;
         tickMicros = environment.scheduler().getMonotonicMicros();
+        tickWallMicros = environment.scheduler().getWallMicros();
         startupEndMicros = tickMicros + STARTUP_MICROS;
         commandLimitStartMicros = startupEndMicros;
         environment.network().registerReceiver(CHANNEL, this::handleReport);
@@ -104,7 +106,12 @@ public final class Admission {
     private void runTick() {
         long intervalMicros = Math.max(1, environment.scheduler().getMonotonicMicros() - tickMicros);
         tickMicros += intervalMicros;
-        tickWallMicros = environment.scheduler().getWallMicros();
+        long wallMicros = environment.scheduler().getWallMicros();
+        long clockStepMicros = wallMicros - tickWallMicros - intervalMicros;
+        tickWallMicros = wallMicros;
+        if (Math.abs(clockStepMicros) > MIN_CLOCK_STEP_MICROS) {
+            monitor.applyClockStep(clockStepMicros);
+        }
         monitor.sampleLoad(intervalMicros);
         double delayFactor = isDelayUnrelatedToLoad() ? 0 : monitor.getDelayFactor();
         boolean congested = delayFactor > 1;

@@ -5,6 +5,7 @@ import io.callswitch.shard.ShardSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Measures how long work queues at one node, from counters that the node keeps anyway. */
 public final class LoadMonitor {
@@ -21,8 +22,12 @@ public final class LoadMonitor {
     private final LongSupplier inputDelay;
     private final long targetDelayMicros;
     private final List<QueueingDelay> stages = new ArrayList<>();
+    private @Nullable QueueingDelay eventStage;
     private long busyMicros;
     private long delayMicros;
+    /** Like {@link #delayMicros}, but without the age of events. */
+    private long requestDelayMicros;
+
     private boolean saturated;
 
     /**
@@ -42,6 +47,21 @@ public final class LoadMonitor {
         stages.add(new QueueingDelay(latencies));
     }
 
+    /**
+     * Adds the ages of events at their arrival, by this node's wall clock. One slow gateway raises them too, so they
+     * limit a surge, but are never {@link #isSevere severe}.
+     */
+    public void addEventStage(LatencyHistogram ages) {
+        addStage(ages);
+        eventStage = stages.getLast();
+    }
+
+    void applyClockStep(long stepMicros) {
+        if (eventStage != null) {
+            eventStage.applyClockStep(stepMicros);
+        }
+    }
+
     /** Ends an interval of {@code intervalMicros}. */
     void sampleLoad(long intervalMicros) {
         long previousBusyMicros = busyMicros;
@@ -50,8 +70,13 @@ public final class LoadMonitor {
         // A client that does not read its replies also has unread input, but leaves the thread idle.
         long inputDelayMicros = inputDelay.getAsLong();
         delayMicros = saturated ? inputDelayMicros : 0;
+        requestDelayMicros = delayMicros;
         for (QueueingDelay stage : stages) {
-            delayMicros = Math.max(delayMicros, stage.sampleDelayMicros());
+            long stageDelayMicros = stage.sampleDelayMicros();
+            delayMicros = Math.max(delayMicros, stageDelayMicros);
+            if (!stage.equals(eventStage)) {
+                requestDelayMicros = Math.max(requestDelayMicros, stageDelayMicros);
+            }
         }
     }
 
@@ -65,12 +90,15 @@ public final class LoadMonitor {
 
     /** Returns the delay as a multiple of the target. */
     double getDelayFactor() {
+        return computeFactor(delayMicros);
+    }
 
-        return (double) delayMicros / (double) (targetDelayMicros * (isCold() ? COLD_TARGET_FACTOR : 1));
+    private double computeFactor(long micros) {
+        return (double) micros / (double) (targetDelayMicros * (isCold() ? COLD_TARGET_FACTOR : 1));
     }
 
     /** A delay with spare CPU has more possible causes than the load, so it must be longer to count as severe. */
     boolean isSevere() {
-        return getDelayFactor() > (saturated ? SEVERE_SATURATED_FACTOR : SEVERE_FACTOR);
+        return computeFactor(requestDelayMicros) > (saturated ? SEVERE_SATURATED_FACTOR : SEVERE_FACTOR);
     }
 }

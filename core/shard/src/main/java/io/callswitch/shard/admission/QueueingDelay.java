@@ -24,6 +24,18 @@ final class QueueingDelay {
         return meanCount;
     }
 
+    /** Moves the lowest means by {@code stepMicros}, and discards the latencies that straddle that step of their clock. */
+    void applyClockStep(long stepMicros) {
+        windowMinMicros = shiftMinimum(windowMinMicros, stepMicros);
+        previousWindowMinMicros = shiftMinimum(previousWindowMinMicros, stepMicros);
+        previousCount = histogram.getTotalCount();
+        previousSumSeconds = histogram.getSumSeconds();
+    }
+
+    private static long shiftMinimum(long minMicros, long stepMicros) {
+        return minMicros == Long.MAX_VALUE ? minMicros : Math.max(0, minMicros + stepMicros);
+    }
+
     /** Returns the delay since the previous call, or 0 if there were too few latencies for a mean. */
     long sampleDelayMicros() {
         long count = histogram.getTotalCount() - previousCount;

@@ -9,6 +9,7 @@ final class PendingRequest {
 
     final Consumer<Reply> callback;
     final long startMicros;
+    final int applicationKey;
     final int sizeBytes;
     ShardRequest request;
 
@@ -21,8 +22,9 @@ final class PendingRequest {
     /** The number of attempts that are not known to have had no effect. Only at 0 may the request be refused. */
     int uncertainAttemptCount;
 
-    PendingRequest(long number, ShardRequest request, Consumer<Reply> callback, long startMicros) {
+    PendingRequest(long number, int applicationKey, ShardRequest request, Consumer<Reply> callback, long startMicros) {
         this.number = number;
+        this.applicationKey = applicationKey;
         this.request = request;
         this.callback = callback;
         this.startMicros = startMicros;

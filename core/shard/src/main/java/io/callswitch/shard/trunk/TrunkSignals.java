@@ -125,7 +125,8 @@ final class TrunkSignals {
         @Override
         public void sendRedirect() {
             pendingBytes -= sizeBytes;
-            scheduler.runAtCycleEnd(() -> router.submitRequest(request, this::handleFinalReply));
+            scheduler.runAtCycleEnd(
+                    () -> router.submitRequest(/* applicationKey= */ 0, request, this::handleFinalReply));
         }
 
         private void handleFinalReply(Reply reply) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.protocol.Health;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.shard.admission.QueueingCluster.Source;
+import io.callswitch.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,51 @@ class AdmissionTest {
     @BeforeEach
     void runUsualLoad() {
         cluster.runSeconds(40);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, 0", "2000, 0", "-2000, 2000", "60000, -58000"})
+    void admitsSurgeAfterClockStepOfOneGateway(int firstStepMillis, int secondStepMillis) {
+        cluster.stepClock(firstStepMillis);
+        cluster.runSeconds(1);
+        cluster.stepClock(secondStepMillis);
+        calls.rate = 3_000;
+        cluster.runSeconds(10);
+        assertThat(calls.refusedCount).isZero();
+    }
+
+    @Test
+    void admitsUsualCallsWhileOneGatewayIsSlow() {
+        cluster.eventDelayMillis = 2_000;
+        cluster.runSeconds(60);
+        assertThat(calls.refusedCount + commands.refusedCount).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J6", message = "refused calls")
+    void admitsSurgeWhileOneGatewayIsSlow() {
+        cluster.eventDelayMillis = 2_000;
+        calls.rate = 3_000;
+        cluster.runSeconds(10);
+        assertThat(calls.refusedCount).as("refused calls").isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6000", "15000"})
+    @ExpectedFailure(bug = "J1", message = "delay of live calls")
+    void keepsLatencyAtTheStartOfSurge(int callRate) {
+        calls.rate = callRate;
+        cluster.runSeconds(5);
+        assertThat(cluster.maxDelayMillis).as("delay of live calls").isLessThan(200);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J43", message = "sustained delay")
+    void keepsSustainedDelayLowDuringModerateSurge() {
+        calls.rate = 6_000;
+        cluster.runSeconds(5);
+        cluster.runSeconds(36);
+        assertThat(cluster.maxDelayMillis).as("sustained delay").isLessThan(150);
     }
 
     @Test

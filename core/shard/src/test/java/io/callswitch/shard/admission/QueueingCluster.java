@@ -28,6 +28,9 @@ final class QueueingCluster implements ClusterView {
     /** The queue stops for this long every 4 s. */
     int pauseMillis;
 
+    /** How much later than the others the first node gets events. */
+    int eventDelayMillis;
+
     Health health = Health.HEALTHY;
     long messageCount;
 
@@ -38,6 +41,7 @@ final class QueueingCluster implements ClusterView {
 
     private final Simulation simulation = new Simulation(1);
     private final LatencyHistogram latencies = new LatencyHistogram();
+    private final LatencyHistogram eventAges = new LatencyHistogram();
     private final List<Admission> nodes = new ArrayList<>();
     private final List<Source> sources = new ArrayList<>();
     private final int[] arrivalsByMillisecond = new int[4096];
@@ -109,6 +113,8 @@ final class QueueingCluster implements ClusterView {
                         () -> busyMicros, () -> 0, ShardSettings.createDefault().overload());
                 if (nodeId.equals(NODE_IDS.getLast())) {
                     monitor.addStage(latencies);
+                } else if (nodeId.equals(NODE_IDS.getFirst())) {
+                    monitor.addEventStage(eventAges);
                 }
                 return new Admission(environment, this, monitor);
             }));
@@ -126,6 +132,12 @@ final class QueueingCluster implements ClusterView {
     Source addCommands(String application, int nodeIndex, Command.Type type, int rate) {
         return new Source(
                 rate, 1, () -> nodes.get(nodeIndex).admitCommand(application, type, simulation.getNowMicros()) == null);
+    }
+
+    /** Steps the wall clock of the first node, which measures the ages of events by it. */
+    void stepClock(int stepMillis) {
+        simulation.getMachine(NODE_IDS.getFirst()).jumpWallClock(stepMillis * 1000L);
+        eventDelayMillis += stepMillis;
     }
 
     void runSeconds(int seconds) {
@@ -155,6 +167,7 @@ final class QueueingCluster implements ClusterView {
         if (count > 0) {
             double delayMillis = (double) queuedCount * 1000 / actionsPerSecond;
             latencies.recordDuration((long) ((baseLatencyMillis + delayMillis) * 1000), count);
+            eventAges.recordDuration((10L + eventDelayMillis) * 1000, count);
             maxDelayMillis = Math.max(maxDelayMillis, delayMillis);
             busyMicros += count * 1_000_000L / actionsPerSecond;
             queuedCount -= count;

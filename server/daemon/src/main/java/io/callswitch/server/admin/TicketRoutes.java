@@ -8,7 +8,6 @@ import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /** Lets an application's server obtain a URL that its browser pages can open with no token. */
@@ -29,7 +28,7 @@ public record TicketRoutes(Tickets tickets) {
         int lifetimeSeconds = fields.hasField("ttl_seconds")
                 ? fields.requirePositiveInteger("ttl_seconds", MAX_LIFETIME_SECONDS)
                 : DEFAULT_LIFETIME_SECONDS;
-        Instant expiry = Instant.now().plusSeconds(lifetimeSeconds + 1L).truncatedTo(ChronoUnit.SECONDS);
+        Instant expiry = tickets.computeExpiry(lifetimeSeconds);
         String ticket = signPath(exchange.getPrincipal().tokenId(), expiry, path);
         exchange.respondJson(200, Json.writeObject(generator -> {
             generator.writeStringProperty("ticket", ticket);

@@ -9,6 +9,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -50,6 +51,11 @@ public final class Tickets {
         this.clusterSecrets = clusterSecrets;
         this.tokens = tokens;
         this.clock = clock;
+    }
+
+    /** Returns the first whole second that is more than {@code lifetimeSeconds} away. */
+    public Instant computeExpiry(int lifetimeSeconds) {
+        return clock.instant().plusSeconds(lifetimeSeconds + 1L).truncatedTo(ChronoUnit.SECONDS);
     }
 
     /** During a rotation, the ticket has one signature for each secret. */

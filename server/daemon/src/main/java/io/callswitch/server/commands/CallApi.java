@@ -10,7 +10,6 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.Signal;
-import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.shard.CallRequests;
@@ -33,7 +32,7 @@ record CallApi(
         Scheduler core,
         CallRequests requests,
         Admission admission,
-        LatencyHistogram commandLatency,
+        CommandLatencies latencies,
         CallReadLimiter readLimiter) {
     Runnable prepareCreation(
             Principal principal,
@@ -79,14 +78,16 @@ record CallApi(
         principal.requireScope(Scope.TRUNK);
         Signal signal = SignalJson.parseSignal(callId, body);
         return () -> core.executeInline(() -> requests.sendSignal(
-                signal, result -> reply.accept(result.map(_ -> () -> SignalJson.renderConfirmation(signal)))));
+                principal.application(),
+                signal,
+                result -> reply.accept(result.map(_ -> () -> SignalJson.renderConfirmation(signal)))));
     }
 
     void readCall(Principal principal, String callId, Consumer<Result<byte[]>> reply) {
         principal.requireAnyScope(List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN));
         core.executeInline(() -> readLimiter.<CallView>submitRead(
                 principal.application(),
-                onRead -> requests.readCall(callId, onRead),
+                onRead -> requests.readCall(principal.application(), callId, onRead),
                 result -> reply.accept(result.map(CallApi::renderCall))));
     }
 
@@ -94,7 +95,7 @@ record CallApi(
             Command command, long startMicros, Consumer<Result<Supplier<byte[]>>> reply) {
 
         return result -> {
-            commandLatency.recordDuration(getMonotonicMicros() - startMicros, 1);
+            latencies.recordReply(result, getMonotonicMicros() - startMicros);
             reply.accept(result.map(value -> () -> CommandJson.renderResult(command.getRequestId(), value)));
         };
     }

@@ -5,7 +5,6 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
-import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.http.Exchange;
@@ -32,8 +31,8 @@ public final class CommandRoutes {
             CallRequests requests,
             Admission admission,
             ApplicationQuotas quotas,
-            LatencyHistogram commandLatency) {
-        this.api = new CallApi(core, requests, admission, commandLatency, new CallReadLimiter(core));
+            CommandLatencies latencies) {
+        this.api = new CallApi(core, requests, admission, latencies, new CallReadLimiter(core));
         this.quotas = quotas;
     }
 

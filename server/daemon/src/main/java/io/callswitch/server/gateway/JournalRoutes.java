@@ -46,7 +46,7 @@ public final class JournalRoutes {
                         afterSequence,
                         (callId, callback) -> queries.readJournal(application, callId, afterSequence, limit, callback),
                         (targetId, callback) -> readLimiter.submitRead(
-                                application, onRead -> requests.readCall(targetId, onRead), callback),
+                                application, onRead -> requests.readCall(application, targetId, onRead), callback),
                         responses.createResponder(exchange, JournalRoutes::createBody))
                 .readJournal(exchange.getPathParameter("call_id"));
     }

@@ -12,6 +12,7 @@ import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.auth.TokenAuthenticator;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.IoCounters;
@@ -149,6 +150,23 @@ class HttpServerTest {
         assertThat(sendRequest(target, "Authorization: Bearer " + token + "\r\n", body))
                 .startsWith("HTTP/1.1 " + status)
                 .contains("application/problem+json", "\"code\":\"" + code + "\"", "\"outcome\":");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "limits-13", message = "SocketTimeoutException")
+    void refusesAnIncompleteRequestBehindACompleteOne() throws IOException {
+        Socket socket =
+                openSocket("GET /v1/names/a HTTP/1.1\r\nHost: test\r\n" + ADMIN + "\r\nPOST /v1/echo HTTP/1.1\r\nHost");
+        socket.setSoTimeout(5_000);
+        assertThat(readResponse(socket)).contains("HTTP/1.1 200", "HTTP/1.1 408");
+    }
+
+    @Test
+    void issuesATicketByTheClockThatChecksIt() throws IOException {
+        clockOffsetNanos.set(Duration.ofMinutes(10).toNanos());
+        String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/names/a\"}");
+        String path = issued.replaceAll("(?s).*\"path\":\"([^\"]+)\".*", "$1");
+        assertThat(sendRequest("GET " + path, "", "")).startsWith("HTTP/1.1 200");
     }
 
     @Test

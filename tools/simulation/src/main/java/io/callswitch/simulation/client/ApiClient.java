@@ -116,7 +116,9 @@ public final class ApiClient {
         SimulatedPhones.recordSignal(checker, signal);
         String description = "signal " + signal.getSignalSequence() + " of " + signal.getLegId();
         this.<SignalAck>submitOperation(
-                description, (node, onResult) -> node.getCallRequests().sendSignal(signal, onResult), result -> {
+                description,
+                (node, onResult) -> node.getCallRequests().sendSignal("trunk", signal, onResult),
+                result -> {
                     if (result instanceof Result.Success<SignalAck>) {
                         checker.recordSignalConfirmation(signal.getLegId(), signal.getSignalSequence());
                     } else if (result instanceof Result.Failure<SignalAck>(Problem problem)
@@ -131,7 +133,7 @@ public final class ApiClient {
         Consumer<Result<CallView>> verifier = reads.beginRead(callId);
         submitOperation(
                 "read " + callId,
-                (node, onResult) -> node.getCallRequests().readCall(callId, onResult),
+                (node, onResult) -> node.getCallRequests().readCall("reader", callId, onResult),
                 verifier.andThen(callback));
     }
 
